@@ -15,6 +15,7 @@ import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
 import io.spinecut.tree.spine.Manifest;
+import io.spinecut.tree.memory.GrowingBytes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -52,8 +53,8 @@ final class Miniature {
       return new Outputs(all.array(), starts);
     }
 
-    ByteBuffer of(int chunk) {
-      return ByteBuffer.wrap(bytes, starts[chunk], starts[chunk + 1] - starts[chunk]);
+    void write(int chunk, GrowingBytes out) {
+      out.write(bytes, starts[chunk], starts[chunk + 1] - starts[chunk]);
     }
   }
 

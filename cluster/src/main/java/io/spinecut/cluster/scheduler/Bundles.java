@@ -1,16 +1,20 @@
 package io.spinecut.cluster.scheduler;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import io.spinecut.cluster.scheduler.proto.TaskRequest;
+import com.google.protobuf.CodedOutputStream;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.tree.memory.Heap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A superstep's tasks in bundles, each of which has one {@link Slot}. Usually a bundle is one task,
@@ -24,10 +28,19 @@ final class Bundles {
   /** Enough to even out the load. There are at least as many as lists of holders. */
   private static final int WANTED = 6_000;
 
+  private record Kept(Object arrangement, Bundles bundles) {}
+
+  private static final Cache<Superstep.Recurring, Kept> KEPT =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
   private final List<List<Locations.Holder>> holders = new ArrayList<>();
   private final int[] firstPlaces;
   private final long[] costs;
   private final int[] inputBytes;
+  private final long[] encodedStarts;
+
+  /** All the tasks, if they are kept for later queries. */
+  private final byte @Nullable [] encoded;
 
   // By place.
   private final int[] bundles;
@@ -36,7 +49,22 @@ final class Bundles {
   private final int[] checksums;
   private final byte[][] inputs;
 
-  Bundles(List<Superstep.Task> all, Locations locations) {
+  /** Most first passes over a version have the same tasks, which are then bundled only once. */
+  @SuppressWarnings("ReferenceEquality")
+  static Bundles of(List<Superstep.Task> all, Locations locations) {
+    Object arrangement = locations.arrangement().orElse(null);
+    if (arrangement == null || !(all instanceof Superstep.Recurring recurring)) {
+      return new Bundles(all, locations, false);
+    }
+    Kept kept = KEPT.getIfPresent(recurring);
+    if (kept == null || kept.arrangement != arrangement) {
+      kept = new Kept(arrangement, new Bundles(all, locations, true));
+      KEPT.put(recurring, kept);
+    }
+    return kept.bundles;
+  }
+
+  private Bundles(List<Superstep.Task> all, Locations locations, boolean isKept) {
     int[] sizes = new int[all.size()];
     int[] bundleOfTask = deal(all, locations, sizes);
     firstPlaces = new int[count() + 1];
@@ -45,6 +73,7 @@ final class Bundles {
     }
     costs = new long[count()];
     inputBytes = new int[count()];
+    encodedStarts = new long[count() + 1];
     bundles = new int[all.size()];
     tasks = new int[all.size()];
     chunks = new int[all.size()];
@@ -57,12 +86,17 @@ final class Bundles {
       int place = next[bundle]++;
       costs[bundle] += locations.cost(task.chunk());
       inputBytes[bundle] += task.input().length;
+      encodedStarts[bundle + 1] += EncodedTasks.size(place, task.chunk(), task.input());
       bundles[place] = bundle;
       tasks[place] = index;
       chunks[place] = task.chunk();
       checksums[place] = locations.checksum(task.chunk());
       inputs[place] = task.input();
     }
+    for (int bundle = 0; bundle < count(); bundle++) {
+      encodedStarts[bundle + 1] += encodedStarts[bundle];
+    }
+    encoded = isKept ? encodeAll() : null;
   }
 
   /** Returns each task's bundle, and counts the bundles' sizes. */
@@ -120,20 +154,49 @@ final class Bundles {
     return bundles[place];
   }
 
-  int indexInBundle(int place) {
-    return place - firstPlaces[bundles[place]];
+  int firstPlace(int bundle) {
+    return firstPlaces[bundle];
   }
 
-  /** Adds the bundle's tasks, each named by its place. */
-  void addTo(TaskRequest.Builder request, int bundle, boolean suspect) {
-    for (int place = firstPlaces[bundle]; place < firstPlaces[bundle + 1]; place++) {
-      request.addTasks(
-          TaskRequest.Task.newBuilder()
-              .setSlot(place)
-              .setChunk(chunks[place])
-              .setSuspect(suspect)
-              .setChecksum(checksums[place])
-              .setInput(UnsafeByteOperations.unsafeWrap(inputs[place])));
+  int encodedBytes(List<Slot> slots) {
+    long bytes = 0;
+    for (Slot slot : slots) {
+      bytes += encodedStarts[slot.index + 1] - encodedStarts[slot.index];
+    }
+    return Math.toIntExact(bytes);
+  }
+
+  /** The tasks of these bundles, each named by its place. */
+  byte[] encode(List<Slot> slots) {
+    byte[] bytes = Heap.bytes(encodedBytes(slots));
+    CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    for (Slot slot : slots) {
+      write(slot.index, slot.isSuspect(), out);
+    }
+    return bytes;
+  }
+
+  private byte[] encodeAll() {
+    byte[] bytes = Heap.bytes(Math.toIntExact(encodedStarts[count()]));
+    CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    for (int bundle = 0; bundle < count(); bundle++) {
+      write(bundle, false, out);
+    }
+    return bytes;
+  }
+
+  private void write(int bundle, boolean suspect, CodedOutputStream out) {
+    try {
+      if (encoded != null && !suspect) {
+        int start = (int) encodedStarts[bundle];
+        out.writeRawBytes(encoded, start, (int) encodedStarts[bundle + 1] - start);
+        return;
+      }
+      for (int place = firstPlaces[bundle]; place < firstPlaces[bundle + 1]; place++) {
+        EncodedTasks.write(place, chunks[place], inputs[place], checksums[place], suspect, out);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -163,9 +226,9 @@ final class Bundles {
     }
     ByteBuffer joined = ByteBuffer.wrap(output.bytes());
     for (int place = firstPlaces[bundle]; place < firstPlaces[bundle + 1]; place++) {
-      byte[] part = Heap.bytes(joined.getInt());
-      joined.get(part);
-      receiver.accept(tasks[place], part);
+      int length = joined.getInt();
+      receiver.accept(tasks[place], output.bytes(), joined.position(), length);
+      joined.position(joined.position() + length);
     }
   }
 }

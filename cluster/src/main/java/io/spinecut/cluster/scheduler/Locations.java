@@ -1,6 +1,7 @@
 package io.spinecut.cluster.scheduler;
 
 import java.util.List;
+import java.util.Optional;
 
 /** Where one version's chunks are, and what they cost to read. */
 public interface Locations {
@@ -9,6 +10,14 @@ public interface Locations {
 
   /** Called before each superstep, since copies move. It may block; the other methods must not. */
   default void refresh() {}
+
+  /**
+   * An object that stays the same one, from query to query, while every chunk's holders do. It may
+   * be kept, so it must not refer to the version's manifest.
+   */
+  default Optional<Object> arrangement() {
+    return Optional.empty();
+  }
 
   /** Names the version's files on the workers. */
   String upload();

@@ -1,11 +1,13 @@
 package io.spinecut.cluster.scheduler;
 
 import com.google.protobuf.ByteString;
+import io.spinecut.cluster.scheduler.proto.Failure;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns one call's results into an outcome for each of its {@link Bundles}, once all of that
@@ -14,7 +16,10 @@ import java.util.Map;
 final class Replies {
   private final Bundles bundles;
   private final boolean labelled;
-  private final Map<Integer, TaskResults.Result[]> unfinished = new HashMap<>();
+  private final Map<Integer, Unfinished> unfinished = new HashMap<>();
+
+  /** Tasks mostly end in order, so the next result is likely to be of this bundle too. */
+  private @Nullable Unfinished latest;
 
   Replies(SuperstepRun run) {
     this.bundles = run.bundles;
@@ -24,41 +29,74 @@ final class Replies {
   /** The outcomes of the bundles that this batch completes. A parcel counts once it is here. */
   synchronized List<Outcome> add(TaskResults batch) {
     List<Outcome> outcomes = new ArrayList<>();
+    TaskResults.Packed packed = batch.getPacked();
+    for (int at = 0, from = 0; at < packed.getSlotsCount(); from = packed.getEnds(at++)) {
+      ByteString output = packed.getOutputs().substring(from, packed.getEnds(at));
+      add(packed.getSlots(at), output, packed.getNanos(at), outcomes);
+    }
     for (TaskResults.Result result : batch.getResultsList()) {
-      if (result.getParcelBytes() > result.getOutput().size()) {
-        continue;
+      if (result.hasFailure()) {
+        bundleAt(result.getSlot()).fail(result.getSlot(), result.getFailure());
       }
-      int bundle = bundles.bundleAt(result.getSlot());
-      TaskResults.Result[] results =
-          unfinished.computeIfAbsent(bundle, key -> new TaskResults.Result[bundles.size(key)]);
-      results[bundles.indexInBundle(result.getSlot())] = result;
-      if (isFull(results)) {
-        unfinished.remove(bundle);
-        outcomes.add(outcome(bundle, results));
+      if (result.getParcelBytes() <= result.getOutput().size()) {
+        ByteString output = labelled ? Tally.label(result) : result.getOutput();
+        add(result.getSlot(), output, result.getNanos(), outcomes);
       }
     }
     return outcomes;
   }
 
-  /** Tasks mostly end in order, so the last is the likeliest to be missing. */
-  private static boolean isFull(TaskResults.Result[] results) {
-    int left = results.length;
-    while (left > 0 && results[left - 1] != null) {
-      left--;
+  private void add(int place, ByteString output, long nanos, List<Outcome> outcomes) {
+    Unfinished bundle = bundleAt(place);
+    if (bundle.outputs[place - bundle.firstPlace] == null) {
+      bundle.outputs[place - bundle.firstPlace] = output;
+      bundle.nanos += nanos;
+      if (++bundle.ended == bundle.outputs.length) {
+        unfinished.remove(bundle.index);
+        latest = null;
+        outcomes.add(bundle.outcome());
+      }
     }
-    return left == 0;
   }
 
-  private Outcome outcome(int bundle, TaskResults.Result[] results) {
-    ByteString[] outputs = new ByteString[results.length];
-    long nanos = 0;
-    for (int at = 0; at < results.length; at++) {
-      if (results[at].hasFailure()) {
-        return new Outcome.Failed(bundle, Failures.decode(results[at].getFailure()));
-      }
-      outputs[at] = labelled ? Tally.label(results[at]) : results[at].getOutput();
-      nanos += results[at].getNanos();
+  private Unfinished bundleAt(int place) {
+    if (latest == null || !latest.has(place)) {
+      latest = unfinished.computeIfAbsent(bundles.bundleAt(place), Unfinished::new);
     }
-    return new Outcome.Output(bundle, Bundles.join(outputs), nanos);
+    return latest;
+  }
+
+  private final class Unfinished {
+    final int index;
+    final int firstPlace;
+    final ByteString[] outputs;
+    int ended;
+    long nanos;
+    private @Nullable Failure failure;
+    private int failedPlace = Integer.MAX_VALUE;
+
+    Unfinished(int index) {
+      this.index = index;
+      firstPlace = bundles.firstPlace(index);
+      outputs = new ByteString[bundles.size(index)];
+    }
+
+    boolean has(int place) {
+      return place >= firstPlace && place < firstPlace + outputs.length;
+    }
+
+    /** The first task's failure counts, in whatever order they come. */
+    void fail(int place, Failure cause) {
+      if (place < failedPlace) {
+        failedPlace = place;
+        failure = cause;
+      }
+    }
+
+    Outcome outcome() {
+      return failure != null
+          ? new Outcome.Failed(index, Failures.decode(failure))
+          : new Outcome.Output(index, Bundles.join(outputs), nanos);
+    }
   }
 }

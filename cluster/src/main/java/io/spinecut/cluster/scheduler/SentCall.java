@@ -34,9 +34,6 @@ final class SentCall {
   private final CallName name;
   private final Replies replies;
 
-  /** The tasks of a request that is too large to carry them. */
-  private volatile TaskRequest rest = TaskRequest.getDefaultInstance();
-
   private @Nullable Link link;
 
   /** Moves the call's parcels one after another, once there are any. */
@@ -54,7 +51,7 @@ final class SentCall {
   void start() {
     try {
       Link way = dispatcher.link(call);
-      way.start(name.getNumber(), this, Order.newBuilder().setRequest(request()).build());
+      way.start(name.getNumber(), this, request());
       synchronized (this) {
         link = way;
         if (!cancelled) {
@@ -94,25 +91,24 @@ final class SentCall {
     }
   }
 
-  private TaskRequest request() {
-    Job job = call.job();
+  private Order request() {
     byte[] shared = call.superstep().shared();
-    TaskRequest.Builder request = TaskRequest.newBuilder();
-    for (Slot slot : call.slots) {
-      call.run.bundles.addTo(request, slot.index, slot.isSuspect());
+    int taskBytes = call.run.bundles.encodedBytes(call.slots);
+    TaskRequest.Builder request = heading();
+    if ((long) shared.length + taskBytes > Parcels.INLINE_BYTES) {
+      request.getRestBuilder().setSharedBytes(shared.length).setTaskBytes(taskBytes);
+      return Order.newBuilder().setRequest(request).build();
     }
-    TaskRequest tasks = request.build();
-    if ((long) shared.length + tasks.getSerializedSize() > Parcels.INLINE_BYTES) {
-      rest = tasks;
-      request
-          .clearTasks()
-          .getRestBuilder()
-          .setSharedBytes(shared.length)
-          .setTaskBytes(tasks.getSerializedSize());
-    } else {
-      request.setShared(UnsafeByteOperations.unsafeWrap(shared));
-    }
-    return request
+    return EncodedTasks.order(request.setShared(UnsafeByteOperations.unsafeWrap(shared)), tasks());
+  }
+
+  private byte[] tasks() {
+    return call.run.bundles.encode(call.slots);
+  }
+
+  private TaskRequest.Builder heading() {
+    Job job = call.job();
+    return TaskRequest.newBuilder()
         .setQueryId(job.queryId())
         .setUser(job.user)
         .setUpload(job.locations().upload())
@@ -120,10 +116,10 @@ final class SentCall {
         .setNumber(name.getNumber())
         // A later call shares its tasks with another, and one that lost would spoil its batch.
         .setMergeable(call.first && call.superstep().mergeable())
+        .setTakesPacked(!call.superstep().mergeable())
         .setWatched(call.followsALoss)
         .setBatchNanos(call.batchNanos())
-        .setAgeNanos(System.nanoTime() - job.startNanos() - job.setbackNanos)
-        .build();
+        .setAgeNanos(System.nanoTime() - job.startNanos() - job.setbackNanos);
   }
 
   void receive(TaskResults batch) {
@@ -132,18 +128,15 @@ final class SentCall {
       return;
     }
     if (batch.getWantsRest()) {
-      move(channel -> {
-        Heap.expect(rest.getSerializedSize());
-        dispatcher.parcels.supply(channel, name, call.superstep().shared(), rest.toByteArray());
-      });
+      move(channel -> dispatcher.parcels.supply(channel, name, call.superstep().shared(), tasks()));
     }
-    long bytes = 0;
+    long bytes = batch.getPacked().getOutputs().size();
     for (TaskResults.Result result : batch.getResultsList()) {
       bytes += result.getOutput().size();
       if (result.getParcelBytes() > 0) {
         move(channel -> {
           var whole = dispatcher.parcels.fetch(channel, name, result);
-          deliver(batch.toBuilder().clearResults().addResults(whole).build());
+          deliver(batch.toBuilder().clearPacked().clearResults().addResults(whole).build());
         });
       }
     }

@@ -290,6 +290,9 @@ final class ServedCall {
       }
     });
     try {
+      if (request.getTakesPacked()) {
+        PackedResults.pack(batch);
+      }
       session.send(batch.setNumber(request.getNumber()).build());
       if (batch.getLast()) {
         end();

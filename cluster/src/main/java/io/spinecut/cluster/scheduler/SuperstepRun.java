@@ -71,7 +71,7 @@ public final class SuperstepRun {
     this.startNanos = now;
     this.judgedNanos = now;
     this.relievedNanos = now;
-    this.bundles = new Bundles(superstep.tasks(), job.locations());
+    this.bundles = Bundles.of(superstep.tasks(), job.locations());
     this.slots = new Slot[bundles.count()];
   }
 

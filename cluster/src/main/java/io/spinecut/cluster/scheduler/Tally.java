@@ -43,6 +43,12 @@ final class Tally implements Receiver {
     receiver.accept(task, output);
   }
 
+  @Override
+  public void accept(int task, byte[] outputs, int offset, int length) {
+    counted.set(task);
+    receiver.accept(task, outputs, offset, length);
+  }
+
   /** The output, after the number of other tasks that it stands for and their places. */
   static ByteString label(TaskResults.Result result) {
     ByteBuffer label = ByteBuffer.allocate(Integer.BYTES * (1 + result.getMergedSlotsCount()));

@@ -44,7 +44,7 @@ public final class Driver implements AutoCloseable {
   private final Results whole;
   private final DriverFrame constants;
   private int supersteps;
-  private Reading reading = Reading.NONE;
+  private final Messages.Readings reading = new Messages.Readings();
 
   /** Workers make the same plan from the recipe. Its supersteps follow so many others. */
   public Driver(
@@ -110,7 +110,7 @@ public final class Driver implements AutoCloseable {
 
   /** What their tasks read. */
   public Reading reading() {
-    return reading;
+    return reading.total();
   }
 
   /**
@@ -156,12 +156,12 @@ public final class Driver implements AutoCloseable {
     if (sent.length == 0 && wanted == EVERY_PIECE) {
       return places.plainTasks();
     }
+    var solved = IntStream.of(sent).mapToObj(id -> requireNonNull(boundaries.get(id))).toList();
     return places.tasks(
         wanted,
         (piece, out) -> {
-          for (int id : sent) {
-            Messages.writeBoundary(
-                graph.scan(id), requireNonNull(boundaries.get(id)).get(piece), out);
+          for (int at = 0; at < sent.length; at++) {
+            Messages.writeBoundary(graph.scan(sent[at]), solved.get(at).get(piece), out);
           }
         });
   }
@@ -170,7 +170,7 @@ public final class Driver implements AutoCloseable {
   private final class Solving implements SuperstepExecutor.Receiver {
     private final Pass pass;
     private final IntPredicate wanted;
-    private final List<Superstep.Task> tasks;
+    private final int[] chunks;
     private final boolean mergeable;
     private final BitSet received = new BitSet();
     private final SmallOutputs small;
@@ -183,7 +183,7 @@ public final class Driver implements AutoCloseable {
     Solving(Pass pass, IntPredicate wanted, List<Superstep.Task> tasks) {
       this.pass = pass;
       this.wanted = wanted;
-      this.tasks = tasks;
+      chunks = places.chunksOf(tasks);
       mergeable = pass.isMergeable(graph);
       summaries = new Object[pass.summarized().length][skeleton.size()];
       outcomes = pass.guesses().newOutcomes(skeleton);
@@ -195,19 +195,24 @@ public final class Driver implements AutoCloseable {
 
     @Override
     public void accept(int task, byte[] output) {
+      accept(task, output, 0, output.length);
+    }
+
+    @Override
+    public void accept(int task, byte[] outputs, int offset, int length) {
       if (received.get(task)) {
         throw new IllegalStateException("task " + task + " has two results");
       }
       received.set(task);
-      boolean mergedIntoAnother = mergeable && output.length == 0;
-      if (!mergedIntoAnother && (stage != null || !small.keep(task, output))) {
-        readOutput(task, Wire.reader(output));
+      boolean mergedIntoAnother = mergeable && length == 0;
+      if (!mergedIntoAnother && (stage != null || !small.keep(task, outputs, offset, length))) {
+        readOutput(task, Wire.reader(outputs, offset, length));
       }
     }
 
     private void readOutput(int task, DataInput output) {
       try {
-        read(tasks.get(task).chunk(), output);
+        read(chunks[task], output);
       } catch (IOException e) {
         throw new UncheckedIOException("a task's output is malformed", e);
       }
@@ -227,14 +232,14 @@ public final class Driver implements AutoCloseable {
       for (int id : pass.collected()) {
         results[id] = graph.sink(id).absorb(requireNonNull(results[id]), in);
       }
-      reading = reading.plus(Messages.readReading(in));
+      reading.add(in);
       if (stage != null) {
         exchange.count(in, stage);
       }
     }
 
     void finish() {
-      if (received.cardinality() != tasks.size()) {
+      if (received.cardinality() != chunks.length) {
         throw new IllegalStateException("task " + received.nextClearBit(0) + " has no result");
       }
       small.forEach(this::readOutput);

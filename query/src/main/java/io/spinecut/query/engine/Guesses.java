@@ -187,10 +187,17 @@ final class Guesses {
 
   /**
    * Room for the outcomes of a skeleton's parts: by world, then by scan or sink, then by part. A
-   * part thus costs no array of its own.
+   * part thus costs no array of its own, and worlds that a scan or sink can't tell apart share theirs.
    */
   Object[][][] newOutcomes(Skeleton skeleton) {
-    return new Object[worlds()][scans.length + sinks.length][skeleton.size()];
+    Object[][][] outcomes = new Object[worlds()][scans.length + sinks.length][];
+    for (int world = 0; world < outcomes.length; world++) {
+      for (int at = 0; at < outcomes[world].length; at++) {
+        int same = world & tellingBits(at < scans.length ? scans[at] : sinks[at - scans.length]);
+        outcomes[world][at] = same == world ? new Object[skeleton.size()] : outcomes[same][at];
+      }
+    }
+    return outcomes;
   }
 
   /**
@@ -346,10 +353,10 @@ final class Guesses {
     for (int world = 0; world < outcomes.length; world++) {
       for (int at = 0; at < scans.length + sinks.length; at++) {
         int id = at < scans.length ? scans[at] : sinks[at - scans.length];
-        int same = world & tellingBits(id);
-        if (same != world) {
-          outcomes[world][at][part] = outcomes[same][at][part];
-        } else if (at < scans.length) {
+        if ((world & ~tellingBits(id)) != 0) {
+          continue;
+        }
+        if (at < scans.length) {
           outcomes[world][at][part] = graph.scan(id).read(in);
         } else {
           outcomes[world][at][part] = in.readBoolean() ? graph.sink(id).read(in) : NOTHING;
@@ -372,26 +379,18 @@ final class Guesses {
       Skeleton skeleton, Object[][][] parts, int world, Object[][] summaries, IntConsumer revisit) {
     int size = skeleton.size();
     int[] worlds = new int[size];
-    BigDecimal[][] shifts = new BigDecimal[sinks.length][size];
-    for (BigDecimal[] ofSink : shifts) {
-      Arrays.fill(ofSink, BigDecimal.ZERO);
+    BigDecimal[][] shifts = new BigDecimal[sinks.length][];
+    for (int at = 0; at < sinks.length; at++) {
+      shifts[at] = new BigDecimal[isShifted(sinks[at]) ? size : 0];
+      Arrays.fill(shifts[at], BigDecimal.ZERO);
     }
     for (int at = 0; at < scans.length; at++) {
       int id = scans[at];
       for (int part = 0; part < size; part++) {
         summaries[at][part] = parts[worlds[part]][at][part];
       }
-      List<Boundary<Object>> solved =
-          Solver.solve(skeleton, graph.scan(id), summaries[at], boundary(id, world));
-      for (int part = 0; part < size; part++) {
-        Boundary<Object> boundary = solved.get(part);
-        if (isShifted(id)) {
-          addShift(id, shifting(id).shift(boundary.outside()), shifts, part);
-        } else {
-          worlds[part] |= twoValued(id).outsideBit(boundary.outside()) ? outsideBit[id] : 0;
-          worlds[part] |= twoValued(id).insideBit(boundary.inside()) ? insideBit[id] : 0;
-        }
-      }
+      Solver.Sides sides = isShifted(id) ? addingShifts(id, shifts) : addingBits(id, worlds);
+      Solver.solve(skeleton, graph.scan(id), summaries[at], boundary(id, world), sides);
     }
     Object[] totals = new Object[sinks.length];
     for (int at = 0; at < sinks.length; at++) {
@@ -399,6 +398,7 @@ final class Guesses {
       totals[at] =
           total(
               sinks[at],
+              size,
               part -> part == skeleton.hole() ? NOTHING : parts[worlds[part]][index][part],
               shifts[at],
               revisit);
@@ -406,21 +406,37 @@ final class Guesses {
     return totals;
   }
 
-  private void addShift(int scan, BigDecimal shift, BigDecimal[][] bySink, int part) {
-    for (int at = 0; at < sinks.length; at++) {
-      if (multiplesOf(sinks[at]).get(scan) instanceof BigDecimal times) {
-        bySink[at][part] = NumberTotals.plus(bySink[at][part], shift.multiply(times));
+  private Solver.Sides addingBits(int id, int[] worlds) {
+    TwoValued<Object> scan = twoValued(id);
+    return (part, outside, inside) ->
+        worlds[part] |=
+            (scan.outsideBit(outside) ? outsideBit[id] : 0)
+                | (scan.insideBit(inside) ? insideBit[id] : 0);
+  }
+
+  private Solver.Sides addingShifts(int id, BigDecimal[][] bySink) {
+    Shifting<Object> scan = shifting(id);
+    @Nullable BigDecimal[] times = new BigDecimal[sinks.length];
+    Arrays.setAll(times, at -> multiplesOf(sinks[at]).get(id));
+    return (part, outside, _) -> {
+      BigDecimal shift = scan.shift(outside);
+      for (int at = 0; at < sinks.length; at++) {
+        if (times[at] instanceof BigDecimal factor) {
+          BigDecimal own = factor.equals(BigDecimal.ONE) ? shift : shift.multiply(factor);
+          bySink[at][part] = NumberTotals.plus(bySink[at][part], own);
+        }
       }
-    }
+    };
   }
 
   private Object total(
-      int id, IntFunction<Object> outcomes, BigDecimal[] shifts, IntConsumer revisit) {
+      int id, int parts, IntFunction<Object> outcomes, BigDecimal[] shifts, IntConsumer revisit) {
     record Hope(int part, Object best) {}
     Sink<Object> sink = graph.sink(id);
     List<Hope> hopes = new ArrayList<>();
     Object total = NOTHING;
-    for (int part = 0; part < shifts.length; part++) {
+    boolean shifted = isShifted(id);
+    for (int part = 0; part < parts; part++) {
       Object partial = outcomes.apply(part);
       if (partial instanceof Limit(Object best)) {
         hopes.add(new Hope(part, sink.shift(best, shifts[part])));
@@ -428,7 +444,7 @@ final class Guesses {
         total =
             sink.merge(
                 total == NOTHING ? sink.start() : total,
-                isShifted(id) ? sink.shift(partial, shifts[part]) : partial);
+                shifted ? sink.shift(partial, shifts[part]) : partial);
       }
     }
     if (hopes.isEmpty()) {

@@ -30,8 +30,21 @@ final class Messages {
     Wire.writeLong(out, reading.bytes());
   }
 
-  static Reading readReading(DataInput in) throws IOException {
-    return new Reading(Wire.readLong(in), Wire.readLong(in), Wire.readLong(in));
+  /** Adds up what {@link #writeReading} wrote, with no object for each task. */
+  static final class Readings {
+    private long tiles;
+    private long skippedTiles;
+    private long bytes;
+
+    void add(DataInput in) throws IOException {
+      tiles += Wire.readLong(in);
+      skippedTiles += Wire.readLong(in);
+      bytes += Wire.readLong(in);
+    }
+
+    Reading total() {
+      return new Reading(tiles, skippedTiles, bytes);
+    }
   }
 
   static void writeOrigin(Origin origin, DataOutput out) throws IOException {

@@ -6,8 +6,12 @@ import io.spinecut.query.model.Superstep;
 import io.spinecut.query.physical.Origin;
 import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.Layout;
+import io.spinecut.tree.memory.GrowingBytes;
 import java.io.DataOutput;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -25,12 +29,16 @@ final class Places {
   /** From here on, writing the inputs takes long enough to share among threads. */
   private static final int MANY_PIECES = 20_000;
 
+  /** Their inputs are written by one thread, through one buffer. */
+  private static final int CHUNKS_A_BLOCK = 2_048;
+
   private final int[] firstOfChunk;
   private final int[] pieces;
   private final BitSet atTop = new BitSet();
   private final int[] offsets;
   private final byte[] encoded;
   private final List<Superstep.Task> plainTasks;
+  private final int[] plainChunks;
 
   /** Writes what a pass knows about a piece. */
   @FunctionalInterface
@@ -66,11 +74,16 @@ final class Places {
             offsets[place + 1] = out.size();
           }
         });
-    plainTasks = tasks(_ -> true, (_, _) -> {});
+    plainTasks = new Superstep.Recurring(tasks(_ -> true, (_, _) -> {}));
+    plainChunks = plainTasks.stream().mapToInt(Superstep.Task::chunk).toArray();
   }
 
   static Places of(Layout layout) {
     return KNOWN.get(layout);
+  }
+
+  private int chunks() {
+    return firstOfChunk.length - 1;
   }
 
   /** A chunk's places run from its first up to the next chunk's first. */
@@ -92,13 +105,49 @@ final class Places {
     return plainTasks;
   }
 
+  /** By task. The plain tasks lie all over the old generation, and are slow to visit. */
+  int[] chunksOf(List<Superstep.Task> tasks) {
+    return tasks instanceof Superstep.Recurring
+        ? plainChunks
+        : tasks.stream().mapToInt(Superstep.Task::chunk).toArray();
+  }
+
   /** A task for each chunk that has some of the wanted pieces. */
   List<Superstep.Task> tasks(IntPredicate wanted, Known known) {
-    IntStream chunks = IntStream.range(0, firstOfChunk.length - 1);
-    return (pieces.length < MANY_PIECES ? chunks : chunks.parallel())
-        .filter(chunk -> count(chunk, wanted) > 0)
-        .mapToObj(chunk -> new Superstep.Task(chunk, input(chunk, wanted, known)))
-        .toList();
+    IntStream blocks = IntStream.range(0, Math.ceilDiv(chunks(), CHUNKS_A_BLOCK));
+    List<Superstep.Task> tasks = new ArrayList<>();
+    (pieces.length < MANY_PIECES ? blocks : blocks.parallel())
+        .mapToObj(block -> tasks(block * CHUNKS_A_BLOCK, wanted, known))
+        .toList()
+        .forEach(tasks::addAll);
+    return tasks;
+  }
+
+  private List<Superstep.Task> tasks(int firstChunk, IntPredicate wanted, Known known) {
+    List<Superstep.Task> tasks = new ArrayList<>();
+    GrowingBytes input = new GrowingBytes();
+    DataOutput out = new DataOutputStream(input);
+    int end = Math.min(firstChunk + CHUNKS_A_BLOCK, chunks());
+    try {
+      for (int chunk = firstChunk; chunk < end; chunk++) {
+        int count = count(chunk, wanted);
+        if (count == 0) {
+          continue;
+        }
+        input.reset();
+        Wire.writeLong(out, count);
+        for (int place = first(chunk); place < first(chunk + 1); place++) {
+          if (wanted.test(pieces[place])) {
+            input.write(encoded, offsets[place], offsets[place + 1] - offsets[place]);
+            known.write(pieces[place], out);
+          }
+        }
+        tasks.add(new Superstep.Task(chunk, input.toByteArray()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return tasks;
   }
 
   private int count(int chunk, IntPredicate wanted) {
@@ -107,17 +156,5 @@ final class Places {
       count += wanted.test(pieces[place]) ? 1 : 0;
     }
     return count;
-  }
-
-  private byte[] input(int chunk, IntPredicate wanted, Known known) {
-    return Wire.encode(out -> {
-      Wire.writeLong(out, count(chunk, wanted));
-      for (int place = first(chunk); place < first(chunk + 1); place++) {
-        if (wanted.test(pieces[place])) {
-          out.write(encoded, offsets[place], offsets[place + 1] - offsets[place]);
-          known.write(pieces[place], out);
-        }
-      }
-    });
   }
 }

@@ -29,27 +29,28 @@ final class SmallOutputs {
   }
 
   /** Returns false if the output is too large. */
-  boolean keep(int task, byte[] output) {
-    if (output.length > LARGEST) {
+  boolean keep(int task, byte[] outputs, int offset, int length) {
+    if (length > LARGEST) {
       return false;
     }
-    if (size + 1 + output.length > bytes.length) {
+    if (size + 1 + length > bytes.length) {
       Heap.expect(2L * bytes.length);
       bytes = Arrays.copyOf(bytes, 2 * bytes.length);
     }
     starts[task] = size;
-    bytes[size++] = (byte) output.length;
-    System.arraycopy(output, 0, bytes, size, output.length);
-    size += output.length;
+    bytes[size++] = (byte) length;
+    System.arraycopy(outputs, offset, bytes, size, length);
+    size += length;
     return true;
   }
 
   /** In the order of the tasks. */
   void forEach(Reader reader) {
+    Wire.Cursor cursor = new Wire.Cursor(bytes);
     for (int task = 0; task < starts.length; task++) {
       int start = starts[task];
       if (start > 0) {
-        reader.read(task, Wire.reader(bytes, start + 1, Byte.toUnsignedInt(bytes[start])));
+        reader.read(task, cursor.at(start + 1, Byte.toUnsignedInt(bytes[start])));
       }
     }
   }

@@ -151,19 +151,19 @@ public final class Sweep {
    */
   public void merge(List<byte[]> outputs, DataOutput out) throws IOException {
     Object[] partials = startPartials();
-    Reading reading = Reading.NONE;
+    Messages.Readings readings = new Messages.Readings();
     List<Receipt> receipts = new ArrayList<>();
     for (byte[] output : outputs) {
       DataInput in = Wire.reader(output);
       for (int at = 0; at < partials.length; at++) {
         partials[at] = graph.sink(pass.collected()[at]).absorb(partials[at], in);
       }
-      reading = reading.plus(Messages.readReading(in));
+      readings.add(in);
       if (outboxes.hasReceipts()) {
         receipts.addAll(Receipt.readAll(in));
       }
     }
-    write(partials, reading, out);
+    write(partials, readings.total(), out);
     if (outboxes.hasReceipts()) {
       Receipt.writeAll(receipts, out);
     }

@@ -1,6 +1,8 @@
 package io.spinecut.query.model;
 
+import java.util.AbstractList;
 import java.util.List;
+import java.util.RandomAccess;
 
 /**
  * One round of work on the chunks.
@@ -18,4 +20,23 @@ public record Superstep(int number, byte[] shared, List<Task> tasks, boolean mer
 
   /** The work on the pieces of one chunk. */
   public record Task(int chunk, byte[] input) {}
+
+  /** Tasks that later queries send again as this very list, so what is made of them may be kept. */
+  public static final class Recurring extends AbstractList<Task> implements RandomAccess {
+    private final List<Task> tasks;
+
+    public Recurring(List<Task> tasks) {
+      this.tasks = tasks;
+    }
+
+    @Override
+    public Task get(int index) {
+      return tasks.get(index);
+    }
+
+    @Override
+    public int size() {
+      return tasks.size();
+    }
+  }
 }

@@ -1,6 +1,8 @@
 package io.spinecut.query.model;
 
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.Heap;
+import java.util.Arrays;
 import java.util.List;
 
 /** Runs tasks wherever the chunks are: in this process, or on a cluster's workers. */
@@ -17,6 +19,12 @@ public interface SuperstepExecutor {
   interface Receiver {
     /** {@code task} is an index into the superstep's tasks. */
     void accept(int task, byte[] output);
+
+    /** The same for an output that lies among others, which a receiver may read where it is. */
+    default void accept(int task, byte[] outputs, int offset, int length) {
+      Heap.expect(length);
+      accept(task, Arrays.copyOfRange(outputs, offset, offset + length));
+    }
   }
 
   /**

@@ -23,6 +23,8 @@ public final class Wire {
   /** What a character may take while it is encoded. */
   private static final long UTF8_BYTES = 4;
 
+  private static final int LONG_DIGITS = 18;
+
   private Wire() {}
 
   /** Writes a message. */
@@ -63,11 +65,33 @@ public final class Wire {
     return new DataInputStream(new UnlockedInput(bytes, offset, length));
   }
 
+  /** One reader for the many small messages in an array. */
+  public static final class Cursor {
+    private final UnlockedInput bytes;
+    private final DataInput in;
+
+    public Cursor(byte[] messages) {
+      bytes = new UnlockedInput(messages, 0, 0);
+      in = new DataInputStream(bytes);
+    }
+
+    /** It reads that message until the next call. */
+    public DataInput at(int offset, int length) {
+      bytes.moveTo(offset, length);
+      return in;
+    }
+  }
+
   /** Messages are read a byte at a time, and the parent's lock costs more than the byte. */
   @SuppressWarnings("UnsynchronizedOverridesSynchronized")
   private static final class UnlockedInput extends ByteArrayInputStream {
     UnlockedInput(byte[] bytes, int offset, int length) {
       super(bytes, offset, length);
+    }
+
+    void moveTo(int offset, int length) {
+      pos = offset;
+      count = offset + length;
     }
 
     @Override
@@ -131,7 +155,16 @@ public final class Wire {
 
   public static void writeNumber(DataOutput out, BigDecimal number) throws IOException {
     writeLong(out, number.scale());
-    writeBytes(out, number.unscaledValue().toByteArray());
+    if (number.precision() > LONG_DIGITS) {
+      writeBytes(out, number.unscaledValue().toByteArray());
+      return;
+    }
+    long unscaled = number.scaleByPowerOfTen(number.scale()).longValue();
+    int length = (Long.SIZE - Long.numberOfLeadingZeros(unscaled ^ unscaled >> 63)) / Byte.SIZE + 1;
+    writeLong(out, length);
+    for (int at = length - 1; at >= 0; at--) {
+      out.writeByte((int) (unscaled >> at * Byte.SIZE));
+    }
   }
 
   public static BigDecimal readNumber(DataInput in) throws IOException {

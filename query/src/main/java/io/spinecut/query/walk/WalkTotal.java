@@ -45,6 +45,11 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
   private static final int PORTS = 4;
   private static final int X = Layout.LOOSE;
 
+  // The first byte of a summary.
+  private static final int EMPTY = 0;
+  private static final int HOLE = 1;
+  private static final int OTHER = 2;
+
   /** A board that has grown past this is let go, with all that it has learnt. */
   private static final long MAX_KEPT_BYTES = 32 << 20;
 
@@ -258,6 +263,12 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
 
   @Override
   public void write(Circuit<V> circuit, DataOutput out) throws IOException {
+    // As a rule every part of a walk that only looks for errors is one of these.
+    int kind = circuit.equals(empty) ? EMPTY : circuit.equals(hole) ? HOLE : OTHER;
+    out.writeByte(kind);
+    if (kind != OTHER) {
+      return;
+    }
     for (BitSet exits : circuit.passage().exits()) {
       Wire.writeBytes(out, exits.toByteArray());
     }
@@ -272,6 +283,10 @@ public final class WalkTotal<V> extends Homomorphism<Circuit<V>, Cells<V>> {
 
   @Override
   public Circuit<V> read(DataInput in) throws IOException {
+    int kind = in.readByte();
+    if (kind != OTHER) {
+      return kind == EMPTY ? empty : hole;
+    }
     List<BitSet> exits = new ArrayList<>();
     while (exits.size() < PORTS * signals) {
       exits.add(BitSet.valueOf(Wire.readBytes(in)));
