@@ -107,8 +107,11 @@ A task wrote to address 0 in a warm worker that collected about every 60 ms, und
 |---|---|---|
 | before | 0 of 5 | 81 to 172 ms, when the socket closed |
 | with the last word | 25 of 30 | 24 to 42 ms in 24 of the 30 |
+| and `-XX:OnError=sleep 1`, which keeps the dying process alive | 24 of 25 | 33 to 66 ms in 23 of them |
+| the same in a worker that had run nothing, with no hedging | 20 of 25 | |
 
-The five misses are probably collections: the file appears only after the JVM has printed the crashed frame. We didn't confirm that.
+The misses are probably safepoints and handshakes: the file appears only after the JVM has printed the crashed frame, and cold code loads classes. We didn't confirm that.
+The first version of `LastWordTest` crashed in Java code, and so failed now and then. It now crashes in native code, which holds up no safepoint.
 
 **So the design's invariant still doesn't hold in every case.** A crash that meets a safepoint, and the kernel's killer of processes that take too much memory, look like `kill -9`, and fall back on the rule of two deaths.
 

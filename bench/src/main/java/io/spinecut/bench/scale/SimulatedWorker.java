@@ -107,7 +107,10 @@ final class SimulatedWorker extends Channel {
     public void halfClose() {}
   }
 
-  /** What it needs of a call's tasks. Parsing them whole would charge a worker's cost to this process. */
+  /**
+   * What it needs of a call's tasks. Parsing them whole would charge a worker's cost to this
+   * process.
+   */
   private static final class Tasks {
     int[] slots = new int[128];
     int[] chunks = new int[128];

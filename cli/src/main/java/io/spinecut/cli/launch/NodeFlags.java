@@ -58,6 +58,8 @@ public final class NodeFlags {
     if (role == Role.WORKER) {
       // An idle worker shrinks to this.
       flags.addAll(List.of("-Xms24m", "-XX:NewSize=16m"));
+      // A crashing worker then lives long enough to say which tasks were running.
+      flags.add("-XX:OnError=sleep 1");
     } else {
       flags.add("-Xms64m");
       // One of each kind, so that the node can lower the priority of all that optimize.

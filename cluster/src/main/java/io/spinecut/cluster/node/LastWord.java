@@ -11,6 +11,7 @@ import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,9 +23,9 @@ final class LastWord {
   private static final Logger LOG = LoggerFactory.getLogger(LastWord.class);
 
   /** Time for the word to leave the process. */
-  private static final Duration SENDING = Duration.ofMillis(50);
+  private static final Duration SENDING = Duration.ofSeconds(1);
 
-  private static volatile Runnable word = () -> {};
+  private static volatile @Nullable Runnable word;
 
   private LastWord() {}
 
@@ -38,7 +39,7 @@ final class LastWord {
       Thread.ofPlatform()
           .daemon()
           .name("last-word")
-          .start(() -> await(watch, report.getFileName()));
+          .start(() -> await(watch, report.getFileName(), last));
     } catch (IOException e) {
       LOG.warn("a crash of this JVM will look like a kill: {}", e.toString());
     }
@@ -46,17 +47,19 @@ final class LastWord {
 
   /** For a process that is about to halt. */
   static void say() {
-    word.run();
-    LockSupport.parkNanos(SENDING.toNanos());
+    if (word instanceof Runnable last) {
+      last.run();
+      LockSupport.parkNanos(SENDING.toNanos());
+    }
   }
 
-  private static void await(WatchService watch, Path name) {
+  private static void await(WatchService watch, Path name, Runnable last) {
     try {
       while (true) {
         WatchKey key = watch.take();
         for (var event : key.pollEvents()) {
           if (name.equals(event.context())) {
-            word.run();
+            last.run();
           }
         }
         key.reset();

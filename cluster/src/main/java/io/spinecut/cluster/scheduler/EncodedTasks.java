@@ -49,14 +49,19 @@ final class EncodedTasks {
     out.writeBool(Task.SUSPECT_FIELD_NUMBER, suspect);
   }
 
-  /** The tasks go as a second value of the request's field, which its reader merges with the first. */
+  /**
+   * The tasks go as a second value of the request's field, which its reader merges with the first.
+   */
   static Order order(TaskRequest.Builder request, byte[] tasks) {
     var value =
-        UnknownFieldSet.Field.newBuilder().addLengthDelimited(UnsafeByteOperations.unsafeWrap(tasks));
+        UnknownFieldSet.Field.newBuilder()
+            .addLengthDelimited(UnsafeByteOperations.unsafeWrap(tasks));
     return Order.newBuilder()
         .setRequest(request)
         .setUnknownFields(
-            UnknownFieldSet.newBuilder().addField(Order.REQUEST_FIELD_NUMBER, value.build()).build())
+            UnknownFieldSet.newBuilder()
+                .addField(Order.REQUEST_FIELD_NUMBER, value.build())
+                .build())
         .build();
   }
 }

@@ -13,6 +13,8 @@ import io.spinecut.cluster.security.ClusterSecrets;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.query.model.Superstep;
 import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +52,7 @@ class LastWordTest {
                 "--enable-native-access=ALL-UNNAMED",
                 "-Xmx256m",
                 "-XX:-CreateCoredumpOnCrash",
+                "-XX:OnError=sleep 5",
                 "-cp",
                 System.getProperty("java.class.path"),
                 Doomed.class.getName(),
@@ -114,10 +117,21 @@ class LastWordTest {
       var _ = System.in.read();
     }
 
+    /** A crash in Java code would stall any safepoint, and be heard only if there is none. */
     @SuppressWarnings("restricted")
+    private static void crashInNativeCode() {
+      Linker linker = Linker.nativeLinker();
+      MemorySegment strlen = linker.defaultLookup().findOrThrow("strlen");
+      try {
+        linker.downcallHandle(strlen, FunctionDescriptor.of(JAVA_LONG, JAVA_LONG)).invoke(0L);
+      } catch (Throwable e) {
+        throw new IllegalStateException(e);
+      }
+    }
+
     private static byte[] end(Ending ending) {
       switch (ending) {
-        case SEGMENTATION_FAULT -> MemorySegment.NULL.reinterpret(8).set(JAVA_LONG, 0, 1);
+        case SEGMENTATION_FAULT -> crashInNativeCode();
         case ANOTHER_THREAD_OUT_OF_HEAP ->
             Thread.ofPlatform().start(() -> System.out.println(new long[1 << 30].length));
         case KILL -> Runtime.getRuntime().halt(137);

@@ -187,7 +187,8 @@ final class Guesses {
 
   /**
    * Room for the outcomes of a skeleton's parts: by world, then by scan or sink, then by part. A
-   * part thus costs no array of its own, and worlds that a scan or sink can't tell apart share theirs.
+   * part thus costs no array of its own, and worlds that a scan or sink can't tell apart share
+   * theirs.
    */
   Object[][][] newOutcomes(Skeleton skeleton) {
     Object[][][] outcomes = new Object[worlds()][scans.length + sinks.length][];
@@ -422,7 +423,7 @@ final class Guesses {
       BigDecimal shift = scan.shift(outside);
       for (int at = 0; at < sinks.length; at++) {
         if (times[at] instanceof BigDecimal factor) {
-          BigDecimal own = factor.equals(BigDecimal.ONE) ? shift : shift.multiply(factor);
+          BigDecimal own = factor.compareTo(BigDecimal.ONE) == 0 ? shift : shift.multiply(factor);
           bySink[at][part] = NumberTotals.plus(bySink[at][part], own);
         }
       }

@@ -65,7 +65,11 @@ final class Solver {
   }
 
   private static void descend(
-      Skeleton skeleton, Homomorphism<Object, ?> scan, Object[] summaries, Object top, Sides sides) {
+      Skeleton skeleton,
+      Homomorphism<Object, ?> scan,
+      Object[] summaries,
+      Object top,
+      Sides sides) {
     Object[] contexts = new Object[skeleton.size() + 1];
     contexts[0] = top;
     for (int part = 0; part < skeleton.size(); part++) {
