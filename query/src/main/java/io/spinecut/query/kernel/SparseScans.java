@@ -18,6 +18,7 @@ final class SparseScans {
   private static final int ADVANCE = 8;
 
   private static final int ROWS_PER_SMALL_TREE = 32;
+  private static final int LEAST_LEAP = 16;
   private static final int GAVE_UP = -1;
 
   /**
@@ -108,6 +109,11 @@ final class SparseScans {
   /** Rows are asked for in order, each once. */
   private int openOf(int row) {
     steps += share;
+    // A word opens 64 rows at most, so these lie before the row, and vectors can count them.
+    for (int words = (row - before) >>> 6; words >= LEAST_LEAP; words = (row - before) >>> 6) {
+      before += Bits.count(tokens, word, word + words);
+      word += words;
+    }
     for (; before + Long.bitCount(tokens[word]) <= row; word++) {
       before += Long.bitCount(tokens[word]);
     }
