@@ -261,7 +261,7 @@ final class Warmup implements AutoCloseable {
           }
           if (round == 0) {
             samples.add(makers.get(sample).get());
-            documents.add(ingest(samples.getLast(), course));
+            documents.add(store(samples.getLast()));
             manifests.add(documents.getLast().manifest());
           }
           for (String template : samples.get(sample).queries()) {
@@ -350,9 +350,27 @@ final class Warmup implements AutoCloseable {
     }
   }
 
+  /** Code that was compiled to read chunks on the heap is thrown away at the first mapped one. */
+  private LocalDocument store(WarmupSample sample) {
+    if (course != Course.WORKER) {
+      return ingest(sample, course);
+    }
+    var source = new ByteArrayInputStream(sample.source().getBytes(StandardCharsets.UTF_8));
+    try {
+      return LocalIngest.onDisk(source, options(sample, course), scratch);
+    } catch (IOException | UncheckedIOException diskIsFull) {
+      return ingest(sample, course);
+    } finally {
+      // The files have no names.
+      var _ = scratch.toFile().delete();
+    }
+  }
+
   private static LocalDocument ingest(WarmupSample sample, Course course) {
-    return LocalIngest.inMemory(
-        sample.source(),
-        IngestOptions.of(sample.format()).withChunkBytes(course.chunkBytes).withThreads(1));
+    return LocalIngest.inMemory(sample.source(), options(sample, course));
+  }
+
+  private static IngestOptions options(WarmupSample sample, Course course) {
+    return IngestOptions.of(sample.format()).withChunkBytes(course.chunkBytes).withThreads(1);
   }
 }

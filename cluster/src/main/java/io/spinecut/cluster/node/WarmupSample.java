@@ -30,6 +30,7 @@ record WarmupSample(Format format, String source, List<String> queries) {
         () -> flatJson(records),
         () -> json(elements / 3),
         () -> nestedJson(records),
+        () -> keyedJson(2 * records),
         () -> xmlElements(records / 2),
         () -> xmlAttributes(records / 2));
   }
@@ -59,6 +60,18 @@ record WarmupSample(Format format, String source, List<String> queries) {
         "max(//_[author != 'u%d']/count(ancestor::_))",
         "count(//_[count(.//_) * 100 > %d])",
         "for $t in //threads/_ group by $f := $t/forum return [$f, sum($t/sum(.//score)) + %d]");
+  }
+
+  /** Enough for a chunk in the middle, whose tiles have records as their roots. */
+  private static WarmupSample keyedJson(int records) {
+    return dump(
+        Format.JSONL,
+        new Dump(DumpSchema.ENTITIES, records, 5),
+        "max(/json/_[type = 'lexeme' or links < %d]/links)",
+        "sum(/json/_[editor = 'u1' and modified > '2019']/links) + %d",
+        "/json/_[id = 'Q4%d']/label",
+        "for $e in /json/_[retired != 'r%d'] group by $r := $e/retired return [$r, count($e)]",
+        "count(/json/_[claims/P9/_[amount < %d] or claims/P700])");
   }
 
   private static WarmupSample xmlElements(int records) {

@@ -15,7 +15,7 @@ class WarmupTest {
       assertThat(
               new Warmup(course, dir, () -> {}).exercise(TestIdentity.NODE, rounds -> rounds < 2))
           .isEqualTo(2);
+      assertThat(dir).isEmptyDirectory();
     }
-    assertThat(dir).isEmptyDirectory();
   }
 }
