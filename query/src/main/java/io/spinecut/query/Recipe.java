@@ -48,8 +48,8 @@ record Recipe(Plan plan, byte[] shared) {
       WantedRows rows,
       Arguments arguments) {
     ByteArrayOutputStream answers = new ByteArrayOutputStream();
-    Output output = request.lower(ProfileAnswers.recording(profile, answers), arguments);
-    Plan plan = new Plan(output.withColumns(columns), rows, layout);
+    Profile asked = ProfileAnswers.recording(profile, answers);
+    Plan plan = new Plan(request.lower(asked, arguments).withColumns(columns), rows, asked, layout);
     return new Recipe(
         plan,
         Wire.encode(out -> {
@@ -90,10 +90,10 @@ record Recipe(Plan plan, byte[] shared) {
   }
 
   private static Plan plan(DataInput in, Arguments arguments) throws IOException {
+    Request request = Request.read(in);
+    Profile profile = ProfileAnswers.replaying(Wire.readBytes(in));
     return new Plan(
-        Request.read(in).lower(ProfileAnswers.replaying(Wire.readBytes(in)), arguments),
-        WantedRows.read(in),
-        Shortcuts.read(in));
+        request.lower(profile, arguments), WantedRows.read(in), profile, Shortcuts.read(in));
   }
 
   private static void writeValues(Collection<?> values, DataOutput out) throws IOException {

@@ -2,6 +2,7 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spinecut.query.physical.RankRange;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Reading;
 import io.spinecut.query.model.Superstep;
@@ -29,15 +30,16 @@ import org.jspecify.annotations.Nullable;
  * Runs one plan on one version: sends out each pass, then solves the skeleton with what comes back.
  */
 public final class Driver implements AutoCloseable {
-  @SuppressWarnings("UnnecessaryLambda") // It is recognized by its identity.
-  private static final IntPredicate EVERY_PIECE = _ -> true;
-
   private final Plan plan;
   private final Graph graph;
   private final Skeleton skeleton;
-  private final Crown crown;
+  private final Layout layout;
   private final Places places;
   private final Map<Integer, List<Boundary<Object>>> boundaries = new HashMap<>();
+
+  /** The pieces that overlap each {@link RankRange} whose ranks are known. */
+  private final Map<Integer, BitSet> ranges = new HashMap<>();
+
   private final @Nullable Object[] results;
   private final SuperstepExecutor executor;
   private final Exchange exchange;
@@ -54,7 +56,7 @@ public final class Driver implements AutoCloseable {
     this.plan = plan;
     this.graph = plan.graph();
     this.skeleton = layout.skeleton();
-    this.crown = layout.crown();
+    this.layout = layout;
     this.places = Places.of(layout);
     this.results = new Object[graph.size()];
     this.exchange = new Exchange(graph, results, recipe, executor, this::nextSuperstep);
@@ -65,11 +67,11 @@ public final class Driver implements AutoCloseable {
   public void run() {
     for (int index = 0; index < plan.passes().size(); index++) {
       Pass pass = plan.passes().get(index);
-      IntPredicate wanted = piecesFor(pass);
-      List<Superstep.Task> tasks = tasks(pass, wanted);
-      Solving solving = new Solving(pass, wanted, tasks);
+      Errands errands = new Errands(plan, index, layout, this::isNever, ranges::get);
+      List<Superstep.Task> tasks = tasks(pass, errands);
+      Solving solving = new Solving(pass, errands::concern, tasks);
       if (!tasks.isEmpty()) {
-        SentPass sent = new SentPass(plan, index, tasks, exchange, whole);
+        SentPass sent = new SentPass(plan, index, errands, tasks, exchange, whole);
         solving.stage = sent.hasReceipts() ? sent : null;
         sent.send(executor, solving.mergeable, solving);
       }
@@ -113,57 +115,38 @@ public final class Driver implements AutoCloseable {
     return reading.total();
   }
 
-  /**
-   * A pass that only summarizes goes to the pieces whose summaries some node may see. One whose
-   * sinks earlier results have left without rows goes to none, and one that only reads the root, as
-   * most folds end, to the pieces at the top.
-   */
-  private IntPredicate piecesFor(Pass pass) {
-    if (pass.summarized().length == 0 && pass.guesses().sinks().allMatch(this::isNever)) {
-      if (IntStream.of(pass.collected()).allMatch(this::isNever)) {
-        return _ -> false;
-      }
-      if (IntStream.of(pass.collected()).allMatch(constants::isOnlyAtTop)) {
-        return places::isAtTop;
-      }
-    }
-    if (pass.summarized().length < pass.targets().length) {
-      return EVERY_PIECE;
-    }
-    boolean[] seenFromAbove = new boolean[crown.lineages().size()];
-    boolean seenFromBelow = false;
-    for (int id : pass.summarized()) {
-      Homomorphism<Object, ?> scan = graph.scan(id);
-      if (scan.looksInside() && scan.looksOutside()) {
-        return EVERY_PIECE;
-      }
-      seenFromBelow |= scan.looksOutside();
-      for (int at = 0; scan.looksInside() && at < seenFromAbove.length; at++) {
-        long ancestors = graph.relevance().classesOf(crown.lineages().get(at).labels());
-        seenFromAbove[at] |= (ancestors & graph.relevance().wanted(id)) != 0;
-      }
-    }
-    boolean holes = seenFromBelow;
-    return piece -> seenFromAbove[crown.lineageOf(piece)] || holes && skeleton.hasChildren(piece);
-  }
-
   private boolean isNever(int sink) {
     return constants.isNever(graph.sink(sink));
   }
 
-  private List<Superstep.Task> tasks(Pass pass, IntPredicate wanted) {
+  private List<Superstep.Task> tasks(Pass pass, Errands errands) {
     int[] sent = IntStream.of(pass.known()).filter(id -> !plan.shortcuts().covers(id)).toArray();
-    if (sent.length == 0 && wanted == EVERY_PIECE) {
+    if (sent.length == 0 && errands.areAlike()) {
       return places.plainTasks();
     }
     var solved = IntStream.of(sent).mapToObj(id -> requireNonNull(boundaries.get(id))).toList();
     return places.tasks(
-        wanted,
+        errands::concern,
         (piece, out) -> {
+          errands.write(piece, out);
           for (int at = 0; at < sent.length; at++) {
             Messages.writeBoundary(graph.scan(sent[at]), solved.get(at).get(piece), out);
           }
         });
+  }
+
+  /** Notes which pieces overlap the ranges that a scan ranks, now that it is solved. */
+  private void findRanges(int scan, Object[] summaries) {
+    for (int id = scan + 1; id < graph.size(); id++) {
+      if (graph.operator(id) instanceof RankRange<?> range && graph.id(range.ranks()) == scan) {
+        List<Boundary<Object>> solved = requireNonNull(boundaries.get(scan));
+        BitSet pieces = new BitSet();
+        for (int piece = 0; piece < summaries.length; piece++) {
+          pieces.set(piece, graph.range(id).overlaps(solved.get(piece), summaries[piece]));
+        }
+        ranges.put(id, pieces);
+      }
+    }
   }
 
   /** The driver's half of a pass. Large partial results are merged as they come. */
@@ -258,12 +241,18 @@ public final class Driver implements AutoCloseable {
             constants.isNever(scan)
                 ? Collections.nCopies(skeleton.size(), graph.alone(id))
                 : Solver.solve(skeleton, scan, summaries[at], graph.alone(id)));
+        findRanges(id, summaries[at]);
       }
-      if (wanted == EVERY_PIECE) {
-        pass.guesses().storeResults(skeleton, outcomes, results);
-      } else {
+      if (tasks.isEmpty()) {
         pass.guesses().sinks().forEach(id -> results[id] = graph.sink(id).start());
+        return;
       }
+      for (int piece = 0; !pass.guesses().isEmpty() && piece < skeleton.size(); piece++) {
+        if (!wanted.test(piece)) {
+          pass.guesses().addIdle(skeleton, outcomes, piece, _ -> true);
+        }
+      }
+      pass.guesses().storeResults(skeleton, outcomes, results);
     }
   }
 }

@@ -10,7 +10,6 @@ import java.util.function.IntFunction;
 final class DriverFrame extends TilelessFrame {
   private final IntFunction<Object> results;
   private final long firstGroup;
-  private final Map<Integer, Boolean> onlyAtTop = new HashMap<>();
 
   private DriverFrame(Graph graph, IntFunction<Object> results, int rows, long firstGroup) {
     super(graph, rows);
@@ -45,19 +44,5 @@ final class DriverFrame extends TilelessFrame {
   @Override
   public long firstGroup() {
     return firstGroup;
-  }
-
-  /** Whether an operator is empty on every row but the document node and its children. */
-  boolean isOnlyAtTop(int id) {
-    Boolean known = onlyAtTop.get(id);
-    if (known == null) {
-      Operator<?> operator = graph.operator(id);
-      known =
-          operator.isOnlyAtTop()
-              || isNever(operator)
-              || followsFromInputs(id, input -> !graph.isSink(input) && isOnlyAtTop(input));
-      onlyAtTop.put(id, known);
-    }
-    return known;
   }
 }

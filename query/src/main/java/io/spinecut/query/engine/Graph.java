@@ -1,5 +1,8 @@
 package io.spinecut.query.engine;
 
+import java.util.function.Predicate;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.query.physical.RankRange;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.Homomorphism;
@@ -40,6 +43,7 @@ final class Graph {
   private final Operator<?>[] byId;
   private final OperatorIds index;
   private final Relevance relevance;
+  private final Confines confines;
   private final Guards guards;
   private final Prerequisites prerequisites;
   private final List<@Nullable Boundary<Object>> alone;
@@ -47,7 +51,8 @@ final class Graph {
 
   private final Arguments arguments;
 
-  Graph(List<? extends Operator<?>> roots) {
+  /** {@code mayOccur} tells whether the document may have a node that passes a test. */
+  Graph(List<? extends Operator<?>> roots, Predicate<LabelTest> mayOccur) {
     ids = new IdentityHashMap<>();
     idsByKey = new HashMap<>();
     operators = new ArrayList<>();
@@ -62,7 +67,8 @@ final class Graph {
     }
     farSighted = new AtomicReferenceArray<>(size());
     index = new OperatorIds(ids);
-    relevance = new Relevance(this);
+    relevance = new Relevance(this, mayOccur);
+    confines = new Confines(this);
     guards = new Guards(this);
     prerequisites = new Prerequisites(this);
   }
@@ -79,6 +85,7 @@ final class Graph {
     Arrays.setAll(byId, id -> unbound.byId[id].boundTo(arguments));
     index = unbound.index;
     relevance = unbound.relevance;
+    confines = unbound.confines;
     guards = unbound.guards;
     prerequisites = unbound.prerequisites;
     farSighted = unbound.farSighted;
@@ -170,6 +177,10 @@ final class Graph {
     return relevance;
   }
 
+  Confines confines() {
+    return confines;
+  }
+
   Guards guards() {
     return guards;
   }
@@ -205,6 +216,11 @@ final class Graph {
   @SuppressWarnings("unchecked")
   Sink<Object> sink(int id) {
     return (Sink<Object>) byId[id];
+  }
+
+  @SuppressWarnings("unchecked")
+  RankRange<Object> range(int id) {
+    return (RankRange<Object>) byId[id];
   }
 
   /** All that the inputs of the targets are computed from, going no further than a sink. */

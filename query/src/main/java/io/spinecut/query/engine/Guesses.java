@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import java.util.function.IntPredicate;
 import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.Homomorphism;
@@ -263,11 +264,15 @@ final class Guesses {
    * Adds a tile's outcome in every world that it may be in, with limits if the tile can be visited
    * again.
    */
-  void add(TileFrame frame, Object[][][] outcomes, int part, boolean mayPutOff) {
+  void add(
+      TileFrame frame, Object[][][] outcomes, int part, IntPredicate hasWork, boolean mayPutOff) {
     int relevant = frame.tile().hole() < 0 ? ~insideBits : -1;
     // Sinks first: they evaluate on all rows at once what a summary would on some of them.
     for (int at = scans.length + sinks.length - 1; at >= 0; at--) {
       int id = at < scans.length ? scans[at] : sinks[at - scans.length];
+      if (!hasWork.test(id)) {
+        continue;
+      }
       int telling = relevant & tellingBits(id);
       for (int world = 0, done = 0; world < outcomes.length; world++) {
         if (!frame.mayBeIn(world) || (done >>> world & 1) != 0) {
@@ -297,6 +302,19 @@ final class Guesses {
       }
     }
     frame.enter(0);
+  }
+
+  /** Adds a part's outcomes for those scans and sinks that have no work on it. */
+  void addIdle(Skeleton skeleton, Object[][][] outcomes, int part, IntPredicate isIdle) {
+    for (int at = 0; at < scans.length + sinks.length; at++) {
+      int id = at < scans.length ? scans[at] : sinks[at - scans.length];
+      if (isIdle.test(id)) {
+        Object outcome = at < scans.length ? Solver.blank(skeleton, graph.scan(id), part) : NOTHING;
+        for (Object[][] world : outcomes) {
+          world[at][part] = outcome;
+        }
+      }
+    }
   }
 
   /** The bits that an outcome depends on. A scan's summary doesn't on its own boundary. */

@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import java.util.LinkedHashMap;
 import io.spinecut.query.exchange.Outboxes;
 import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.model.Reading;
@@ -22,7 +23,8 @@ import java.util.function.IntPredicate;
 
 /**
  * One pass over the tiles of one piece. A scan needs summaries of the tiles only if it crosses
- * their rim, and one that looks one way gets them on the way: see {@link Relay}.
+ * their rim, and only of those that {@link TileWork} lists. One that looks one way gets them on the
+ * way: see {@link Relay}.
  */
 final class PieceSweep {
   private static final int[] NO_TARGETS = {};
@@ -38,7 +40,8 @@ final class PieceSweep {
   private final Origin[] origins;
   private final Relevance.RimClasses rim;
   private final TileFrame frame;
-  private final Map<Integer, Object[]> kept;
+  private final TileWork work;
+  private final Map<Integer, Summaries> kept;
   private final BooleanSupplier cancelled;
 
   /** The guessed worlds that a part's children may be in: by part plus one, with the top at 0. */
@@ -49,6 +52,11 @@ final class PieceSweep {
 
   private Reading reading = Reading.NONE;
 
+  /** A scan that may need more summaries than it has, and the piece's boundary for it. */
+  private record Unsettled(Summaries had, Boundary<Object> boundary) {}
+
+  private final Map<Integer, Unsettled> unsettled = new LinkedHashMap<>();
+
   /** The scans that the next visit of the tiles settles. They all go the same way. */
   private final List<Relay> relays = new ArrayList<>();
 
@@ -58,8 +66,9 @@ final class PieceSweep {
       Pass pass,
       Piece piece,
       Origin origin,
+      byte[] errands,
       TileFrame frame,
-      Map<Integer, Object[]> kept,
+      Map<Integer, Summaries> kept,
       BooleanSupplier cancelled) {
     this.plan = plan;
     this.pass = pass;
@@ -69,6 +78,7 @@ final class PieceSweep {
     this.origins = Solver.origins(skeleton, origin);
     this.rim = graph.relevance().classesOf(piece.rim());
     this.frame = frame;
+    this.work = new TileWork(graph, pass, skeleton, origins, errands);
     this.kept = kept;
     this.cancelled = cancelled;
     this.worlds = new int[skeleton.size() + 1];
@@ -79,7 +89,7 @@ final class PieceSweep {
         piece.rim(), origin.start(), hole.start() + (skeleton.hole() < 0 ? 0 : origin.skipped()));
   }
 
-  /** Turns the piece's boundary for a scan into one for each tile. Inputs must come first. */
+  /** Takes the piece's boundary for a scan. Inputs must come first. */
   void learn(int id, Boundary<Object> boundary) {
     Homomorphism<Object, ?> scan = graph.scan(id);
     boolean oneWay = scan.looksInside() != scan.looksOutside();
@@ -87,28 +97,80 @@ final class PieceSweep {
     if (oneWay && skeleton.hole() < 0 && isFlat() || !crosses && boundary == graph.alone(id)) {
       frame.learnForAll(id, boundary);
       if (!oneWay) {
-        frame.learnSummaries(id, blanks(scan));
+        frame.learnSummaries(id, Summaries.blank(skeleton, scan).byPart());
       }
       return;
     }
-    Object[] known = crosses ? kept.get(id) : blanks(scan);
-    if (known == null && oneWay) {
-      Relay relay = Relay.of(id, scan, skeleton, boundary);
+    Summaries had =
+        crosses && kept.get(id) instanceof Summaries some ? some : Summaries.blank(skeleton, scan);
+    if (!crosses || had.cover(work.seenByAll(id))) {
+      solve(id, had.byPart(), boundary);
+    } else {
+      unsettled.put(id, new Unsettled(had, boundary));
+    }
+  }
+
+  /** Turns the piece's boundary for a scan into one for each tile. */
+  private void solve(int id, Object[] summaries, Boundary<Object> boundary) {
+    frame.learnSummaries(id, summaries);
+    var solved = new Lazy<>(() -> Solver.solve(skeleton, graph.scan(id), summaries, boundary));
+    frame.learn(id, part -> solved.get().get(part));
+  }
+
+  /** Finds out which tiles have work, and gives those the boundaries that they still lack. */
+  private void prepare() {
+    if (unsettled.isEmpty() && Arrays.stream(pass.targets()).noneMatch(graph::isScan)) {
+      return;
+    }
+    if (!isFlat() && (!unsettled.isEmpty() || !pass.guesses().isEmpty())) {
+      spareIdleTiles();
+    }
+    work.findScans(id -> unsettled.get(id) instanceof Unsettled scan ? scan.had.made() : null);
+    unsettled.forEach((id, scan) -> settle(id, scan.had, scan.boundary));
+  }
+
+  /** A look-up has work on few tiles, and the others need no boundary. */
+  private void spareIdleTiles() {
+    int[] sinks = Arrays.stream(pass.targets()).filter(graph::isSink).toArray();
+    // What is kept differs from run to run, and must not change a guessed scan's summary.
+    long askable =
+        graph
+            .prerequisites()
+            .askable(id ->
+                pass.guesses().isEmpty() ? !unsettled.containsKey(id) : frame.isAlone(id));
+    work.spare(
+        sinks,
+        part -> {
+          Tile tile = show(part);
+          for (int sink : sinks) {
+            if (work.of(sink).get(part)
+                && !frame.isNever(graph.sink(sink))
+                && !frame.lacksPrerequisite(sink, askable)) {
+              return false;
+            }
+          }
+          reading = reading.plus(Reading.ofTile(tile.bytesRead()));
+          return true;
+        });
+  }
+
+  private void settle(int id, Summaries had, Boundary<Object> boundary) {
+    Homomorphism<Object, ?> scan = graph.scan(id);
+    if (work.of(id).isEmpty()) {
+      solve(id, had.byPart(), boundary);
+    } else if (scan.looksInside() != scan.looksOutside()) {
+      Relay relay = Relay.of(id, scan, skeleton, boundary, had);
       if (!relays.isEmpty() && relays.getFirst().rises() != relay.rises()) {
-        forEachTile(NO_TARGETS, _ -> false, _ -> {});
+        forEachTile(NO_TARGETS, _ -> {});
       }
       relays.add(relay);
       frame.learn(id, relay::boundary);
-      return;
+    } else {
+      Object[] summaries = had.byPart().clone();
+      forEachTile(new int[] {id}, part -> summaries[part] = scan.summarize(frame));
+      kept.put(id, had.with(work.of(id), summaries));
+      solve(id, summaries, boundary);
     }
-    Object[] summaries = known != null ? known : new Object[skeleton.size()];
-    if (known == null) {
-      forEachTile(new int[] {id}, _ -> true, part -> summaries[part] = scan.summarize(frame));
-      kept.put(id, summaries);
-    }
-    frame.learnSummaries(id, summaries);
-    var solved = new Lazy<>(() -> Solver.solve(skeleton, scan, summaries, boundary));
-    frame.learn(id, part -> solved.get().get(part));
   }
 
   private boolean isFlat() {
@@ -120,55 +182,75 @@ final class PieceSweep {
     return true;
   }
 
-  private Object[] blanks(Homomorphism<Object, ?> scan) {
-    Object[] blanks = new Object[skeleton.size()];
-    Arrays.setAll(blanks, part -> Solver.blank(skeleton, scan, part));
-    return blanks;
-  }
-
   void run(Object[] partials, Outboxes.Outbox outbox, DataOutput out) throws IOException {
+    prepare();
     int[] summarized = pass.summarized();
     Guesses guesses = pass.guesses();
-    Object[][] summaries = new Object[summarized.length][];
-    Arrays.setAll(summaries, at -> blanks(graph.scan(summarized[at])));
+    Object[][] summaries = new Object[summarized.length][skeleton.size()];
     Object[][][] outcomes = guesses.newOutcomes(skeleton);
-    IntPredicate wanted = pass.looksOnlyAtRoots(graph) ? this::isTopmost : _ -> true;
     forEachTile(
         pass.targets(),
-        wanted,
         part -> {
           for (int at = 0; at < partials.length; at++) {
             int id = pass.collected()[at];
-            partials[at] = outbox.trim(id, graph.sink(id), frame.collect(id, partials[at]));
+            if (work.of(id).get(part)) {
+              partials[at] = outbox.trim(id, graph.sink(id), frame.collect(id, partials[at]));
+            }
           }
           for (int at = 0; at < summarized.length; at++) {
-            summaries[at][part] = graph.scan(summarized[at]).summarize(frame);
+            if (work.of(summarized[at]).get(part)) {
+              summaries[at][part] = graph.scan(summarized[at]).summarize(frame);
+              work.noteSummary(summarized[at], part, summaries[at][part]);
+            }
           }
-          guesses.add(frame, outcomes, part, /* mayPutOff= */ skeleton.size() > 1);
-          if (skeleton.hasChildren(part) && guesses.worlds() > 1) {
-            worlds[part + 1] = guesses.worldsBelow(outcomes, part, worldsOf(part));
-          }
-          if (skeleton.parent(part) >= 0 && guesses.worlds() > 1) {
-            worldsByChildren[skeleton.parent(part) + 1] &=
-                guesses.worldsAbove(outcomes, part, worldsOf(part));
-          }
+          guess(outcomes, part);
         });
     for (int at = 0; at < summarized.length; at++) {
-      Homomorphism<Object, ?> scan = graph.scan(summarized[at]);
-      scan.write(Solver.compose(skeleton, scan, summaries[at]), out);
-      if (!pass.looksOnlyAtRoots(graph)) {
-        kept.put(summarized[at], summaries[at]);
+      write(summarized[at], summaries[at], out);
+    }
+    for (int part = 0; !guesses.isEmpty() && part < skeleton.size(); part++) {
+      if (!work.hasAny(part, pass.targets())) {
+        guesses.addIdle(skeleton, outcomes, part, _ -> true);
       }
     }
     guesses.write(
         skeleton,
         outcomes,
         part -> {
-          Tile tile = open(part, pass.targets());
-          guesses.add(frame, outcomes, part, /* mayPutOff= */ false);
+          Tile tile = open(part, work.on(part, pass.targets()));
+          guesses.add(frame, outcomes, part, id -> work.of(id).get(part), /* mayPutOff= */ false);
           reading = reading.plus(Reading.ofTile(tile.bytesRead()));
         },
         out);
+  }
+
+  private void guess(Object[][][] outcomes, int part) {
+    Guesses guesses = pass.guesses();
+    if (guesses.isEmpty()) {
+      return;
+    }
+    IntPredicate hasWork = id -> work.of(id).get(part);
+    guesses.add(frame, outcomes, part, hasWork, /* mayPutOff= */ skeleton.size() > 1);
+    guesses.addIdle(skeleton, outcomes, part, hasWork.negate());
+    if (skeleton.hasChildren(part) && guesses.worlds() > 1) {
+      worlds[part + 1] = guesses.worldsBelow(outcomes, part, worldsOf(part));
+    }
+    if (skeleton.parent(part) >= 0 && guesses.worlds() > 1) {
+      worldsByChildren[skeleton.parent(part) + 1] &=
+          guesses.worldsAbove(outcomes, part, worldsOf(part));
+    }
+  }
+
+  /** Writes the piece's summary, and keeps its tiles'. Those that it can do without are blank. */
+  private void write(int id, Object[] summaries, DataOutput out) throws IOException {
+    Homomorphism<Object, ?> scan = graph.scan(id);
+    for (int part = 0; part < summaries.length; part++) {
+      if (!work.of(id).get(part)) {
+        summaries[part] = Solver.blank(skeleton, scan, part);
+      }
+    }
+    scan.write(Solver.compose(skeleton, scan, summaries), out);
+    kept.put(id, new Summaries(summaries, work.of(id)));
   }
 
   /** Whether the tiles had best be visited from the piece's end, and can be in any order. */
@@ -181,13 +263,8 @@ final class PieceSweep {
     return worlds[skeleton.parent(part) + 1] & worldsByChildren[part + 1];
   }
 
-  /** Whether a tile's roots are the piece's. */
-  private boolean isTopmost(int part) {
-    return origins[part].depth() == origins[0].depth();
-  }
-
-  /** Does some work, for those targets, on the tiles that want it, and settles the relays. */
-  private void forEachTile(int[] targets, IntPredicate wanted, IntConsumer work) {
+  /** Visits the tiles on which some of the targets have work, and settles the relays. */
+  private void forEachTile(int[] targets, IntConsumer visit) {
     boolean rising = relays.isEmpty() ? pass.guesses().rises() : relays.getFirst().rises();
     int[] relayed = relays.isEmpty() ? NO_TARGETS : relays.stream().mapToInt(Relay::id).toArray();
     int[] both = Arrays.copyOf(relayed, relayed.length + targets.length);
@@ -197,26 +274,29 @@ final class PieceSweep {
     int first = relays.isEmpty() && seeksBest() ? Math.max(0, size - LAST_PARTS) : 0;
     for (int done = 0; done < size; done++) {
       int part = rising ? size - 1 - done : (first + done) % size;
-      boolean isTile = part != skeleton.hole();
-      boolean works = isTile && wanted.test(part);
-      boolean passesOn = isTile && !relays.isEmpty() && relays.getFirst().needsSummary(part);
-      Tile tile =
-          works || passesOn ? open(part, !passesOn ? targets : works ? both : relayed) : null;
-      if (works) {
-        work.accept(part);
+      int[] busy = work.on(part, both);
+      Tile tile = busy.length > 0 ? open(part, busy) : null;
+      if (work.hasAny(part, targets)) {
+        visit.accept(part);
       }
       for (Relay relay : relays) {
-        Homomorphism<Object, ?> scan = graph.scan(relay.id());
-        boolean matters = passesOn && !relay.isSaturated(part);
-        relay.add(part, matters ? scan.summarize(frame) : Solver.blank(skeleton, scan, part));
+        boolean matters = work.of(relay.id()).get(part) && !relay.isSaturated(part);
+        relay.add(part, matters ? graph.scan(relay.id()).summarize(frame) : relay.had(part));
       }
       reading = tile == null ? reading : reading.plus(Reading.ofTile(tile.bytesRead()));
     }
-    relays.forEach(relay -> kept.put(relay.id(), relay.summaries()));
+    relays.forEach(relay -> kept.put(relay.id(), relay.summaries(work.of(relay.id()))));
     relays.clear();
   }
 
   private Tile open(int part, int[] targets) {
+    Tile tile = show(part);
+    frame.restrict(worldsOf(part));
+    frame.chooseView(targets);
+    return tile;
+  }
+
+  private Tile show(int part) {
     if (cancelled.getAsBoolean()) {
       throw new SpinecutException(
           SpinecutException.Kind.CANCELLED, "CANCELLED", "the task was cancelled");
@@ -224,8 +304,6 @@ final class PieceSweep {
     Tile tile = piece.tile(part);
     frame.open(
         part, plan.isExpanded() ? tile.expanded() : tile, origins[part], skeleton.extent(part));
-    frame.restrict(worldsOf(part));
-    frame.chooseView(targets);
     return tile;
   }
 

@@ -34,7 +34,8 @@ final class Places {
 
   private final int[] firstOfChunk;
   private final int[] pieces;
-  private final BitSet atTop = new BitSet();
+  private final long[] depths;
+  private final long greatestDepth;
   private final int[] offsets;
   private final byte[] encoded;
   private final List<Superstep.Task> plainTasks;
@@ -61,9 +62,8 @@ final class Places {
       pieces[next[layout.chunkOf(piece)]++] = piece;
     }
     Origin[] origins = Solver.origins(layout.skeleton(), new Origin(0, 0, 0));
-    for (int piece = 0; piece < size; piece++) {
-      atTop.set(piece, origins[piece].depth() <= 1);
-    }
+    depths = Arrays.stream(origins).mapToLong(Origin::depth).toArray();
+    greatestDepth = Arrays.stream(depths).max().orElse(0);
     offsets = new int[size + 1];
     encoded =
         Wire.encode(out -> {
@@ -95,9 +95,13 @@ final class Places {
     return pieces[place];
   }
 
-  /** Whether a piece may have the document node or a child of it. */
-  boolean isAtTop(int piece) {
-    return atTop.get(piece);
+  /** Of a piece's roots. */
+  long depth(int piece) {
+    return depths[piece];
+  }
+
+  long greatestDepth() {
+    return greatestDepth;
   }
 
   /** The tasks of any pass that needs no boundaries, as every first pass does. */

@@ -1,5 +1,8 @@
 package io.spinecut.query.engine;
 
+import java.util.function.Predicate;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.Profile;
 import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.column.Numbers;
@@ -48,19 +51,19 @@ public final class Plan {
 
   /** The plan for a document of any layout. */
   public Plan(Output output, WantedRows page) {
-    this(output, page, _ -> Shortcuts.none());
+    this(output, page, _ -> true, _ -> Shortcuts.none());
   }
 
-  public Plan(Output output, WantedRows page, Layout layout) {
-    this(output, page, graph -> Shortcuts.of(graph, layout));
+  public Plan(Output output, WantedRows page, Profile profile, Layout layout) {
+    this(output, page, profile::mayOccur, graph -> Shortcuts.of(graph, layout));
   }
 
   /** The same plan again, given its {@link #shortcuts}. */
-  public Plan(Output output, WantedRows page, Shortcuts shortcuts) {
-    this(output, page, _ -> shortcuts);
+  public Plan(Output output, WantedRows page, Profile profile, Shortcuts shortcuts) {
+    this(output, page, profile::mayOccur, _ -> shortcuts);
   }
 
-  private Plan(Output output, WantedRows page, Function<Graph, Shortcuts> findShortcuts) {
+  private Plan(Output output, WantedRows page, Predicate<LabelTest> mayOccur, Function<Graph, Shortcuts> findShortcuts) {
     this.output = output;
     this.page = page;
     checks = new ArrayList<>();
@@ -85,7 +88,7 @@ public final class Plan {
       roots.add(part.total);
     }
     spools.forEach(roots::addAll);
-    graph = new Graph(roots);
+    graph = new Graph(roots, mayOccur);
     shortcuts = findShortcuts.apply(graph);
     passes = Schedule.of(graph, shortcuts);
   }

@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import java.util.function.IntPredicate;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
 import java.util.Comparator;
@@ -56,6 +57,19 @@ final class Prerequisites {
   /** The operator of the test with a bit. */
   int test(int bit) {
     return tests[bit];
+  }
+
+  /** The tests that can be asked while only some scans have their boundaries. */
+  long askable(IntPredicate isSettled) {
+    long askable = 0;
+    for (int test : tests) {
+      boolean can = true;
+      for (int id : graph.farSightedBelow(test)) {
+        can &= !isScan[id] || isSettled.test(id);
+      }
+      askable |= can ? bits[test] : 0;
+    }
+    return askable;
   }
 
   /** By operator, the tests that it needs in a piece where some scans see nothing beyond a tile. */

@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import java.util.BitSet;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.tree.Skeleton;
@@ -13,18 +14,20 @@ abstract sealed class Relay {
   final Homomorphism<Object, ?> scan;
   final Skeleton skeleton;
   final Object[] summaries;
+  private final Summaries had;
 
-  private Relay(int id, Homomorphism<Object, ?> scan, Skeleton skeleton) {
+  private Relay(int id, Homomorphism<Object, ?> scan, Skeleton skeleton, Summaries had) {
     this.id = id;
     this.scan = scan;
     this.skeleton = skeleton;
+    this.had = had;
     this.summaries = new Object[skeleton.size()];
   }
 
-  static Relay of(int id, Homomorphism<Object, ?> scan, Skeleton skeleton, Boundary<Object> outer) {
+  static Relay of(int id, Homomorphism<Object, ?> scan, Skeleton skeleton, Boundary<Object> outer, Summaries had) {
     return scan.looksInside()
-        ? new Rising(id, scan, skeleton, outer.inside())
-        : new Falling(id, scan, skeleton, outer.outside());
+        ? new Rising(id, scan, skeleton, outer.inside(), had)
+        : new Falling(id, scan, skeleton, outer.outside(), had);
   }
 
   int id() {
@@ -37,12 +40,14 @@ abstract sealed class Relay {
   }
 
   /** Those that were added, which are good for solving the skeleton but not for composing it. */
-  Object[] summaries() {
-    return summaries;
+  Summaries summaries(BitSet made) {
+    return had.with(made, summaries);
   }
 
-  /** Whether another part sees this one. If not, any summary will do. */
-  abstract boolean needsSummary(int part);
+  /** A part's summary from an earlier pass, or else a blank one. */
+  Object had(int part) {
+    return had.byPart()[part];
+  }
 
   /** Whether the next part passes the same on whatever its rows are. */
   boolean isSaturated(int part) {
@@ -63,14 +68,9 @@ abstract sealed class Relay {
   private static final class Rising extends Relay {
     private final Ascent ascent;
 
-    Rising(int id, Homomorphism<Object, ?> scan, Skeleton skeleton, Object inHole) {
-      super(id, scan, skeleton);
+    Rising(int id, Homomorphism<Object, ?> scan, Skeleton skeleton, Object inHole, Summaries had) {
+      super(id, scan, skeleton, had);
       ascent = new Ascent(skeleton, scan, inHole);
-    }
-
-    @Override
-    boolean needsSummary(int part) {
-      return skeleton.parent(part) >= 0;
     }
 
     @Override
@@ -89,15 +89,10 @@ abstract sealed class Relay {
     /** What is around the parts in a part's hole: by part plus one, with the top level at 0. */
     private final Object[] around;
 
-    Falling(int id, Homomorphism<Object, ?> scan, Skeleton skeleton, Object outside) {
-      super(id, scan, skeleton);
+    Falling(int id, Homomorphism<Object, ?> scan, Skeleton skeleton, Object outside, Summaries had) {
+      super(id, scan, skeleton, had);
       around = new Object[skeleton.size() + 1];
       around[0] = outside;
-    }
-
-    @Override
-    boolean needsSummary(int part) {
-      return skeleton.hasChildren(part);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import java.util.function.Predicate;
 import io.spinecut.query.physical.Crossing;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Parts;
@@ -43,7 +44,7 @@ final class Relevance {
   private final long[] present;
   private final long[] wanted;
 
-  Relevance(Graph graph) {
+  Relevance(Graph graph, Predicate<LabelTest> mayOccur) {
     this.graph = graph;
     supports = new Support[graph.size()];
     guards = new int[graph.size()][];
@@ -51,7 +52,7 @@ final class Relevance {
     wanted = new long[graph.size()];
     for (int id = 0; id < graph.size(); id++) {
       readSupport(id);
-      present[id] = wherePresent(id);
+      present[id] = isNowhere(id, mayOccur) ? 0 : wherePresent(id);
     }
     for (int id = graph.size() - 1; id >= 0; id--) {
       passOnWanted(id);
@@ -77,6 +78,12 @@ final class Relevance {
     guards[id] = deciding.stream().mapToInt(Integer::intValue).toArray();
   }
 
+  private boolean isNowhere(int id, Predicate<LabelTest> mayOccur) {
+    Operator<?> operator = graph.operator(id);
+    return operator.needsNode() instanceof LabelTest test && !mayOccur.test(test)
+        || operator.needsInputInTile() && present[graph.inputs(id).getFirst()] == 0;
+  }
+
   private long wherePresent(int id) {
     int[] inputs = guards[id];
     long all = ALL;
@@ -97,6 +104,9 @@ final class Relevance {
   private void passOnWanted(int id) {
     Operator<?> operator = graph.operator(id);
     wanted[id] = (graph.isSink(id) ? ALL : wanted[id]) & present[id];
+    if (wanted[id] == 0) {
+      return;
+    }
     long needed =
         switch (operator.sight()) {
           case OWN_ROW -> wanted[id];

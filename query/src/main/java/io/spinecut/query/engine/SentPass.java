@@ -18,15 +18,17 @@ import java.util.stream.IntStream;
 final class SentPass implements Spread.Stage {
   private final Pass pass;
   private final int index;
+  private final boolean hasSameErrands;
   private final List<Superstep.Task> tasks;
   private final Exchange exchange;
   private final Results results;
   private final Questioning questioning;
   private int number;
 
-  SentPass(Plan plan, int index, List<Superstep.Task> tasks, Exchange exchange, Results results) {
+  SentPass(Plan plan, int index, Errands errands, List<Superstep.Task> tasks, Exchange exchange, Results results) {
     this.pass = plan.passes().get(index);
     this.index = index;
+    this.hasSameErrands = errands.areAlike();
     this.tasks = tasks;
     this.exchange = exchange;
     this.results = results;
@@ -86,6 +88,7 @@ final class SentPass implements Spread.Stage {
   private byte[] shared(boolean again) {
     return exchange.shared(out -> {
       Wire.writeLong(out, index);
+      out.writeBoolean(hasSameErrands);
       Ticket.write(hasReceipts() ? exchange.ticket(again) : null, out);
       for (int id : pass.results()) {
         results.write(id, questioning, tasks.size(), out);

@@ -30,10 +30,10 @@ public final class Sweep {
    * them. A task that doesn't find them makes them again.
    */
   public static final class TileSummaries {
-    private final Map<Integer, Map<Integer, Object[]>> bySlot = new ConcurrentHashMap<>();
+    private final Map<Integer, Map<Integer, Summaries>> bySlot = new ConcurrentHashMap<>();
 
     /** One piece's, by scan. */
-    private Map<Integer, Object[]> of(int slot) {
+    private Map<Integer, Summaries> of(int slot) {
       return bySlot.computeIfAbsent(slot, _ -> new ConcurrentHashMap<>());
     }
   }
@@ -45,6 +45,9 @@ public final class Sweep {
   private final Outboxes outboxes;
   private final @Nullable Object[] results;
 
+  /** Null if each piece comes with its own. */
+  private final byte @Nullable [] sameErrands;
+
   /** Null unless some of the results stay on other workers. */
   private @Nullable Asking asking;
 
@@ -53,6 +56,7 @@ public final class Sweep {
     this.plan = plan;
     this.graph = plan.graph();
     this.pass = plan.passes().get(pass);
+    this.sameErrands = shared.readBoolean() ? Errands.whole(this.pass) : null;
     Ticket ticket = Ticket.read(shared);
     this.outboxes = new Outboxes(ticket, site);
     this.results = new Object[graph.size()];
@@ -125,6 +129,7 @@ public final class Sweep {
               pass,
               chunk.piece(slot),
               Messages.readOrigin(in),
+              sameErrands != null ? sameErrands : Errands.read(pass, in),
               frame,
               isOnly() ? new HashMap<>() : kept.of(slot),
               cancelled);

@@ -100,6 +100,10 @@ final class TileFrame extends MemoFrame {
     isAlone[scan] = boundary == graph.alone(scan);
   }
 
+  boolean isAlone(int scan) {
+    return isAlone[scan];
+  }
+
   /** Supplies a scan's summary of each tile. */
   void learnSummaries(int scan, Object[] byPart) {
     summaries.put(scan, byPart);
@@ -220,10 +224,15 @@ final class TileFrame extends MemoFrame {
 
   /** Whether one question to the synopsis shows that the tile has nothing for a sink. */
   boolean lacksPrerequisite(int sink) {
+    return lacksPrerequisite(sink, -1);
+  }
+
+  /** The same, with only some of the {@link Prerequisites} to ask. */
+  boolean lacksPrerequisite(int sink, long askable) {
     if (needs == null) {
       needs = graph.prerequisites().of(isAlone);
     }
-    for (long left = needs[sink] & ~met;
+    for (long left = needs[sink] & askable & ~met;
         left != 0 && (needs[sink] & unmet) == 0;
         left &= left - 1) {
       if (isEmptyWhereWanted(graph.prerequisites().test(Long.numberOfTrailingZeros(left)))) {

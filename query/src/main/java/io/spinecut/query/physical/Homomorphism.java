@@ -87,12 +87,19 @@ public abstract class Homomorphism<S, C> extends Operator<C> implements Codec<S>
     return looks != Looks.OUTSIDE;
   }
 
-  /**
-   * Whether it doesn't look outside, and a forest whose hole lies below a root has the same summary
-   * whatever nodes fill it. A piece's summary then needs only its topmost tiles.
-   */
-  public boolean looksOnlyAtRoots() {
+  /** Whether a row sees only its parent, only its children or only siblings. */
+  public boolean looksOneLevel() {
     return false;
+  }
+
+  /** Whether a forest's summary is {@link #blank} if its first input is empty there. */
+  public boolean isBlankWithoutInput() {
+    return false;
+  }
+
+  /** Whether a piece's summary needs only its topmost tiles. */
+  public final boolean looksOnlyAtRoots() {
+    return looksOneLevel() && !looksOutside();
   }
 
   /** Implemented by a homomorphism for which each side of a boundary comes down to one bit. */

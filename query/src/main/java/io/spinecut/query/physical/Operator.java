@@ -1,5 +1,7 @@
 package io.spinecut.query.physical;
 
+import org.jspecify.annotations.Nullable;
+import io.spinecut.tree.LabelTest;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -33,6 +35,9 @@ public abstract class Operator<C> {
     ROWS_ABOVE,
     ANY_ROWS
   }
+
+  /** See {@link #deepest}. */
+  public static final int ANY_DEPTH = Integer.MAX_VALUE;
 
   private final String name;
   private List<Object> parameters;
@@ -189,9 +194,16 @@ public abstract class Operator<C> {
     return false;
   }
 
-  /** Whether it is empty on every row but the document node and its children. */
-  public boolean isOnlyAtTop() {
-    return false;
+  /**
+   * The depth below which it is empty, given that of its first input. The document node is at 0.
+   */
+  public int deepest(int ofFirstInput) {
+    return ANY_DEPTH;
+  }
+
+  /** If it is empty unless the document has an element or attribute that passes a test, that. */
+  public @Nullable LabelTest needsNode() {
+    return null;
   }
 
   /** A mask so cheap that it is worth evaluating just to see whether it is empty. */

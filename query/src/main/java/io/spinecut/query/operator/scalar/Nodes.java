@@ -1,5 +1,7 @@
 package io.spinecut.query.operator.scalar;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.StoredTexts;
@@ -31,6 +33,8 @@ public final class Nodes {
 
   /** The document node's children, which a tile knows by its depth. */
   public static final Operator<long[]> TOP_LEVEL = new TopLevel();
+
+  private static final Set<NodeKind> NAMED_KINDS = Set.of(NodeKind.ELEMENT, NodeKind.ATTRIBUTE);
 
   private Nodes() {}
 
@@ -72,8 +76,13 @@ public final class Nodes {
     }
 
     @Override
-    public boolean isOnlyAtTop() {
-      return equals(DOCUMENT);
+    public int deepest(int ofFirstInput) {
+      return equals(DOCUMENT) ? 0 : ANY_DEPTH;
+    }
+
+    @Override
+    public @Nullable LabelTest needsNode() {
+      return NAMED_KINDS.containsAll(test.kinds()) ? test : null;
     }
 
     @Override
@@ -124,8 +133,8 @@ public final class Nodes {
     }
 
     @Override
-    public boolean isOnlyAtTop() {
-      return true;
+    public int deepest(int ofFirstInput) {
+      return 1;
     }
 
     @Override
@@ -211,6 +220,11 @@ public final class Nodes {
       @Override
       public boolean isRuledOut(Frame frame) {
         return ((StoredTexts) frame.get(values)).column() == null;
+      }
+
+      @Override
+      public LabelTest needsNode() {
+        return LabelTest.named(NodeKind.ATTRIBUTE, name);
       }
     };
   }

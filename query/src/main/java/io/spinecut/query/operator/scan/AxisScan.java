@@ -269,8 +269,18 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
   }
 
   @Override
-  public boolean looksOnlyAtRoots() {
-    return axis == Axis.CHILD;
+  public boolean looksOneLevel() {
+    return oneLevel;
+  }
+
+  @Override
+  public boolean isBlankWithoutInput() {
+    return true;
+  }
+
+  @Override
+  public int deepest(int ofInput) {
+    return monoid.isEverywhere() ? ANY_DEPTH : Scans.deepestSeeing(axis, ofInput);
   }
 
   @Override

@@ -34,6 +34,15 @@ public final class Scans {
         : Logic.or(new AnyMonoid.Scan(axis, marks), new WithinTile(axis, marks));
   }
 
+  /** The depth of the deepest row that can see, on an axis, a row of at most some depth. */
+  static int deepestSeeing(Axis axis, int depth) {
+    return switch (axis) {
+      case PARENT -> depth == Operator.ANY_DEPTH ? depth : depth + 1;
+      case CHILD, DESCENDANT, PRECEDING_SIBLING, FOLLOWING_SIBLING -> depth;
+      case ANCESTOR, BEFORE, AFTER -> Operator.ANY_DEPTH;
+    };
+  }
+
   /** Valid on every row, and 0 where no number is seen. */
   public static Operator<Numbers> sum(Axis axis, Operator<Numbers> numbers) {
     if (numbers == Arithmetic.NONE) {
@@ -76,30 +85,8 @@ public final class Scans {
    */
   public static Operator<long[]> window(Operator<long[]> marks, long from, long to) {
     var ranks = new AxisScan<>(Axis.BEFORE, SumMonoid.SUM, Arithmetic.where(marks, Arithmetic.ONE));
-    Operator<long[]> near =
-        Operator.cheap(
-            Operator.Scope.DOCUMENT,
-            "near window",
-            List.of(from, to),
-            List.of(ranks),
-            frame -> {
-              Boundary<AxisScan.Summary<BigDecimal>> boundary = frame.boundary(ranks);
-              long before = boundary.outside().inward().longValue();
-              long inside = boundary.inside().outward().longValue();
-              Scratch scratch = frame.scratch();
-              // The nodes before the hole are in one range of ranks, and those after it in another.
-              Frame tile = frame.owner() instanceof Frame owner ? owner : frame;
-              AxisScan.Summary<BigDecimal> own = tile.summary(ranks);
-              long first = own.inward().longValue();
-              long all = own.outward().longValue();
-              boolean overlaps =
-                  Math.max(before, from) < Math.min(before + first, to)
-                      || Math.max(before + first + inside, from)
-                          < Math.min(before + inside + all, to);
-              return overlaps ? scratch.all() : scratch.none();
-            });
     return Logic.and(
-        near,
+        new NearWindow(ranks, from, to),
         marks,
         Arithmetic.compare(
             ranks, Relation.GREATER_OR_EQUAL, Arithmetic.constant(BigDecimal.valueOf(from))),

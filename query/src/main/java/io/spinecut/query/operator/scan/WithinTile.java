@@ -108,6 +108,11 @@ class WithinTile extends Filter {
   }
 
   @Override
+  public int deepest(int ofMarks) {
+    return Scans.deepestSeeing(axis, ofMarks);
+  }
+
+  @Override
   public Support support() {
     return axis.looksOutside() ? Support.ANYWHERE : Support.STORED_ROWS;
   }
