@@ -29,9 +29,6 @@ import java.util.function.IntPredicate;
 final class PieceSweep {
   private static final int[] NO_TARGETS = {};
 
-  /** The last tile of a piece is one of so many, since the piece's hole may follow it. */
-  private static final int LAST_PARTS = 2;
-
   private final Plan plan;
   private final Pass pass;
   private final Graph graph;
@@ -253,10 +250,22 @@ final class PieceSweep {
     kept.put(id, new Summaries(summaries, work.of(id)));
   }
 
-  /** Whether the tiles had best be visited from the piece's end, and can be in any order. */
+  /** Whether the tiles had best be visited from the piece's bottom, and can be in any order. */
   private boolean seeksBest() {
     return pass.guesses().isEmpty()
         && Arrays.stream(pass.collected()).anyMatch(id -> graph.sink(id).keepsBest());
+  }
+
+  /**
+   * Down a long path a key often only rises, and the nodes that follow a nested child only get
+   * earlier, so each tile would beat all before it. The deepest part may be the hole, or small.
+   */
+  private int aboveDeepest() {
+    int deepest = 0;
+    for (int part = 0; part < origins.length; part++) {
+      deepest = origins[part].depth() >= origins[deepest].depth() ? part : deepest;
+    }
+    return skeleton.parent(deepest) >= 0 ? skeleton.parent(deepest) : Math.max(0, deepest - 1);
   }
 
   private int worldsOf(int part) {
@@ -269,9 +278,8 @@ final class PieceSweep {
     int[] relayed = relays.isEmpty() ? NO_TARGETS : relays.stream().mapToInt(Relay::id).toArray();
     int[] both = Arrays.copyOf(relayed, relayed.length + targets.length);
     System.arraycopy(targets, 0, both, relayed.length, targets.length);
-    // Down a long path a key often only rises, so that each tile would beat all before it.
     int size = skeleton.size();
-    int first = relays.isEmpty() && seeksBest() ? Math.max(0, size - LAST_PARTS) : 0;
+    int first = relays.isEmpty() && seeksBest() ? aboveDeepest() : 0;
     for (int done = 0; done < size; done++) {
       int part = rising ? size - 1 - done : (first + done) % size;
       int[] busy = work.on(part, both);

@@ -1,5 +1,6 @@
 package io.spinecut.query.operator.sink;
 
+import io.spinecut.query.physical.Origin;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.Datum;
@@ -39,7 +40,17 @@ final class Contenders {
 
   /** Whether every row is later in the document than an entry. */
   boolean areAllLater(Shortlist.Entry last) {
-    return inDocument && frame.origin().start() > last.position();
+    return inDocument && earliest() > last.position();
+  }
+
+  /** A field that follows a nested child comes after all that fills the tile's hole. */
+  private long earliest() {
+    Origin origin = frame.origin();
+    boolean followsHole =
+        frame.owner() instanceof Frame owner
+            && owner.tile().hole() >= 0
+            && frame.tile().fieldsBeforeHole() == 0;
+    return origin.start() + (followsHole ? frame.extent().before() + origin.skipped() : 0);
   }
 
   /** Clears the rows that come after an entry. */
