@@ -167,11 +167,11 @@ public final class TaskRunner {
     Map<Chunk, Sweep.TileSummaries> summaries = prepared.planned.summaries;
     Sweep.TileSummaries kept;
     if (prepared.sweep.isOnly()) {
-      kept = new Sweep.TileSummaries();
+      kept = prepared.sweep.keep(null);
     } else {
       // However long this pass takes, the next must find its summaries.
       var _ = plans.get(prepared.planned.recipe, prepared::planned);
-      kept = summaries.computeIfAbsent(chunk, _ -> new Sweep.TileSummaries());
+      kept = summaries.compute(chunk, (_, left) -> prepared.sweep.keep(left));
     }
     Scratch idle = idleScratch.pollFirst();
     Scratch scratch = idle == null ? new Scratch() : idle;

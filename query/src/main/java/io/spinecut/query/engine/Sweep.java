@@ -32,6 +32,12 @@ public final class Sweep {
   public static final class TileSummaries {
     private final Map<Integer, Map<Integer, Summaries>> bySlot = new ConcurrentHashMap<>();
 
+    private final int firstPass;
+
+    private TileSummaries(int firstPass) {
+      this.firstPass = firstPass;
+    }
+
     /** One piece's, by scan. */
     private Map<Integer, Summaries> of(int slot) {
       return bySlot.computeIfAbsent(slot, _ -> new ConcurrentHashMap<>());
@@ -40,6 +46,7 @@ public final class Sweep {
 
   private final Plan plan;
   private final Graph graph;
+  private final int index;
   private final Pass pass;
   private final byte[] never;
   private final Outboxes outboxes;
@@ -55,6 +62,7 @@ public final class Sweep {
   public Sweep(Plan plan, int pass, @Nullable Site site, DataInput shared) throws IOException {
     this.plan = plan;
     this.graph = plan.graph();
+    this.index = pass;
     this.pass = plan.passes().get(pass);
     this.sameErrands = shared.readBoolean() ? Errands.whole(this.pass) : null;
     Ticket ticket = Ticket.read(shared);
@@ -69,6 +77,14 @@ public final class Sweep {
         results[id] = graph.sink(id).read(shared);
       }
     }
+  }
+
+  /**
+   * What a task on a chunk starts with, given what others left. A last pass may not come to every
+   * chunk, so those may be of an earlier query with the same recipe, which it doesn't build on.
+   */
+  public TileSummaries keep(@Nullable TileSummaries left) {
+    return left != null && left.firstPass < index ? left : new TileSummaries(index);
   }
 
   /** Whether no later pass will want this one's tile summaries. */
@@ -101,7 +117,7 @@ public final class Sweep {
         (own, output) -> {
           TileFrame frame =
               new TileFrame(graph, pass.guesses(), own, scratch, new byte[graph.size()]);
-          run(number, chunk, new TileSummaries(), frame, cancelled, in, output);
+          run(number, chunk, keep(null), frame, cancelled, in, output);
         };
     out.write(asking.run(number, results, cancelled, task));
   }

@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -34,6 +35,7 @@ final class Cut {
   private final IngestOptions options;
   private final LocalDocument document;
   private final SerialExecutor oneThread;
+  private final SerialExecutor otherThread;
 
   Cut(byte[] text, Notation notation, int chunkBytes, TileLimits tiles) {
     options =
@@ -43,6 +45,7 @@ final class Cut {
             .withThreads(1);
     document = LocalIngest.inMemory(text, options);
     oneThread = new SerialExecutor(document.chunks());
+    otherThread = new SerialExecutor(document.chunks());
   }
 
   static Cut of(byte[] text, Notation notation, int chunkBytes) {
@@ -74,7 +77,20 @@ final class Cut {
   Outcome run(Query query, Page page) {
     long seed = Objects.hash(query.text(), toString());
     boolean exchanges = seed % 3 != 0 && MAY_GROUP.matcher(query.text()).find();
-    return run(query, page, exchanges ? flakyWorkers(seed) : this::runMerging);
+    if (exchanges) {
+      return run(query, page, flakyWorkers(seed));
+    }
+    return run(query, page, seed % 4 == 0 ? twoWorkers(seed) : this::runMerging);
+  }
+
+  /** Either may get a task, so it often lacks some tile summaries of the passes before. */
+  private SuperstepExecutor twoWorkers(long seed) {
+    var random = new SplittableRandom(seed);
+    return superstep ->
+        superstep.tasks().stream()
+            .map(task -> new Superstep(superstep.number(), superstep.shared(), List.of(task)))
+            .map(one -> (random.nextBoolean() ? oneThread : otherThread).run(one).getFirst())
+            .toList();
   }
 
   SuperstepExecutor oneThread() {
