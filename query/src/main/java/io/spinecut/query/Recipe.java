@@ -6,7 +6,6 @@ import io.spinecut.query.engine.WantedRows;
 import io.spinecut.query.logical.LiteralSet;
 import io.spinecut.query.lower.DeepStack;
 import io.spinecut.query.physical.Arguments;
-import io.spinecut.query.physical.Output;
 import io.spinecut.query.physical.Wire;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.tree.Layout;
@@ -31,7 +30,7 @@ import java.util.List;
  */
 record Recipe(Plan plan, byte[] shared) {
   /** Rises whenever the same recipe would give another plan, or a task's messages change. */
-  private static final int ENGINE_VERSION = 10;
+  private static final int ENGINE_VERSION = 11;
 
   private static final int NUMBER = 0;
   private static final int STRING = 1;

@@ -51,7 +51,11 @@ final class Demand {
       return all;
     }
     BitSet parts = new BitSet();
-    all.stream().filter(part -> depths.applyAsLong(part) <= deepest).forEach(parts::set);
+    for (int part = 0; deepest >= 0 && part < all.length(); part++) {
+      if (all.get(part) && depths.applyAsLong(part) <= deepest) {
+        parts.set(part);
+      }
+    }
     return parts;
   }
 
@@ -91,6 +95,9 @@ final class Demand {
       BitSet parts = wanted(id);
       if (graph.isScan(id)) {
         parts = either(parts, summarized.of(id, parts));
+      }
+      if (parts.isEmpty()) {
+        continue;
       }
       for (int input : graph.inputs(id)) {
         if (!graph.isSink(input)) {

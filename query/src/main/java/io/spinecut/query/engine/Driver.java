@@ -2,16 +2,15 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spinecut.query.physical.RankRange;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Reading;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.Homomorphism;
+import io.spinecut.query.physical.RankRange;
 import io.spinecut.query.physical.Wire;
 import io.spinecut.results.store.StoredTable;
-import io.spinecut.tree.Crown;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Skeleton;
 import java.io.DataInput;
@@ -243,7 +242,7 @@ public final class Driver implements AutoCloseable {
                 : Solver.solve(skeleton, scan, summaries[at], graph.alone(id)));
         findRanges(id, summaries[at]);
       }
-      if (tasks.isEmpty()) {
+      if (chunks.length == 0) {
         pass.guesses().sinks().forEach(id -> results[id] = graph.sink(id).start());
         return;
       }

@@ -2,8 +2,6 @@ package io.spinecut.query.engine;
 
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Sink;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.IntFunction;
 
 /** A frame whose rows are groups, all of a sink's or one partition's, or a constant's one row. */

@@ -1,11 +1,11 @@
 package io.spinecut.query.engine;
 
-import java.io.DataInput;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.RankRange;
 import io.spinecut.tree.Crown;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Skeleton;
+import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;

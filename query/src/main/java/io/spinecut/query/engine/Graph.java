@@ -1,13 +1,12 @@
 package io.spinecut.query.engine;
 
-import java.util.function.Predicate;
-import io.spinecut.tree.LabelTest;
-import io.spinecut.query.physical.RankRange;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.RankRange;
 import io.spinecut.query.physical.Sink;
+import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The distinct operators that some roots need, numbered so that inputs come first. */

@@ -1,6 +1,5 @@
 package io.spinecut.query.engine;
 
-import java.util.function.IntPredicate;
 import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.Homomorphism;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

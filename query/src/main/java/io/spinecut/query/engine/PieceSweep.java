@@ -1,6 +1,5 @@
 package io.spinecut.query.engine;
 
-import java.util.LinkedHashMap;
 import io.spinecut.query.exchange.Outboxes;
 import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.model.Reading;
@@ -15,6 +14,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -116,10 +116,10 @@ final class PieceSweep {
 
   /** Finds out which tiles have work, and gives those the boundaries that they still lack. */
   private void prepare() {
-    if (unsettled.isEmpty() && Arrays.stream(pass.targets()).noneMatch(graph::isScan)) {
+    if (unsettled.isEmpty() && pass.collected().length == pass.targets().length) {
       return;
     }
-    if (!isFlat() && (!unsettled.isEmpty() || !pass.guesses().isEmpty())) {
+    if (isDeep() && (!unsettled.isEmpty() || !pass.guesses().isEmpty())) {
       spareIdleTiles();
     }
     work.findScans(id -> unsettled.get(id) instanceof Unsettled scan ? scan.had.made() : null);
@@ -133,8 +133,8 @@ final class PieceSweep {
     long askable =
         graph
             .prerequisites()
-            .askable(id ->
-                pass.guesses().isEmpty() ? !unsettled.containsKey(id) : frame.isAlone(id));
+            .askable(
+                id -> pass.guesses().isEmpty() ? !unsettled.containsKey(id) : frame.isAlone(id));
     work.spare(
         sinks,
         part -> {
@@ -168,6 +168,15 @@ final class PieceSweep {
       kept.put(id, had.with(work.of(id), summaries));
       solve(id, summaries, boundary);
     }
+  }
+
+  /** Whether many of its tiles lie above others. If few do, few are summarized anyway. */
+  private boolean isDeep() {
+    int above = 0;
+    for (int part = 0; part < skeleton.size(); part++) {
+      above += skeleton.hasChildren(part) ? 1 : 0;
+    }
+    return 3 * above >= skeleton.size();
   }
 
   private boolean isFlat() {
@@ -284,7 +293,7 @@ final class PieceSweep {
       int part = rising ? size - 1 - done : (first + done) % size;
       int[] busy = work.on(part, both);
       Tile tile = busy.length > 0 ? open(part, busy) : null;
-      if (work.hasAny(part, targets)) {
+      if (tile != null && (relays.isEmpty() || work.hasAny(part, targets))) {
         visit.accept(part);
       }
       for (Relay relay : relays) {

@@ -1,8 +1,5 @@
 package io.spinecut.query.engine;
 
-import java.util.function.Predicate;
-import io.spinecut.tree.LabelTest;
-import io.spinecut.tree.Profile;
 import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.column.Numbers;
@@ -25,13 +22,16 @@ import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Output;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
+import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Layout;
+import io.spinecut.tree.Profile;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled query and a page of its answer, as sinks and the passes that fill them. Immutable. */
@@ -63,7 +63,11 @@ public final class Plan {
     this(output, page, profile::mayOccur, _ -> shortcuts);
   }
 
-  private Plan(Output output, WantedRows page, Predicate<LabelTest> mayOccur, Function<Graph, Shortcuts> findShortcuts) {
+  private Plan(
+      Output output,
+      WantedRows page,
+      Predicate<LabelTest> mayOccur,
+      Function<Graph, Shortcuts> findShortcuts) {
     this.output = output;
     this.page = page;
     checks = new ArrayList<>();

@@ -1,9 +1,9 @@
 package io.spinecut.query.engine;
 
-import java.util.function.IntPredicate;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
 import java.util.Comparator;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**

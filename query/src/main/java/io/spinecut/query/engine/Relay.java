@@ -1,9 +1,9 @@
 package io.spinecut.query.engine;
 
-import java.util.BitSet;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.tree.Skeleton;
+import java.util.BitSet;
 
 /**
  * A scan that looks one way, handed from tile to tile. Visiting them from the bottom up, or from
@@ -24,7 +24,12 @@ abstract sealed class Relay {
     this.summaries = new Object[skeleton.size()];
   }
 
-  static Relay of(int id, Homomorphism<Object, ?> scan, Skeleton skeleton, Boundary<Object> outer, Summaries had) {
+  static Relay of(
+      int id,
+      Homomorphism<Object, ?> scan,
+      Skeleton skeleton,
+      Boundary<Object> outer,
+      Summaries had) {
     return scan.looksInside()
         ? new Rising(id, scan, skeleton, outer.inside(), had)
         : new Falling(id, scan, skeleton, outer.outside(), had);
@@ -89,7 +94,8 @@ abstract sealed class Relay {
     /** What is around the parts in a part's hole: by part plus one, with the top level at 0. */
     private final Object[] around;
 
-    Falling(int id, Homomorphism<Object, ?> scan, Skeleton skeleton, Object outside, Summaries had) {
+    Falling(
+        int id, Homomorphism<Object, ?> scan, Skeleton skeleton, Object outside, Summaries had) {
       super(id, scan, skeleton, had);
       around = new Object[skeleton.size() + 1];
       around[0] = outside;

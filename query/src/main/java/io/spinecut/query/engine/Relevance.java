@@ -1,6 +1,5 @@
 package io.spinecut.query.engine;
 
-import java.util.function.Predicate;
 import io.spinecut.query.physical.Crossing;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Parts;
@@ -12,6 +11,7 @@ import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Rim;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -25,7 +25,13 @@ final class SentPass implements Spread.Stage {
   private final Questioning questioning;
   private int number;
 
-  SentPass(Plan plan, int index, Errands errands, List<Superstep.Task> tasks, Exchange exchange, Results results) {
+  SentPass(
+      Plan plan,
+      int index,
+      Errands errands,
+      List<Superstep.Task> tasks,
+      Exchange exchange,
+      Results results) {
     this.pass = plan.passes().get(index);
     this.index = index;
     this.hasSameErrands = errands.areAlike();

@@ -19,7 +19,9 @@ record Summaries(Object[] byPart, BitSet made) {
   }
 
   boolean cover(BitSet parts) {
-    return parts.stream().allMatch(made::get);
+    BitSet missing = (BitSet) parts.clone();
+    missing.andNot(made);
+    return missing.isEmpty();
   }
 
   /** These and some more, given all of them by part. */

@@ -56,12 +56,20 @@ final class TileWork {
 
   /** Those of some sinks and scans that have work on a tile. */
   int[] on(int part, int[] ids) {
+    int count = 0;
     for (int id : ids) {
-      if (!of(id).get(part)) {
-        return Arrays.stream(ids).filter(it -> of(it).get(part)).toArray();
+      count += of(id).get(part) ? 1 : 0;
+    }
+    if (count == ids.length) {
+      return ids;
+    }
+    int[] busy = new int[count];
+    for (int at = ids.length - 1; count > 0; at--) {
+      if (of(ids[at]).get(part)) {
+        busy[--count] = ids[at];
       }
     }
-    return ids;
+    return busy;
   }
 
   boolean hasAny(int part, int[] ids) {

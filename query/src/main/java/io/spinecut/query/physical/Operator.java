@@ -1,10 +1,10 @@
 package io.spinecut.query.physical;
 
-import org.jspecify.annotations.Nullable;
 import io.spinecut.tree.LabelTest;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A column of type {@code C} as a pure, total function of the document. Two operators of one class

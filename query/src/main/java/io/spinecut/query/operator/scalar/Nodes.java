@@ -1,7 +1,5 @@
 package io.spinecut.query.operator.scalar;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.StoredTexts;
@@ -20,7 +18,9 @@ import io.spinecut.tree.Tile;
 import io.spinecut.tree.bits.Bits;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What is stored about each row. None of these needs a pass of its own. */
 public final class Nodes {

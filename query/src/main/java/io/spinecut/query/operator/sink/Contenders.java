@@ -1,12 +1,12 @@
 package io.spinecut.query.operator.sink;
 
-import io.spinecut.query.physical.Origin;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Origin;
 import io.spinecut.query.physical.Output;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
