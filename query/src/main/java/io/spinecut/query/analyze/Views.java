@@ -166,7 +166,7 @@ public final class Views {
     Labels attributes = test.and(Labels.ATTRIBUTES);
     if (attributes.isEmpty()
         || (attributes.exactName() == null && !profile.mayOccur(attributes.toTest()))) {
-      return Type.NOTHING;
+      return Type.ofRows(attributes);
     }
     expandIf(attributes.exactName() == null);
     return Type.ofColumns(attributes);

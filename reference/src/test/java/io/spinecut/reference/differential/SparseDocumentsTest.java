@@ -22,8 +22,11 @@ class SparseDocumentsTest {
   private static final List<Trial> DOCUMENTS =
       Stream.concat(
               Stream.of("<r/>", "<a><b w='1'>1</b><c>x</c></a>").map(it -> uncut(it, Notation.XML)),
-              Stream.of("1", "'x'", "null", "true", "{}")
-                  .map(it -> "{'a':%1$s,'b':%1$s,'c':%1$s,'k':%1$s,'w':%1$s}".formatted(it))
+              Stream.concat(
+                      Stream.of("1"),
+                      Stream.of("1", "'x'", "null", "true", "{}")
+                          .map(
+                              it -> "{'a':%1$s,'b':%1$s,'c':%1$s,'k':%1$s,'w':%1$s}".formatted(it)))
                   .map(it -> uncut(it.replace('\'', '"'), Notation.JSON)))
           .toList();
 
@@ -47,6 +50,10 @@ class SparseDocumentsTest {
         "/* ! (for $o in distinct-values(a[//a]//a/name()) order by $o return $o)",
         "/* ! ((for $o in distinct-values(b[w = 1]/name()) order by $o return $o) ! position())",
         "//* ! count((for $o in //a order by name($o) return $o) ! position())",
+        "//*/count(text() | .//@*)",
+        "for $n in (for $s in (for $s in //a order by name($s) return $s/ancestor::a[1])"
+            + " order by name($s) return $s/root()) return [name($n)]",
+        "//*/string-join(if (w = 1) then . ! (if (w = 1) then tokenize(k) else name()) else name())",
         "(for $n in /@*/preceding-sibling::* order by name($n) return $n/../b)[1]"
       })
   void aPathThatIsKnownToBeEmptyIsTakenLikeAnyOther(String query) {

@@ -43,6 +43,7 @@ public final class Flattening {
     Flattening run = new Flattening();
     run.add(context, List.of(), value, backward);
     if (run.parts.stream()
+            .filter(part -> !part.rows().wanted().isNone())
             .map(part -> Arrays.asList(part.rows().grouping(), part.rows().focus().parts()))
             .distinct()
             .count()
@@ -73,6 +74,8 @@ public final class Flattening {
                   nodes,
                   Borrowed.node(context, nodes)));
       case Nodes nodes -> add(context, order, new Each(nodes, nodes.each()), backward);
+      case Each each when context.wanted().isNone() && !each.leadsNowhere() ->
+          add(context, order, each.where(Mask.NONE), backward);
       case Each each when single || context.focus().leadsBack(each.over().route()) -> {
         // What lies below rows that are apart is in their order already.
         boolean settled =
