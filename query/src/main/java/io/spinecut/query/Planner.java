@@ -12,11 +12,14 @@ import io.spinecut.query.logical.Program;
 import io.spinecut.query.lower.AnyDocument;
 import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.lower.value.AnswerForm;
+import io.spinecut.query.lower.value.SetPlan;
+import io.spinecut.query.physical.Assumptions;
 import io.spinecut.query.physical.Output;
 import io.spinecut.query.physical.Wire;
 import io.spinecut.query.rewrite.Rewrites;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
+import io.spinecut.tree.error.SpinecutException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,7 @@ final class Planner {
       ByteBuffer rewritten,
       WantedRows rows,
       @Nullable NameSearch search,
+      SetPlan sets,
       boolean general) {}
 
   /** Stands for a layout in keys, which must not keep it in memory. */
@@ -90,7 +94,20 @@ final class Planner {
 
   /** The operators for a document about which nothing is known: the most that the query needs. */
   static Output forAnyDocument(Program plan, Form form) {
-    return Compiler.lower(plan, AnswerForm.EITHER, AnyDocument.AT_ALL, form.arguments());
+    return Compiler.lower(
+        plan, AnswerForm.EITHER, SetPlan.IN_PLACE, AnyDocument.AT_ALL, form.arguments());
+  }
+
+  /** Whether gathering sets by key gives an accepted query another plan, on any document. */
+  static boolean canGatherByKey(Program plan, Form form) {
+    try {
+      Output output =
+          new Assumptions()
+              .during(form.arguments(), () -> Compiler.lowerByKey(plan, form.arguments()));
+      return output != null && new Plan(output, WantedRows.FIRST).size() > 0;
+    } catch (SpinecutException _) {
+      return false;
+    }
   }
 
   Advice advise(Form form, Layout layout) {
@@ -113,6 +130,7 @@ final class Planner {
       Layout layout,
       WantedRows rows,
       @Nullable NameSearch search,
+      SetPlan sets,
       boolean general) {
     List<String> columns = query.columns();
     WantedRows wanted = columns == null ? WantedRows.FIRST : rows;
@@ -122,11 +140,13 @@ final class Planner {
             query.bytes(),
             wanted,
             search,
+            sets,
             general),
         form.arguments(),
         () -> {
           Request request =
-              new Request(query.plan(), AnswerForm.of(columns == null, wanted.whole()), search);
+              new Request(
+                  query.plan(), AnswerForm.of(columns == null, wanted.whole()), sets, search);
           Profile profile = general ? AnyDocument.like(layout.profile()) : layout.profile();
           return Recipe.of(
               request,

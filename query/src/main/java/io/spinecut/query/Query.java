@@ -10,6 +10,8 @@ import io.spinecut.query.engine.WantedRows;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Source;
 import io.spinecut.query.lower.DeepStack;
+import io.spinecut.query.lower.value.ItemSets;
+import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Reading;
@@ -48,6 +50,7 @@ public final class Query {
   private final boolean isDeep;
   private final Form form;
   private final Planner.Accepted accepted;
+  private final SetPlan sets;
 
   private Query(String text, Parameters parameters) {
     this.source = new Source(text);
@@ -55,6 +58,16 @@ public final class Query {
     this.isDeep = DeepStack.isNeededFor(written);
     this.form = DeepStack.run(isDeep, () -> Form.of(written, source));
     this.accepted = DeepStack.run(isDeep, () -> PLANNER.accept(form));
+    this.sets = SetPlan.IN_PLACE;
+  }
+
+  private Query(Query same, SetPlan sets) {
+    this.source = same.source;
+    this.written = same.written;
+    this.isDeep = same.isDeep;
+    this.form = same.form;
+    this.accepted = same.accepted;
+    this.sets = sets;
   }
 
   /** Throws if the query is malformed, past a limit, or can't run in linear time. */
@@ -65,6 +78,14 @@ public final class Query {
   /** The same, with values for its external variables. */
   public static Query parse(String text, Parameters parameters) {
     return new Query(text, parameters);
+  }
+
+  /** The same query as it runs once a set has overflowed, or null if it has no other way to run. */
+  public @Nullable Query gatheringByKey() {
+    return sets == SetPlan.IN_PLACE
+ && DeepStack.run(isDeep, () -> Planner.canGatherByKey(accepted.plan(), form))
+        ? new Query(this, SetPlan.BY_KEY)
+        : null;
   }
 
   public String text() {
@@ -91,24 +112,28 @@ public final class Query {
   /** Throws the query's error, if it has one, or whatever the executor throws. */
   public Result run(Layout layout, Page page, SuperstepExecutor executor) {
     try {
-      return Heap.within(() -> run(layout, page, executor, 0));
+      return Heap.within(() -> run(layout, page, executor, 0, false));
     } catch (SpinecutException e) {
       throw Heap.isFull(e) ? executor.explainFullHeap(e) : e;
     }
   }
 
-  private Result run(Layout layout, Page page, SuperstepExecutor executor, int done) {
-    Prepared prepared = prepare(layout, page, done > 0);
+  private Result run(
+      Layout layout, Page page, SuperstepExecutor executor, int done, boolean general) {
+    Prepared prepared = prepare(layout, page, general);
     try (Driver driver = new Driver(prepared.plan, prepared.recipe, layout, executor, done)) {
       driver.run();
+      if (driver.hasFailed(ItemSets.OVERFLOW::equals) && gatheringByKey() instanceof Query other) {
+        return other.run(layout, page, executor, driver.supersteps(), general);
+      }
       // An error about a text node without a row would name its element, and whether it has a row
       // can depend on the cut.
-      if (driver.hasFailed()
-          && done == 0
+      if (driver.hasFailed(_ -> true)
+          && !general
           && driver.supersteps() > 0
           && accepted.expanded()
           && !prepared.plan.isExpanded()) {
-        return run(layout, page, executor, driver.supersteps());
+        return run(layout, page, executor, driver.supersteps(), true);
       }
       StoredTable table = driver.store();
       Answer answer =
@@ -132,7 +157,8 @@ public final class Query {
     List<Misreading> misreadings =
         advice.misreadings(written, source, form.places(), layout.profile());
     NameSearch search = misreadings.isEmpty() ? null : NameSearch.of(misreadings);
-    Recipe recipe = PLANNER.plan(form, accepted, layout, WantedRows.of(page), search, general);
+    Recipe recipe =
+        PLANNER.plan(form, accepted, layout, WantedRows.of(page), search, sets, general);
     Arguments arguments = form.arguments().with(Advice.verdict(misreadings, source));
     Shelf shelf = givesScalar() ? null : page.shelf();
     return new Prepared(

@@ -6,6 +6,7 @@ import io.spinecut.query.logical.PlanWriter;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.lower.value.AnswerForm;
+import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Output;
 import io.spinecut.tree.Profile;
@@ -21,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param search null if the query can't be misread
  */
-record Request(Program plan, AnswerForm answer, @Nullable NameSearch search) {
+record Request(Program plan, AnswerForm answer, SetPlan sets, @Nullable NameSearch search) {
   Output lower(Profile profile, Arguments arguments) {
-    Output output = Compiler.lower(plan, answer, profile, arguments);
+    Output output = Compiler.lower(plan, answer, sets, profile, arguments);
     if (search == null) {
       return output;
     }
@@ -35,6 +36,7 @@ record Request(Program plan, AnswerForm answer, @Nullable NameSearch search) {
   void write(DataOutput out) throws IOException {
     PlanWriter.write(plan, out, _ -> {});
     out.writeByte(answer.ordinal());
+    out.writeByte(sets.ordinal());
     out.writeBoolean(search != null);
     if (search != null) {
       search.write(out);
@@ -45,6 +47,7 @@ record Request(Program plan, AnswerForm answer, @Nullable NameSearch search) {
     return new Request(
         PlanReader.read(in),
         AnswerForm.values()[in.readByte()],
+        SetPlan.values()[in.readByte()],
         in.readBoolean() ? NameSearch.read(in) : null);
   }
 }

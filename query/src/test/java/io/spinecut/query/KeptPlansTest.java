@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
@@ -59,6 +60,6 @@ class KeptPlansTest {
   private Recipe recipe(String text) {
     Form form = Form.of(Parser.parse(text), new Source(text));
     return planner.plan(
-        form, planner.accept(form), DOCUMENT.manifest(), WantedRows.FIRST, null, false);
+        form, planner.accept(form), DOCUMENT.manifest(), WantedRows.FIRST, null, SetPlan.IN_PLACE, false);
   }
 }

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,9 +90,9 @@ public final class Driver implements AutoCloseable {
     exchange.close();
   }
 
-  /** Once it has run, whether the answer is an error about a node. */
-  public boolean hasFailed() {
-    return plan.fails(constants);
+  /** Once it has run, whether some node has an error with such a code. */
+  public boolean hasFailed(Predicate<String> codes) {
+    return plan.fails(constants, codes);
   }
 
   /** Once it has run, returns the answer or throws the error. */

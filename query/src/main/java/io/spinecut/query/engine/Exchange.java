@@ -301,6 +301,8 @@ final class Exchange implements AutoCloseable {
     long useful = parted.stream().mapToLong(Spread::usefulReducers).sum();
     long bytes = executor().settings().partitionBytes();
     long small = Math.ceilDiv(footprint, Math.clamp(footprint / MANY_PARTITIONS, bytes, 3 * bytes));
+    // A few large sets can't be cut up any further.
+    small = Math.min(small, 4 * parted.stream().mapToLong(Spread::estimate).sum());
     int reducers = executor().reducers();
     long wanted = small > reducers ? Math.ceilDiv(small, reducers) * reducers : small;
     return Math.clamp(Math.max(wanted, Math.min(useful, reducers)), 1, Buckets.COUNT);

@@ -239,8 +239,14 @@ public final class Plan {
     return new Answer.Table(table.columns(), rows, page.offset(), total);
   }
 
-  boolean fails(Frame frame) {
-    return checks.stream().anyMatch(check -> !frame.get(check).entries().isEmpty());
+  boolean fails(Frame frame, Predicate<String> codes) {
+    for (int at = 0; at < checks.size(); at++) {
+      if (codes.test(output.checks().get(at).code())
+          && !frame.get(checks.get(at)).entries().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void raiseEarliestError(Frame frame) {

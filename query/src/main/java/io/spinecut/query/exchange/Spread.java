@@ -132,7 +132,7 @@ public final class Spread {
 
   /** About what they would take in one table. */
   public long footprint() {
-    return groups == 0 ? 0 : estimate() * Math.ceilDiv(footprint, groups);
+    return groups == 0 || kind.grows() ? footprint : estimate() * Math.ceilDiv(footprint, groups);
   }
 
   /** How many reducers its runs would keep busy. */

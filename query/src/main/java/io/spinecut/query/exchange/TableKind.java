@@ -9,4 +9,9 @@ public interface TableKind {
   GroupTable start();
 
   GroupHashes hashes(GroupTable table, long seed);
+
+  /** Whether a merged group may take as much heap as all of its parts did, as a set does. */
+  default boolean grows() {
+    return false;
+  }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A total for each group that is no number, such as a set or the least of some strings. */
@@ -18,16 +19,20 @@ public final class GroupObjects<V> {
 
   private final BinaryOperator<V> combine;
   private final Codec<V> codec;
+  private final ToLongFunction<V> growth;
   private final List<@Nullable V> totals = new ArrayList<>();
+  private long grownBytes;
 
-  public GroupObjects(BinaryOperator<V> combine, Codec<V> codec) {
+  /** A total's growth is the heap that it takes beyond {@link #FOOTPRINT}. */
+  public GroupObjects(BinaryOperator<V> combine, Codec<V> codec, ToLongFunction<V> growth) {
     this.combine = combine;
     this.codec = codec;
+    this.growth = growth;
   }
 
   /** Empty, and for values that are all equal within a group. */
   GroupObjects<V> keepingAny() {
-    return new GroupObjects<>((any, _) -> any, codec);
+    return new GroupObjects<>((any, _) -> any, codec, growth);
   }
 
   /** Null for a group that has none, or is {@linkplain GroupTable#ABSENT absent}. */
@@ -51,7 +56,13 @@ public final class GroupObjects<V> {
       totals.add(null);
     }
     V total = totals.get(group);
-    totals.set(group, total == null ? value : combine.apply(total, value));
+    V next = total == null ? value : combine.apply(total, value);
+    grownBytes += growth.applyAsLong(next) - (total == null ? 0 : growth.applyAsLong(total));
+    totals.set(group, next);
+  }
+
+  long grownBytes() {
+    return grownBytes;
   }
 
   void write(int group, DataOutput out) throws IOException {

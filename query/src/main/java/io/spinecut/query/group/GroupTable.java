@@ -378,7 +378,10 @@ public final class GroupTable {
   /** About how many bytes of heap the table takes. */
   public long footprint() {
     long each = 16L * (keys.length + pairs.length) + (long) Long.BYTES * totals.length;
-    long bytes = (objects == null ? each : each + GroupObjects.FOOTPRINT) * size();
+    long bytes = each * size();
+    if (objects != null) {
+      bytes += (long) GroupObjects.FOOTPRINT * size() + objects.grownBytes();
+    }
     for (KeyIndex key : keys) {
       bytes += key.values().longBytes();
     }

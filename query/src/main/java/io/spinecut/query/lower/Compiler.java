@@ -7,10 +7,12 @@ import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.lower.value.Compilation;
 import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Output;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.error.SpinecutException;
+import org.jspecify.annotations.Nullable;
 
 /** Lowers a logical plan to operators. */
 public final class Compiler {
@@ -22,14 +24,32 @@ public final class Compiler {
    *
    * @throws SpinecutException if the query is past a limit, or can't run in linear time
    */
-  public static Output lower(Program plan, AnswerForm form, Profile profile, Arguments arguments) {
+  public static Output lower(
+      Program plan, AnswerForm form, SetPlan sets, Profile profile, Arguments arguments) {
+    return compile(plan, form, sets, profile, arguments).output;
+  }
+
+  /**
+   * The operators for any document that gather sets by key, or null if the query has no such set.
+   */
+  public static @Nullable Output lowerByKey(Program plan, Arguments arguments) {
+    Lowered lowered =
+        compile(plan, AnswerForm.EITHER, SetPlan.BY_KEY, AnyDocument.AT_ALL, arguments);
+    return lowered.gathersByKey ? lowered.output : null;
+  }
+
+  private record Lowered(Output output, boolean gathersByKey) {}
+
+  private static Lowered compile(
+      Program plan, AnswerForm form, SetPlan sets, Profile profile, Arguments arguments) {
     try {
       return DeepStack.run(
           DeepStack.isNeededFor(plan),
           () ->
               Effort.bounded(() -> {
                 boolean expanded = Views.needsExpanded(plan, profile);
-                return lower(plan, new Compilation(arguments, profile, form, expanded), form);
+                Compilation compilation = new Compilation(arguments, profile, form, sets, expanded);
+                return new Lowered(lower(plan, compilation, form), compilation.gathersByKey());
               }));
     } catch (Refusal refusal) {
       throw refusal.at(arguments.pointAt(plan.body().position()));

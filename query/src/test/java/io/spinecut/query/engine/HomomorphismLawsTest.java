@@ -9,6 +9,7 @@ import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.lower.value.AnswerForm;
+import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.Homomorphism;
@@ -126,7 +127,8 @@ class HomomorphismLawsTest {
   private void check(String query, Profile profile, Piece piece, Set<String> checked) {
     Plan plan =
         new Plan(
-            Compiler.lower(Parser.parse(query), AnswerForm.EITHER, profile, Arguments.NONE),
+            Compiler.lower(
+                Parser.parse(query), AnswerForm.EITHER, SetPlan.IN_PLACE, profile, Arguments.NONE),
             WantedRows.FIRST);
     Graph graph = plan.graph();
     int[] none = {};

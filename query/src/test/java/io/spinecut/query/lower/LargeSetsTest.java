@@ -97,6 +97,42 @@ class LargeSetsTest {
     }
     assertThat(Answers.of("/r/t/(@n = .//a/@k)", document))
         .isEqualTo("false; false; true; false; true");
+    for (String query :
+        List.of(
+            "/r/t/count(distinct-values(.//@k)[. != 'x'])",
+            "/r/t/count(tokenize(string-join(distinct-values(.//@k), ' ')))",
+            "/r/t/(count(tokenize(string-join(.//a/@k, ' '))) idiv 2)",
+            "/r/t/count(for $k in distinct-values(.//@k) order by $k descending return $k)")) {
+      assertThat(Answers.of(query, document)).as(query).isEqualTo("0; 4096; 4097; 3; 9000");
+    }
+    String listed = "for $t in /r/t, $k in distinct-values($t//a/number(@k)) ";
+    assertThat(Answers.of("(" + listed + "return $k)[position() = 8192 to 8196]", document))
+        .isEqualTo("4095; 4096; 0; 1; 2");
+    assertThat(Answers.of("count(" + listed + "group by $k return $k)", document))
+        .isEqualTo("9000");
+    assertThat(Answers.of("/r/t/sum(distinct-values(.//a/number(@k)))", document))
+        .isEqualTo("0; 8386560; 8390656; 3; 40495500");
+  }
+
+  @Test
+  void fieldsOfManyValuesAreComparedAndJoinedByKey() {
+    StringBuilder xml = new StringBuilder("<r>");
+    for (int first : new int[] {5_000, 4_999}) {
+      xml.append("<t>");
+      for (int at = 0; at < 5_000; at++) {
+        xml.append("<a>%d</a><c><b>%d</b></c>".formatted(at, first + at));
+      }
+      xml.append("</t>");
+    }
+    LocalDocument document =
+        LocalIngest.inMemory(xml + "</r>", IngestOptions.of(Format.XML).withChunkBytes(50_000));
+    assertThat(Answers.of("/r/t/(a = .//b)", document)).isEqualTo("false; true");
+    assertThat(Answers.of("//t/substring(string-join(reverse(a), ','), 1, 14)", document))
+        .isEqualTo("4999,4998,4997; 4999,4998,4997");
+    assertThat(
+            Answers.of(
+                "for $a in //a group by $g := 1 return string-length(string-join($a))", document))
+        .isEqualTo("37780");
   }
 
   private static void check(LocalDocument document, String query, boolean fits, long expected) {

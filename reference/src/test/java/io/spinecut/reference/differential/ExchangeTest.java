@@ -7,6 +7,7 @@ import io.spinecut.query.model.Page;
 import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.synthetic.Notation;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,9 +85,28 @@ final class ExchangeTest {
         "for $p in //p group by $a := $p/@by return 6 idiv (count($p) - 2) + xs:integer($a)",
       })
   void givesTheEvaluatorsAnswer(String text) {
-    assertThat(TRIAL.judge(text))
+    check(Query.parse(text));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "for $t in /f/t, $a in distinct-values($t//@by) return [$t/@id, $a]",
+        "for $t in /f/t, $n in distinct-values($t/p/number(@n)) group by $n return [$n, count($t)]",
+        "/f/t/sum(distinct-values(.//p/number(@x)))",
+        "/f/t/string-join(reverse(distinct-values(.//@by)), '|')",
+        "/f/t/string-join(for $a in distinct-values(p/@by) order by $a descending return $a)",
+        "//t/string-join(p/@id, ' ')",
+        "/f/t[p/@n = .//p/@re]/@id",
+        "for $p in //p group by $a := $p/@by return string-join(distinct-values($p/@day), ' ')",
+      })
+  void setsThatAreGatheredByKey(String text) {
+    check(Objects.requireNonNull(Query.parse(text).gatheringByKey()));
+  }
+
+  private static void check(Query query) {
+    assertThat(TRIAL.judge(query.text()))
         .matches(it -> !it.failed() && !it.name().startsWith(Trial.REFUSED));
-    Query query = Query.parse(text);
     Outcome expected = CUT.run(query, Page.FIRST, CUT.oneThread());
     int partitionTasks = 0;
     int repeatedTasks = 0;

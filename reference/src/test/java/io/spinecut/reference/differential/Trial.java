@@ -75,7 +75,13 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
 
   Verdict judge(String text) {
     try {
-      return judge(Query.parse(text));
+      Query query = Query.parse(text);
+      Verdict verdict = judge(query);
+      if (!verdict.failed() && query.gatheringByKey() instanceof Query other) {
+        Verdict byKey = judge(other);
+        return byKey.failed() ? new Verdict("by key, " + byKey.name, byKey.detail) : verdict;
+      }
+      return verdict;
     } catch (SpinecutException refusal) {
       return refusal.kind() == SpinecutException.Kind.INVALID
           ? new Verdict(REFUSED + refusal.code(), show(Outcome.of(refusal)))

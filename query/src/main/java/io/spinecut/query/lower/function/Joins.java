@@ -14,6 +14,7 @@ import io.spinecut.query.lower.value.Flattening;
 import io.spinecut.query.lower.value.Groups;
 import io.spinecut.query.lower.value.ItemSets;
 import io.spinecut.query.lower.value.ItemTypes;
+import io.spinecut.query.lower.value.OwnGroups;
 import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.SortKey;
@@ -41,8 +42,12 @@ import java.util.List;
 final class Joins {
   private final Text separator;
 
-  private Joins(Text separator) {
+  /** The most items of each set. */
+  private final int most;
+
+  private Joins(Text separator, int most) {
     this.separator = separator;
+    this.most = most;
   }
 
   static Value join(Context context, List<Value> arguments) {
@@ -51,7 +56,8 @@ final class Joins {
             ? Text.of("")
             : Atoms.text(Singles.single(context, arguments.getLast()));
     Value atoms = Sequences.atomize(context, arguments.getFirst());
-    return Textual.of(Atoms.text(new Joins(separator).join(context, atoms, false)));
+    return Textual.of(
+        Atoms.text(new Joins(separator, ItemSet.MAX_ITEMS).join(context, atoms, false)));
   }
 
   /** Absent where the sequence is empty. */
@@ -102,6 +108,9 @@ final class Joins {
   private Atom gathered(Context context, Value atoms, boolean backward) {
     ItemSets sets =
         switch (atoms) {
+          case Value own
+              when isOfSmallMembers(own) && context.compilation().choosesToGatherByKey() ->
+              byKey().ofGroups(context, own, backward);
           case Each each -> inOrder(context, each, List.of(SortKey.DOCUMENT_ORDER), backward);
           case Members members -> ofMembers(context, members, backward);
           case Arranged(Each each, Arranged.Kind kind, List<SortKey> keys)
@@ -126,9 +135,38 @@ final class Joins {
   }
 
   private ItemSets inOrder(Context context, Each each, List<SortKey> order, boolean backward) {
+    if (!(OwnGroups.of(context, each) instanceof OwnGroups groups)) {
+      return alongPath(context, each, order, backward);
+    }
+    Atom string = join(groups.rows(), each.body(), backward);
+    return groups.joined(byKey().placed(groups.rows(), order, string, backward));
+  }
+
+  private ItemSets alongPath(Context context, Each each, List<SortKey> order, boolean backward) {
     Context inner = context.enter(each.over());
     return placed(inner, order, join(inner, each.body(), backward), backward)
         .along(each.over().route());
+  }
+
+  /** For sets that no scan carries far. */
+  private Joins byKey() {
+    return new Joins(separator, ItemSet.MAX_ITEMS_BY_KEY);
+  }
+
+  /** Whether it is a group's sequence, to which each member gives a value or its children's. */
+  private static boolean isOfSmallMembers(Value atoms) {
+    Value items = atoms instanceof Arranged arranged ? arranged.items() : atoms;
+    return items instanceof Members members
+        && (Singles.isAtMostOne(members.body())
+            || (members.body() instanceof Each each
+                && each.over().route().isDownByLevels()
+                && Singles.isAtMostOne(each.body())));
+  }
+
+  private ItemSets ofGroups(Context context, Value atoms, boolean backward) {
+    return atoms instanceof Arranged arranged
+        ? distinct(context, arranged.items(), backward)
+        : ofMembers(context, (Members) atoms, backward);
   }
 
   private ItemSets ofParts(Context context, Parted parted, boolean backward) {
@@ -148,7 +186,7 @@ final class Joins {
     Context inner = members.enter(context);
     ItemSets sets =
         !members.followsMembers() && members.body() instanceof Each each
-            ? inOrder(inner, each, members.nodeOrder(), backward)
+            ? alongPath(inner, each, members.nodeOrder(), backward)
             : placed(inner, members.order(), join(inner, members.body(), backward), backward);
     Carried<ItemSet> gather = new Carried<>(sets.union());
     return new ItemSets(
@@ -180,8 +218,8 @@ final class Joins {
     return ItemSets.singletons(present, union(order, backward), values);
   }
 
-  private static ItemSet.Union union(List<SortKey> order, boolean backward) {
+  private ItemSet.Union union(List<SortKey> order, boolean backward) {
     return new ItemSet.Union(
-        SortKey.ordering(backward ? SortKey.reversed(order) : order), order.size() + 1, 0);
+        SortKey.ordering(backward ? SortKey.reversed(order) : order), order.size() + 1, 0, most);
   }
 }

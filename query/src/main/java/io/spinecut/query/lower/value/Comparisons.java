@@ -195,7 +195,9 @@ public final class Comparisons {
       Context rows = part.rows().where(item.present());
       if (relation == Relation.EQUAL) {
         Mask comparable = value instanceof Numeric number ? number.nan().not() : Mask.ALL;
-        holds = holds.or(comparable.and(new Groups(rows, List.of(item)).contain(context, value)));
+        holds =
+            holds.or(
+                comparable.and(new Groups(rows, List.of(item)).contain(context, List.of(value))));
       } else {
         for (boolean greatest : List.of(false, true)) {
           if (relation.holds(greatest ? -1 : 1)) {

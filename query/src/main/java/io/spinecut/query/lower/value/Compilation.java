@@ -42,17 +42,21 @@ public final class Compilation {
   private final Arguments arguments;
   private final Profile profile;
   private final AnswerForm form;
+  private final SetPlan sets;
   private final boolean expanded;
   private final List<Output.Check> checks = new ArrayList<>();
   private boolean lacksRows;
+  private boolean gathersByKey;
   private int position;
   private int expressions;
   private int depth;
 
-  public Compilation(Arguments arguments, Profile profile, AnswerForm form, boolean expanded) {
+  public Compilation(
+      Arguments arguments, Profile profile, AnswerForm form, SetPlan sets, boolean expanded) {
     this.arguments = arguments;
     this.profile = expanded ? new ExpandedProfile(profile) : profile;
     this.form = form;
+    this.sets = sets;
     this.expanded = expanded;
   }
 
@@ -89,6 +93,17 @@ public final class Compilation {
 
   boolean showsWholeValues() {
     return form == AnswerForm.WHOLE_TABLE;
+  }
+
+  /** Decides how to gather a sequence that can be gathered by key. */
+  public boolean choosesToGatherByKey() {
+    gathersByKey |= sets == SetPlan.BY_KEY;
+    return sets == SetPlan.BY_KEY;
+  }
+
+  /** Whether any sequence has been gathered by key. */
+  public boolean gathersByKey() {
+    return gathersByKey;
   }
 
   public boolean isExpanded() {

@@ -48,7 +48,12 @@ public final class DistinctValues {
     Value all = Sequences.atomize(context, value);
     Value atoms = Keys.toTellApart(context, all, !all.isConstant());
     if (!all.isConstant()) {
-      return Singles.isAtMostOne(atoms) ? atoms : new Arranged(atoms, Arranged.Kind.DISTINCT);
+      if (Singles.isAtMostOne(atoms)) {
+        return atoms;
+      }
+      return OwnGroups.ofSingles(context, atoms) instanceof OwnGroups groups
+          ? groups.distinct()
+          : new Arranged(atoms, Arranged.Kind.DISTINCT);
     }
     if (atoms.leadsNowhere() && !context.focus().isSingle()) {
       return atoms;

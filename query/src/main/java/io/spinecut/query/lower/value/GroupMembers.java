@@ -33,7 +33,7 @@ public final class GroupMembers {
         .at(groups.all().operator(), fields(groups.members(), groups.keys()), groups.sink());
   }
 
-  private static <V> Lookup<V> byKey(
+  static <V> Lookup<V> byKey(
       Context rows, List<Atom> keys, Combiner<V> combiner, Operator<Cells<V>> values) {
     return new Lookup<>(
         combiner, fields(rows, keys), Carrying.where(rows.wanted().operator(), values));

@@ -133,8 +133,18 @@ public final class Groups implements Membership {
     return Mask.of(new Grouping(groups.wanted().operator(), liveKeys, List.of()).contains(fields));
   }
 
-  /** The rows of another context on which a value of the one key's type is some group's key. */
-  Mask contain(Context context, Atom value) {
-    return value.present().and(Mask.of(sink.contains(List.of(Fields.key(context, value)))));
+  /** On the members' rows, their group's total of some integers that don't depend on the groups. */
+  Amounts onMembers(NumberCombiner kind, Amounts values) {
+    sink.add(new Grouping.Aggregate(kind, values.operator()));
+    return Amounts.of(
+        sink.totalAt(sink.aggregates().size() - 1, members.wanted().operator(), fields));
+  }
+
+  /**
+   * The rows of another context on which some values, of the keys' types, are some group's keys.
+   */
+  Mask contain(Context context, List<Atom> values) {
+    List<Field> sought = values.stream().map(value -> Fields.key(context, value)).toList();
+    return values.getLast().present().and(Mask.of(sink.contains(sought)));
   }
 }

@@ -13,13 +13,15 @@ import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 
 /**
  * A set of items for each row, gathered along any path. It gives what needs more than one number of
  * a row's own sequence: the least string, or all items in order.
  */
 public record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
+  /** The code of the error when a set is past its limits. */
+  public static final String OVERFLOW = "TOO_MANY_ITEMS";
+
   static final ItemSet.Union DISTINCT = new ItemSet.Union(Ordering.ASCENDING, 1, 0);
 
   static final ItemSet.Union ONE = new ItemSet.Union(Ordering.ASCENDING, 1, 1);
@@ -87,16 +89,17 @@ public record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
 
   /** Fails the query on the live rows whose set is past the limits. */
   public ItemSets checked(Context context, String use, String advice) {
-    refuse(context, Carrying.test("too many", cells, ItemSet::tooLarge), use, advice);
+    refuse(context, Carrying.test("too many", cells, ItemSet::tooLarge), union.most(), use, advice);
     return this;
   }
 
-  static void refuse(Context context, Operator<long[]> tooLarge, String use, String advice) {
+  static void refuse(
+      Context context, Operator<long[]> tooLarge, int most, String use, String advice) {
     context.check(
         Mask.of(tooLarge),
-        "TOO_MANY_ITEMS",
+        OVERFLOW,
         "%s takes at most %d values and %d characters for each node or group: %s"
-            .formatted(use, ItemSet.MAX_ITEMS, ItemSet.MAX_CHARACTERS, advice));
+            .formatted(use, most, ItemSet.MAX_CHARACTERS, advice));
   }
 
   Mask meets(ItemSets other) {
@@ -122,13 +125,6 @@ public record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
 
   /** The last values of each set's items, one after another. */
   public Text concatenated() {
-    return Text.of(
-        Carrying.texts(
-            "concat",
-            cells,
-            set ->
-                set.items().stream()
-                    .map(item -> item.getLast().text())
-                    .collect(Collectors.joining())));
+    return Text.of(Carrying.texts("concat", cells, ItemSet::text));
   }
 }

@@ -30,13 +30,16 @@ public final class OwnOrder {
     if (source instanceof Members members) {
       return sort(members.enter(context), members, rest);
     }
+    Arranged before =
+        source instanceof Arranged arranged && arranged.kind() == Arranged.Kind.SORTED
+            ? arranged
+            : new Arranged(source, Arranged.Kind.SORTED, List.of(SortKey.DOCUMENT_ORDER));
     List<SortKey> keys = new ArrayList<>();
-    if (source.leadsNowhere()) {
-      return Mapping.map(context, source, (rows, item, place) -> rest.at(rows, item, place, keys));
+    if (before.items().leadsNowhere()) {
+      return Mapping.map(context, before.items(), (rows, item, place) -> rest.at(rows, item, place, keys));
     }
-    Each sorted = onNodes(context, source, rest, keys);
-    return new Arranged(
-        sorted, Arranged.Kind.SORTED, SortKey.then(keys, List.of(SortKey.DOCUMENT_ORDER)));
+    Each sorted = onNodes(context, before.items(), rest, keys);
+    return new Arranged(sorted, Arranged.Kind.SORTED, SortKey.then(keys, before.keys()));
   }
 
   private static Value sort(Context all, Members members, Rest rest) {

@@ -143,8 +143,12 @@ final class PathComparisons {
               + " @id = ancestor::a/@id, or a path from the root. Or bring equal values together with"
               + " 'group by'");
     }
-    ValueSets first = values(left);
-    ValueSets second = values(right);
+    if (OwnGroups.ofSingles(context, withoutNan(left)) instanceof OwnGroups own
+        && OwnGroups.ofSingles(context, withoutNan(right)) instanceof OwnGroups others) {
+      return own.meets(others);
+    }
+    ValueSets first = ValueSets.of(context, withoutNan(left));
+    ValueSets second = ValueSets.of(context, withoutNan(right));
     String advice = "compare with one node, as in ancestor::a[1]/@id, or use 'group by'";
     first.checked(context.where(second.present()), "'=' with a path", advice);
     second.checked(context.where(first.present()), "'=' with a path", advice);
@@ -152,14 +156,11 @@ final class PathComparisons {
   }
 
   /** NaN equals nothing, and so is left out. */
-  private ValueSets values(Value atoms) {
-    Value comparable =
-        Mapping.map(
-            context,
-            atoms,
-            (_, item, _) ->
-                item instanceof Numeric number ? number.where(number.nan().not()) : item);
-    return ValueSets.of(context, comparable);
+  private Value withoutNan(Value atoms) {
+    return Mapping.map(
+        context,
+        atoms,
+        (_, item, _) -> item instanceof Numeric number ? number.where(number.nan().not()) : item);
   }
 
   /** Whether a value of the row in hand can be taken to the rows of the items. */

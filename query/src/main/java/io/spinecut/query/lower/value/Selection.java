@@ -39,6 +39,11 @@ public final class Selection {
             Singles.isAtMostOne(body) ? body : select(context.enter(over), body, range, false);
         yield new Each((Nodes) select(context, giving, range, false), own);
       }
+      case Each(Nodes over, Arranged own)
+          when over.isConstant() && own.kind() == Arranged.Kind.SORTED -> {
+        Tables.Flat flat = Tables.onePart(context, value, "a position");
+        yield Tables.window(context, new Table(flat.rows(), flat.order(), flat.item()), range);
+      }
       case Items(List<Value> items, boolean exclusive) when exclusive ->
           new Items(items.stream().map(item -> select(context, item, range, false)).toList(), true);
       case Items(List<Value> items, _) when range.high() == 1 -> {

@@ -3,6 +3,7 @@ package io.spinecut.query.lower.value;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.order.ValueSet;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.physical.Operator;
@@ -20,7 +21,7 @@ record ValueSets(Operator<Cells<ValueSet>> cells) {
 
   /** Fails the query on the live rows whose set is past the limits. */
   ValueSets checked(Context context, String use, String advice) {
-    ItemSets.refuse(context, tooLarge().operator(), use, advice);
+    ItemSets.refuse(context, tooLarge().operator(), ItemSet.MAX_ITEMS, use, advice);
     return this;
   }
 

@@ -25,6 +25,16 @@ public interface Combiner<V> extends Codec<V> {
     return value;
   }
 
+  /** Whether a total can take far more heap than any of its values. */
+  default boolean grows() {
+    return false;
+  }
+
+  /** About how many more bytes of heap it takes than a small value does. */
+  default long growth(V total) {
+    return 0;
+  }
+
   /** Whether a value that comes twice counts once. */
   default boolean isIdempotent() {
     return false;

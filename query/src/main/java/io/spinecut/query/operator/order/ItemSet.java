@@ -1,6 +1,7 @@
 package io.spinecut.query.operator.order;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.Ordering;
@@ -12,7 +13,9 @@ import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.pcollections.TreePSet;
 
 /**
@@ -26,6 +29,11 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
   /** The most items in a set. */
   public static final int MAX_ITEMS = 4_096;
 
+  /**
+   * The same for a set that is joined, and gathered by key alone. It is the limit from the root.
+   */
+  public static final int MAX_ITEMS_BY_KEY = 100_000;
+
   /** The most characters in a set's items. */
   public static final int MAX_CHARACTERS = 256 << 10;
 
@@ -38,8 +46,23 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
    *
    * @param keep how many of the first items to keep, or 0 to keep all while they are within the
    *     limits
+   * @param most the limit on items
    */
-  public record Union(Ordering order, int width, int keep) implements Combiner<ItemSet> {
+  public record Union(Ordering order, int width, int keep, int most) implements Combiner<ItemSet> {
+    public Union(Ordering order, int width, int keep) {
+      this(order, width, keep, MAX_ITEMS);
+    }
+
+    /** The set of one item that has the same {@link #text}. */
+    public ItemSet joined(ItemSet set) {
+      if (set.tooLarge) {
+        return set;
+      }
+      List<Datum> item = new ArrayList<>(set.items.first());
+      item.set(width - 1, new Datum.Plain(Answer.Type.STRING, set.text()));
+      return add(empty(), item);
+    }
+
     /** On each row of the mask, the set of the one item that the fields make. */
     public Operator<Cells<ItemSet>> singletons(Operator<long[]> mask, List<Field> fields) {
       ItemSet empty = empty();
@@ -86,7 +109,7 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
       long characters = set.characters + added;
       Heap.expect(BYTES_PER_ADDITION + 2 * added);
       if (keep == 0) {
-        boolean fits = items.size() <= MAX_ITEMS && characters <= MAX_CHARACTERS;
+        boolean fits = items.size() <= most && characters <= MAX_CHARACTERS;
         return fits ? new ItemSet(items, characters, false) : overflow();
       }
       return items.size() > keep
@@ -97,6 +120,16 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
     /** Only the last value counts: any before it are there to order the items. */
     private static long characters(List<Datum> item) {
       return item.getLast().characters();
+    }
+
+    @Override
+    public boolean grows() {
+      return keep != 1;
+    }
+
+    @Override
+    public long growth(ItemSet set) {
+      return (long) BYTES_PER_ADDITION * Math.max(0, set.items.size() - 1) + set.characters;
     }
 
     @Override
@@ -126,6 +159,11 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
       }
       return set;
     }
+  }
+
+  /** The last values of its items, one after another. */
+  public String text() {
+    return items.stream().map(item -> item.getLast().text()).collect(Collectors.joining());
   }
 
   /** The rows on which two sets have an item in common. */

@@ -123,6 +123,16 @@ public final class ValueSet {
     private static final int LARGE = 32;
 
     @Override
+    public boolean grows() {
+      return true;
+    }
+
+    @Override
+    public long growth(ValueSet set) {
+      return set.tooLarge() ? 0 : Datum.OVERHEAD_BYTES * (set.size() - 1);
+    }
+
+    @Override
     @SuppressWarnings("ReferenceEquality") // It only saves work.
     public ValueSet combine(ValueSet left, ValueSet right) {
       if (left.tooLarge() || right.tooLarge()) {

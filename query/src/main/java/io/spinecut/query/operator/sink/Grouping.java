@@ -121,6 +121,17 @@ public final class Grouping extends Partitioned {
         (frame, groups) -> groups.totals(aggregate).column(frame.scratch(), groups.sorted()));
   }
 
+  /** On the rows of a mask of any scope, a total of the group that has these keys. */
+  public Operator<Numbers> totalAt(int aggregate, Operator<long[]> rows, List<Field> values) {
+    return Operator.local(
+        "total of key",
+        List.of(aggregate, FieldReader.forms(values)),
+        FieldReader.inputs(values, rows, this),
+        frame ->
+            new RowKeys(frame, values, frame.among(frame.real(), rows))
+                .totalsIn(frame.get(this), aggregate));
+  }
+
   /** On the rows of any scope, whether some group has these keys. */
   public Operator<long[]> contains(List<Field> values) {
     List<Operator<?>> inputs = FieldReader.inputs(values);

@@ -1,17 +1,13 @@
 package io.spinecut.query.operator.sink;
 
-import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.exchange.ByPartition;
-import io.spinecut.query.exchange.ExchangeSettings;
 import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.group.GroupTable;
-import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
-import io.spinecut.tree.bits.Bits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,21 +38,7 @@ public final class KeyCounts extends Partitioned implements ByPartition {
         "count of key",
         FieldReader.forms(keys),
         FieldReader.inputs(keys, counted),
-        frame -> {
-          Scratch scratch = frame.scratch();
-          RowKeys rows = new RowKeys(frame, keys, frame.real());
-          GroupTable.Found found = frame.get(counted).lookUp(rows.count(), rows);
-          int[] groups = found.groups();
-          long[] valid = scratch.emptyMask();
-          long[] counts = scratch.longs();
-          for (int at = 0; at < rows.count(); at++) {
-            if (groups[at] != GroupTable.ABSENT) {
-              Bits.set(valid, rows.rows()[at]);
-              counts[rows.rows()[at]] = found.table().totals(0).narrow(groups[at]);
-            }
-          }
-          return Narrow.of(scratch, valid, counts, 0, ExchangeSettings.MAX_GROUPS);
-        });
+        frame -> new RowKeys(frame, keys, frame.real()).totalsIn(frame.get(counted), 0));
   }
 
   @Override

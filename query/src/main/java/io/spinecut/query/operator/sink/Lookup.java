@@ -72,7 +72,13 @@ public final class Lookup<V> extends Partitioned {
 
   @Override
   public GroupTable start() {
-    return GroupTable.of(keys.size(), new GroupObjects<>(combiner::combine, combiner));
+    return GroupTable.of(
+        keys.size(), new GroupObjects<>(combiner::combine, combiner, combiner::growth));
+  }
+
+  @Override
+  public boolean grows() {
+    return combiner.grows();
   }
 
   @Override

@@ -54,6 +54,17 @@ final class RowKeys implements GroupTable.KeyReader {
     return placing.places;
   }
 
+  /** On each row, a total of the table's group with its keys. Not valid where there is none. */
+  Numbers totalsIn(GroupTable table, int aggregate) {
+    GroupTable.Found found = table.lookUp(count, this);
+    int[] groups = scratch.ints();
+    Arrays.fill(groups, 0, scratch.rows(), GroupTable.ABSENT);
+    for (int at = 0; at < count; at++) {
+      groups[rows()[at]] = found.groups()[at];
+    }
+    return found.table().totals(aggregate).column(scratch, groups);
+  }
+
   /** Lists values of the only key, and writes for each how many rows it stands for. */
   void tally(KeyList into, int[] counts) {
     new Counting(into, counts).read(fields.getFirst());

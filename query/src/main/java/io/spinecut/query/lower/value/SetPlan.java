@@ -1,0 +1,13 @@
+package io.spinecut.query.lower.value;
+
+/** How a plan brings a node's or a group's own values together. Answers are the same either way. */
+public enum SetPlan {
+  /** In a set on the node's row, which is the cheaper way, and holds few. */
+  IN_PLACE,
+
+  /**
+   * As groups, keyed by the node, wherever each value has only one such node. It takes more passes
+   * and an exchange, so a query comes to it only once a set has overflowed.
+   */
+  BY_KEY
+}
