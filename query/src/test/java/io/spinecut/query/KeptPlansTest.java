@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.engine.WantedRows;
 import io.spinecut.query.logical.Source;
+import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.syntax.Parser;
 import org.junit.jupiter.api.Test;
@@ -60,6 +60,12 @@ class KeptPlansTest {
   private Recipe recipe(String text) {
     Form form = Form.of(Parser.parse(text), new Source(text));
     return planner.plan(
-        form, planner.accept(form), DOCUMENT.manifest(), WantedRows.FIRST, null, SetPlan.IN_PLACE, false);
+        form,
+        planner.accept(form),
+        DOCUMENT.manifest(),
+        WantedRows.FIRST,
+        null,
+        SetPlan.IN_PLACE,
+        false);
   }
 }

@@ -31,12 +31,14 @@ public final class ResultWorker implements Keeping, BindableService, AutoCloseab
   private static final long HEAP_BYTES_PER_MERGE = 96 << 20;
 
   private final WorkerStore store;
+  private final ResultSpace space;
   private final Shelves shelves;
   private final ExecutorService mergers;
 
   /** The channels must not give way to queries: tasks wait for what goes through them. */
   public ResultWorker(WorkerStore store, Channels channels, int threads) {
     this.store = store;
+    space = new ResultSpace(store, Long.getLong(ResultSpace.USER_BYTES, Long.MAX_VALUE));
     shelves = new Shelves(channels::get, store.diskId(), this);
     mergers =
         Executors.newFixedThreadPool(
@@ -50,10 +52,13 @@ public final class ResultWorker implements Keeping, BindableService, AutoCloseab
 
   @Override
   public void put(PutRequest request) {
+    FileName file = FileName.parse(request.getFile());
+    space.requireRoom(request.getUpload(), file.length());
     store.write(
         Holdings.target(request.getDisk(), Holdings.drafts(request.getUpload())),
-        FileName.parse(request.getFile()),
+        file,
         request.getContent()::writeTo);
+    space.written(request.getUpload(), file.length());
   }
 
   @Override

@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -131,7 +130,7 @@ public final class StoredResults {
   /** Runs a query for a table on a shelf, and records the table. Only then may rows be shown. */
   public Query.Result store(
       ResultName name, BooleanSupplier stopped, Function<Shelf, Query.Result> query) {
-    String attempt = newUpload();
+    String attempt = ResultSpace.newUpload(name.user());
     try (var entry = new Lease(catalog, present(name), name.user(), KEPT)) {
       entry.save(ATTEMPT + attempt, ByteString.EMPTY);
       try (var files = new Lease(catalog, attempt, name.user(), KEPT);
@@ -171,11 +170,7 @@ public final class StoredResults {
   }
 
   private Lease scratch(String user) {
-    return new Lease(catalog, newUpload(), user, SCRATCH_KEPT);
-  }
-
-  private static String newUpload() {
-    return UUID.randomUUID().toString().replace("-", "");
+    return new Lease(catalog, ResultSpace.newUpload(user), user, SCRATCH_KEPT);
   }
 
   /** A shelf whose files are deleted once it is closed. */

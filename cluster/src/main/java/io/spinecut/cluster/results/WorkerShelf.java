@@ -40,6 +40,8 @@ final class WorkerShelf implements Shelf {
   /** The code when the holders that didn't say so are thought dead, or are not known here. */
   static final String HOLDERS_DOWN = "RESULT_HOLDERS_DOWN";
 
+  static final String NO_ROOM = "NO_ROOM_FOR_RESULT";
+
   private static final Duration READ_PATIENCE = Duration.ofMillis(250);
   private static final Duration WRITE_PATIENCE = Duration.ofSeconds(2);
   private static final Duration MERGE_PATIENCE = Duration.ofSeconds(5);
@@ -105,7 +107,7 @@ final class WorkerShelf implements Shelf {
 
   static SpinecutException noRoom(long machines, String causes) {
     return SpinecutException.unavailable(
-        "NO_ROOM_FOR_RESULT",
+        NO_ROOM,
         "a large result is kept on %d machines, and only %d can take it%s"
             .formatted(Conventions.COPIES, machines, causes));
   }
@@ -204,7 +206,15 @@ final class WorkerShelf implements Shelf {
     return values(replies).stream()
         .map(run -> Wire.decode(run, Run::read))
         .findFirst()
-        .orElseThrow(() ->
+        .orElseThrow(() -> unsorted(replies));
+  }
+
+  private static SpinecutException unsorted(List<Reply<byte[]>> replies) {
+    return replies.stream()
+        .map(reply -> Objects.requireNonNull(reply.failure()))
+        .filter(failure -> failure.code().equals(NO_ROOM))
+        .findFirst()
+        .orElseGet(() ->
             SpinecutException.unavailable(
                 "RESULT_UNAVAILABLE", "no worker could sort the result" + causes(replies)));
   }

@@ -3,6 +3,7 @@ package io.spinecut.cluster.scheduler;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
 import java.time.Duration;
+import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * the scheduler, each of the {@link Bundles} is one task.
  */
 final class Slot {
+  /** Failures that say more about a task than that its chunk is out of reach. */
+  private static final Set<String> TELLING_CODES =
+      Set.of(Failures.ENDS_ITS_PROCESS, "DISK_FULL", "NO_ROOM_FOR_RESULT");
+
   final int index;
   final int chunk;
   final long cost;
@@ -131,7 +136,7 @@ final class Slot {
     boolean allFull = allBugs;
     for (int copy = 0; copy < copies.length; copy++) {
       SpinecutException failure = failure(copy);
-      if (failure != null && failure.code().equals(Failures.ENDS_ITS_PROCESS)) {
+      if (failure != null && TELLING_CODES.contains(failure.code())) {
         return failure;
       }
       allBugs &= failure != null && failure.kind() == Kind.INTERNAL;

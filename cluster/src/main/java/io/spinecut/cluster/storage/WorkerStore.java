@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +26,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -358,6 +360,25 @@ public final class WorkerStore implements AutoCloseable {
 
   List<Holding> holdings() {
     return list(HOLDINGS).stream().flatMap(name -> Holdings.parse(name).stream()).toList();
+  }
+
+  /** The open uploads that have a folder here, results included. */
+  public Set<String> uploadsWithDrafts() {
+    return holdings().stream()
+        .filter(Holdings::isDrafts)
+        .map(Holding::getUpload)
+        .collect(Collectors.toSet());
+  }
+
+  /** What the files of results take, by the upload that owns them. It lists every one. */
+  public Map<String, Long> rowBytesByUpload() {
+    Map<String, Long> bytes = new HashMap<>();
+    for (String upload : uploadsWithDrafts()) {
+      files(Holdings.drafts(upload)).stream()
+          .filter(file -> file.kind() == FileName.Kind.ROWS)
+          .forEach(file -> bytes.merge(upload, file.length(), Long::sum));
+    }
+    return bytes;
   }
 
   /** The files of a holding that aren't known to be corrupt. */

@@ -86,8 +86,8 @@ public final class RunStore implements AutoCloseable {
   }
 
   private Supplier<MemorySegment> spill(SpillFile file, byte[] run) throws IOException {
-    if (freeDiskBytes.getAsLong() < run.length) {
-      throw noSpace("the disk is full");
+    if (freeDiskBytes.getAsLong() - run.length < usage().diskBytes() + run.length) {
+      throw noSpace("running queries have filled their half of its free space");
     }
     spilledBytes.add(run.length);
     return file.add(run);

@@ -104,6 +104,22 @@ class ExchangeLimitsTest {
   }
 
   @Test
+  void runsTakeAtMostHalfOfTheFreeSpace() {
+    AtomicLong free = new AtomicLong(100);
+    Grouping kind = new Grouping(Logic.TRUE, List.of(Field.EMPTY), List.of());
+    try (RunStore runs = new RunStore(dir, 0, free::get)) {
+      runs.put(1, runs.newLot(), kind, new byte[30]);
+      free.addAndGet(-30);
+      var refusal =
+          catchThrowableOfType(
+              SpinecutException.class, () -> runs.put(2, runs.newLot(), kind, new byte[21]));
+      assertThat(refusal.code()).isEqualTo("DISK_FULL");
+      runs.put(2, runs.newLot(), kind, new byte[20]);
+      assertThat(runs.usage().diskBytes()).isEqualTo(50);
+    }
+  }
+
+  @Test
   void fewGroupsTakeNoFurtherRound() {
     assertThat(run("count(distinct-values(/r/a/@n))", limited(ANY, ANY)).supersteps()).isEqualTo(2);
     assertThat(run(DISTINCT, limited(ANY, ANY)).supersteps()).isEqualTo(4);

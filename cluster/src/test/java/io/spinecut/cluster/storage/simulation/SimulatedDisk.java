@@ -38,6 +38,7 @@ public final class SimulatedDisk implements Disk {
   Runnable beforeStep = () -> {};
 
   Runnable afterDelete = () -> {};
+  public long freeBytes = 1L << 40;
   public boolean full;
   public boolean failing;
 
@@ -135,7 +136,7 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public long freeBytes() {
-    return full ? 0 : 1L << 40;
+    return full ? 0 : freeBytes;
   }
 
   /** Each change that was not synced survives or is lost, at random. */

@@ -1,0 +1,63 @@
+package io.spinecut.cluster.node;
+
+import static io.spinecut.cluster.node.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A user whose results fill their share of the disks, which is made small here. */
+class ClusterResultSpaceTest {
+  private static final String USER_BYTES = "spinecut.results.userBytes";
+  private static final String NO_ROOM = "NO_ROOM_FOR_RESULT";
+
+  /** Its values take about 2 MB however they are stored. */
+  private static final String NOISE =
+      new SplittableRandom(1)
+          .longs(60_000)
+          .mapToObj(seed -> new SplittableRandom(seed).longs(4).mapToObj(Long::toHexString))
+          .map(words -> "<a k='" + words.collect(Collectors.joining()) + "'/>")
+          .collect(Collectors.joining("", "<r>", "</r>"));
+
+  private static TestCluster start(Path dir) {
+    System.setProperty(USER_BYTES, "2800000");
+    try {
+      return new TestCluster(dir);
+    } finally {
+      System.clearProperty(USER_BYTES);
+    }
+  }
+
+  private static ApiUser.Reply store(ApiUser user, String id, String query) {
+    user.put(
+            "/v1/queries/" + id + "?wait=60000",
+            Map.of("document", "d", "query", query, "limit", 1))
+        .expect(200);
+    return user.get("/v1/queries/" + id + "/result?wait=60000");
+  }
+
+  @Test
+  void isRefusedRetryablyAndHindersNobodyElse(@TempDir Path dir) {
+    try (TestCluster cluster = start(dir)) {
+      cluster.admin("c1").ingest("d", NOISE);
+      ApiUser greedy = cluster.newUser("c1", "greedy", "read");
+      String values = "//a/string(@k)";
+      store(greedy, "first", values).expect(200);
+      for (String query : List.of(values, "sort(" + values + ")")) {
+        assertThat(store(greedy, "q" + query.length(), query).refusal(503)).isEqualTo(NO_ROOM);
+      }
+      String second = "/v1/queries/q" + values.length();
+      assertThat(greedy.get(second + "?offset=59999").expect(200).at("/answer/rows")).hasSize(1);
+      store(cluster.newUser("c1", "other", "read"), "first", values).expect(200);
+      cluster.admin("c1").ingest("again", NOISE);
+
+      greedy.delete("/v1/queries/first/result").expect(200);
+      await(() -> greedy.get(second + "/result?wait=60000").status() == 200);
+    }
+  }
+}
