@@ -148,6 +148,8 @@ class EncodingTest {
     byte[] source = packed.toByteArray();
     source[5] = (byte) ((31 - 10) << 3);
     assertThat(Outcome.of(source, XML)).isEqualTo("(a 'long')");
+    source[5]++;
+    assertThat(Outcome.of(source, XML)).startsWith("!BAD_COMPRESSION");
   }
 
   @ParameterizedTest

@@ -2,17 +2,24 @@ package io.spinecut.formats;
 
 import static io.spinecut.formats.Format.JSON;
 import static io.spinecut.formats.Format.XML;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.tree.error.SpinecutException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.tukaani.xz.LZMA2Options;
+import org.tukaani.xz.XZOutputStream;
 
 /** The limits that the manual states for a source: each at its value, and one past it. */
 class SourceLimitsTest {
@@ -93,6 +100,40 @@ class SourceLimitsTest {
         n -> Outcome.whole(XML).withDtd(" ".repeat(n).getBytes(UTF_8));
     assertThat(outcome("<r/>", withDtd.apply(16 * MIB))).isEqualTo(READ);
     assertThat(outcome("<r/>", withDtd.apply(16 * MIB + 1))).isEqualTo(TOO_LONG);
+  }
+
+  /** Each of nine references reads a million bytes of text, and 3,000 of references. */
+  @Test
+  void theExpansionOfAllReferences() {
+    String start =
+        "<!DOCTYPE r [<!ENTITY k '%s'><!ENTITY m '%s'>]><r>%s"
+            .formatted("x".repeat(1_000), "&k;".repeat(1_000), "&m;".repeat(8));
+    int first = Math.ceilDiv(9 * 1_003_000 - 8 * MIB, 100);
+    for (int chunkBytes : new int[] {7, MIB}) {
+      IngestOptions options = Outcome.whole(XML).withChunkBytes(chunkBytes);
+      assertThat(outcome(pad(start, " ", "", first) + "&m;</r>", options)).isEqualTo(READ);
+      assertThat(outcome(pad(start, " ", "", first - 1) + "&m;</r>", options)).isEqualTo(EXPANSION);
+    }
+  }
+
+  /** Its block's header names a dictionary of 96 MiB, and then the next size, 128 MiB. */
+  @Test
+  void theMemoryToUnpackXz() throws IOException {
+    var packed = new ByteArrayOutputStream();
+    try (var out = new XZOutputStream(packed, new LZMA2Options(0))) {
+      out.write("<a/>".getBytes(UTF_8));
+    }
+    IntFunction<String> withDictionary =
+        size -> {
+          byte[] source = packed.toByteArray();
+          source[16] = (byte) size;
+          CRC32 checksum = new CRC32();
+          checksum.update(source, 12, 8);
+          ByteBuffer.wrap(source).order(LITTLE_ENDIAN).putInt(20, (int) checksum.getValue());
+          return Outcome.of(source, Outcome.whole(XML));
+        };
+    assertThat(withDictionary.apply(29)).isEqualTo("(a)");
+    assertThat(withDictionary.apply(30)).startsWith("!BAD_COMPRESSION").contains("memory");
   }
 
   private static String outcome(String source, IngestOptions options) {

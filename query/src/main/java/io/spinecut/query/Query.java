@@ -83,7 +83,7 @@ public final class Query {
   /** The same query as it runs once a set has overflowed, or null if it has no other way to run. */
   public @Nullable Query gatheringByKey() {
     return sets == SetPlan.IN_PLACE
- && DeepStack.run(isDeep, () -> Planner.canGatherByKey(accepted.plan(), form))
+            && DeepStack.run(isDeep, () -> Planner.canGatherByKey(accepted.plan(), form))
         ? new Query(this, SetPlan.BY_KEY)
         : null;
   }

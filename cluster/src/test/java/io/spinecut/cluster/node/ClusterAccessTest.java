@@ -236,6 +236,31 @@ class ClusterAccessTest {
     assertLimit(60_000, "BAD_REQUEST", n -> ask("minute?wait=" + n, query.formatted("")));
   }
 
+  @Test
+  void aNodeShowsTwoHundredCharacters() {
+    String most = "😀".repeat(200);
+    admin.ingest("long", "<r><a k='%1$s'>%1$s</a><a k='%1$sx'/><a>%1$sx</a></r>".formatted(most));
+    JsonNode rows = admin.query("cut", "long", "//a").expect(200).at("/answer/rows");
+    assertThat(rows.at("/0/0/cut").asBoolean()).isFalse();
+    assertThat(rows.at("/0/0/text").asText()).isEqualTo(most);
+    assertThat(rows.at("/1/0/attributes/k").asText()).isEqualTo(most + "…");
+    assertThat(rows.at("/2/0/text").asText()).isEqualTo(most + "…");
+    assertThat(rows.at("/2/0/cut").asBoolean()).isTrue();
+  }
+
+  @Test
+  void theHistoryHasFiftyQueries() {
+    ApiUser user = cluster.newUser("c1", "busy", "read");
+    for (int asked = 1; asked <= 51; asked++) {
+      user.query("q" + asked, "doc", "1").expect(200);
+      if (asked >= 50) {
+        JsonNode history = user.get("/v1/queries").expect(200).path("queries");
+        assertThat(history).hasSize(50);
+        assertThat(history.at("/49/id").asText()).isEqualTo("q" + (asked - 49));
+      }
+    }
+  }
+
   private ApiUser.Reply ask(String id, String body) {
     return admin.send("PUT", "/v1/queries/" + id, body);
   }

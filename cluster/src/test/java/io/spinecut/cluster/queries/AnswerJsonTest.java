@@ -9,6 +9,7 @@ import io.spinecut.query.model.Answer;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 class AnswerJsonTest {
@@ -33,6 +34,20 @@ class AnswerJsonTest {
     byte[] bytes = AnswerJson.encode(new Answer.Table(List.of("s"), rows, 0, 2)).toByteArray();
     assertThat(new ObjectMapper().readTree(bytes).path("cellTypes").toString())
         .isEqualTo("[[\"string\"],[\"number\"]]");
+  }
+
+  @Test
+  void aScalarOrOneRowFitsExactly() {
+    List<IntFunction<Answer>> answers =
+        List.of(
+            n -> new Answer.Scalar(string(n)),
+            n -> new Answer.Table(List.of("s"), List.of(List.of(string(n))), 0, 1));
+    for (IntFunction<Answer> answer : answers) {
+      int longest = (768 << 10) - AnswerJson.write(answer.apply(0)).size();
+      assertThat(AnswerJson.encode(answer.apply(longest)).size()).isEqualTo(768 << 10);
+      assertThatThrownBy(() -> AnswerJson.encode(answer.apply(longest + 1)))
+          .hasMessageContaining("at most");
+    }
   }
 
   @Test

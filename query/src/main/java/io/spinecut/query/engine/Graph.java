@@ -121,6 +121,7 @@ final class Graph {
       operators.add(operator);
       inputs.add(inputIds);
       heights.add(height);
+      checkSize(height);
     }
     ids.put(operator, id);
     return id;

@@ -6,8 +6,10 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +49,13 @@ class QueryLimitsTest {
             DIGITS,
             n -> "/r/(" + "@big * ".repeat(9) + "1e399 * 1e399 * 1e" + (n - 9_798) + " - 1)"),
         new Limit("a pattern", 1_000, PATTERN, n -> "matches(/r, '" + "a".repeat(n) + "')"),
+        new Limit(
+            "an astral pattern", 1_000, PATTERN, n -> "matches(/r, '" + "😀".repeat(n) + "')"),
+        new Limit(
+            "a pattern times its repeats",
+            100,
+            PATTERN,
+            n -> "matches(/r, 'a{1000}" + "b".repeat(n - 7) + "')"),
         new Limit("a range", 200, "UNSUPPORTED", n -> "sum(1 to " + n + ")"),
         new Limit(
             "totals of numbers",
@@ -81,6 +90,37 @@ class QueryLimitsTest {
           assertThat(Answers.of(query, document.apply((256 << 10) + 1)))
               .isEqualTo("error STRING_TOO_LONG");
         });
+  }
+
+  @Test
+  void aNumeralInTheDocument() {
+    List<IntFunction<String>> numerals = List.of(n -> "1".repeat(n + 24), n -> "1e" + n);
+    for (IntFunction<String> numeral : numerals) {
+      IntFunction<String> answer =
+          n -> Answers.of("/r > 0", ingest("<r>" + numeral.apply(n) + "</r>", 100));
+      assertThat(answer.apply(1_000)).isEqualTo("true");
+      assertThat(answer.apply(1_001)).isEqualTo("error NOT_A_NUMBER");
+    }
+  }
+
+  /** Each character is read 1,000 times too often, and each of the elements allows for 64. */
+  @Test
+  void valuesThatOverlap() {
+    int depth = 1_016;
+    int most = (256_000_000 + 64 * depth) / 1_000;
+    IntFunction<String> answer =
+        n ->
+            Answers.of(
+                "count(//a[substring-after(., 'y') = 'z'])",
+                ingest(
+                    "<a>".repeat(depth)
+                        + "<b>"
+                        + "x".repeat(n - 2)
+                        + "yz</b>"
+                        + "</a>".repeat(depth),
+                    1 << 20));
+    assertThat(answer.apply(most)).isEqualTo("1016");
+    assertThat(answer.apply(most + 1)).isEqualTo("error STRING_TOO_LONG");
   }
 
   private static String fold(String body) {

@@ -7,11 +7,13 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The limits on sequences that the manual states, just under and just over. */
 class StatedLimitsTest {
+  private static final String MANY = "TOO_MANY_ITEMS";
   private static final LocalDocument DOCUMENT =
       LocalIngest.inMemory(
           IntStream.rangeClosed(1, 100_001)
@@ -49,6 +51,44 @@ class StatedLimitsTest {
         40_000,
         "4000000",
         "RESULT_TOO_LARGE");
+  }
+
+  @Test
+  void itemsThatANodeOrAGroupJoins() {
+    check("sum(//r/string-length(string-join(a[@w <= %d]/'x')))", 100_000, "100000", MANY);
+    check(
+        "sum(for $a in //a[@w <= %d] group by $g := 1 return string-length(string-join($a/'x')))",
+        100_000, "100000", MANY);
+    check("sum(//*[*]/string-length(string-join(.//a[@w <= %d]/'x')))", 4_096, "4096", MANY);
+  }
+
+  @Test
+  void charactersThatANodeJoins() {
+    String items = "a[@w <= %d]/(if (@w > 2048) then 'x' else '" + "x".repeat(128) + "')";
+    for (String path : List.of(items, ".//" + items)) {
+      check("sum(//*[*]/string-length(string-join(" + path + ")))", 2_048, "262144", MANY);
+    }
+  }
+
+  @Test
+  void valuesInTheSetOfANodeThatMayNest() {
+    check("sum(//*[*]/count(distinct-values(.//a[@w <= %d]/@w)))", 4_096, "4096", MANY);
+    check("count(//a[@w = 1][@w = following::a[@w <= %d + 1]/(@w - 1)])", 4_096, "1", MANY);
+  }
+
+  @Test
+  void distinctValuesThatAreNumbered() {
+    check(
+        "sum(/r/max(for $w at $i in distinct-values(a[@w <= %d]/@w) return $i))",
+        4_096, "4096", MANY);
+  }
+
+  @Test
+  void nodesThatRowsShare() {
+    check(
+        "string-length(string-join(for $a in //a[@w = 1] return $a/../a[@w <= %d]/'x'))",
+        4_096, "4096", MANY);
+    check("sum(for $a in //a[@w <= %d] group by $g := 1 return count($a/..))", 4_096, "1", MANY);
   }
 
   @Test

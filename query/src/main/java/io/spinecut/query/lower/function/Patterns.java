@@ -59,14 +59,15 @@ final class Patterns {
   }
 
   private static void checkSize(String regex) {
+    int length = regex.codePointCount(0, regex.length());
     double ofGroups = 1;
     double largest = 1;
-    for (var repeat = REPEAT.matcher(regex); regex.length() <= MAX_LENGTH && repeat.find(); ) {
+    for (var repeat = REPEAT.matcher(regex); length <= MAX_LENGTH && repeat.find(); ) {
       double count = Math.max(1, Double.parseDouble(repeat.group(2)));
       ofGroups *= repeat.group(1).isEmpty() ? 1 : count;
       largest = Math.max(largest, repeat.group(1).isEmpty() ? count : 1);
     }
-    if (regex.length() > MAX_LENGTH || regex.length() * ofGroups * largest > MAX_EXPANSION) {
+    if (length > MAX_LENGTH || length * ofGroups * largest > MAX_EXPANSION) {
       throw new Refusal(
           "PATTERN_TOO_LARGE",
           "a pattern has at most "

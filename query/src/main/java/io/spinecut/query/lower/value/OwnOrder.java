@@ -36,7 +36,8 @@ public final class OwnOrder {
             : new Arranged(source, Arranged.Kind.SORTED, List.of(SortKey.DOCUMENT_ORDER));
     List<SortKey> keys = new ArrayList<>();
     if (before.items().leadsNowhere()) {
-      return Mapping.map(context, before.items(), (rows, item, place) -> rest.at(rows, item, place, keys));
+      return Mapping.map(
+          context, before.items(), (rows, item, place) -> rest.at(rows, item, place, keys));
     }
     Each sorted = onNodes(context, before.items(), rest, keys);
     return new Arranged(sorted, Arranged.Kind.SORTED, SortKey.then(keys, before.keys()));
