@@ -1,5 +1,6 @@
 package io.spinecut.tree;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,22 @@ public interface Limb {
 
   /** The sum of the unscaled numbers on the given rows, modulo 2^64. */
   long sum(long[] rows);
+
+  /**
+   * The largest unscaled number on some holders for a sign of 1, or the smallest for -1. Empty if
+   * it is no cheaper to find than by unpacking them. There is at least one row.
+   */
+  default OptionalLong extreme(long[] rows, int sign) {
+    return OptionalLong.empty();
+  }
+
+  /**
+   * Writes the mask of the holders whose number, less the minimum, has a bit set. If that is no
+   * cheaper than unpacking them, it writes nothing and returns false.
+   */
+  default boolean withBit(int bit, long[] into) {
+    return false;
+  }
 
   /** Null unless the synopsis has them. */
   default @Nullable TileSums sums() {

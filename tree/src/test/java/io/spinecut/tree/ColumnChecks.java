@@ -177,6 +177,7 @@ public final class ColumnChecks {
       sum += Bits.get(chosen, row) ? unscaled[row] : 0;
     }
     assertThat(limb.sum(chosen)).isEqualTo(sum);
+    checkPlanes(limb, unscaled, holders, chosen, rows);
     for (int round = 0; round < 4; round++) {
       int some = random.nextInt(rows);
       assertThat(limb.get(some)).isEqualTo(unscaled[some]);
@@ -191,5 +192,25 @@ public final class ColumnChecks {
           row -> Bits.get(holders, row) && unscaled[row] >= low && unscaled[row] <= high);
     }
     return unscaled;
+  }
+
+  /** What a limb may offer without unpacking its numbers. */
+  private static void checkPlanes(
+      Limb limb, long[] unscaled, long[] holders, long[] chosen, int rows) {
+    IntPredicate counts = row -> Bits.get(holders, row) && Bits.get(chosen, row);
+    var range = IntStream.range(0, rows).filter(counts).mapToLong(row -> unscaled[row]).summaryStatistics();
+    if (range.getCount() > 0) {
+      long[] some = mask(rows, counts);
+      assertThat(limb.extreme(some, 1).orElse(range.getMax())).isEqualTo(range.getMax());
+      assertThat(limb.extreme(some, -1).orElse(range.getMin())).isEqualTo(range.getMin());
+    }
+    for (int bit = 0; limb.maximum() - limb.minimum() >>> bit != 0; bit++) {
+      long place = 1L << bit;
+      long[] mask = dirtyMask(rows);
+      if (limb.withBit(bit, mask)) {
+        assertMask(
+            mask, rows, row -> Bits.get(holders, row) && (unscaled[row] - limb.minimum() & place) != 0);
+      }
+    }
   }
 }

@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntToLongFunction;
@@ -164,14 +165,24 @@ public final class Narrow extends Numbers {
     if (isConstant()) {
       return other.where(valid).affine(constantValue(), 0, joint);
     }
-    return derived(
-        valid,
-        joint,
-        bound * other.bound,
-        this,
-        other,
-        rows -> values(rows).times(other.values(rows)),
-        row -> alone(row) * other.alone(row));
+    Narrow products =
+        derived(
+            valid,
+            joint,
+            bound * other.bound,
+            this,
+            other,
+            rows -> values(rows).times(other.values(rows)),
+            row -> alone(row) * other.alone(row));
+    if (store.column instanceof Limb own && other.store.column instanceof Limb others) {
+      boolean isSmaller = bound < other.bound;
+      products.store.summer =
+          rows ->
+              (isSmaller ? store : other.store).bits() instanceof LimbBits bits
+                  ? bits.sumOfProducts(isSmaller ? others : own, rows)
+                  : products.where(rows).sumOfValues();
+    }
+    return products;
   }
 
   /**
@@ -195,17 +206,7 @@ public final class Narrow extends Numbers {
         most,
         this,
         other,
-        rows -> {
-          long[] sums =
-              LimbLanes.multiplyAdd(
-                  values(rows).longs(),
-                  factor,
-                  other.values(rows).longs(),
-                  offset,
-                  scratch.longs(),
-                  rows.count());
-          return Integers.of(scratch, sums, rows.count());
-        },
+        rows -> values(rows).multiplyAdd(factor, other.values(rows), offset),
         row -> alone(row) * factor + other.alone(row) + offset);
   }
 
@@ -558,23 +559,39 @@ public final class Narrow extends Numbers {
     if (store.summer != null && (store.column != null || !store.isComputed())) {
       return store.summer.applyAsLong(valid);
     }
+    return sumOfValues();
+  }
+
+  private long sumOfValues() {
     Selection rows = selection();
     return values(rows).sum(rows.pack(valid), mass());
   }
 
   long maximum() {
-    if (store.ascends) {
-      return alone(Bits.last(valid, scratch.rows()));
-    }
-    Selection rows = selection();
-    return store.isConstant ? store.constant : values(rows).maximum(rows.pack(valid));
+    return extreme(1);
   }
 
   long minimum() {
+    return extreme(-1);
+  }
+
+  /** The largest valid unscaled number for a sign of 1, or the smallest. Some row is valid. */
+  long extreme(int sign) {
+    if (store.isConstant) {
+      return store.constant;
+    }
     if (store.ascends) {
-      return alone(scratch.next(valid, 0));
+      return alone(sign > 0 ? Bits.last(valid, scratch.rows()) : scratch.next(valid, 0));
+    }
+    if (store.column != null && !store.isComputed()) {
+      long[] holders = nonZero();
+      OptionalLong held =
+          scratch.isEmpty(holders) ? OptionalLong.of(0) : store.column.extreme(holders, sign);
+      if (held.isPresent()) {
+        return sign * held.getAsLong() < 0 && !scratch.isWithin(valid, holders) ? 0 : held.getAsLong();
+      }
     }
     Selection rows = selection();
-    return store.isConstant ? store.constant : values(rows).minimum(rows.pack(valid));
+    return sign > 0 ? values(rows).maximum(rows.pack(valid)) : values(rows).minimum(rows.pack(valid));
   }
 }

@@ -44,12 +44,16 @@ public final class NumberTotals {
 
   /** The largest valid number for a sign of 1, and the smallest for -1. */
   public static Optional<BigDecimal> extreme(Numbers numbers, int sign) {
+    return extreme(numbers, sign, null);
+  }
+
+  /** The same, but if it doesn't beat a rival, the result may be that. */
+  public static Optional<BigDecimal> extreme(Numbers numbers, int sign, @Nullable BigDecimal rival) {
     if (numbers.scratch.isEmpty(numbers.valid)) {
       return Optional.empty();
     }
     if (numbers instanceof Narrow narrow) {
-      long unscaled = sign > 0 ? narrow.maximum() : narrow.minimum();
-      return Optional.of(BigDecimal.valueOf(unscaled, narrow.scale()));
+      return Optional.of(BigDecimal.valueOf(narrow.extreme(sign), narrow.scale()));
     }
     Numbers contenders =
         numbers.estimates == null
@@ -60,12 +64,17 @@ public final class NumberTotals {
                     .covering(numbers.scratch, numbers.valid)
                     .contenders(numbers.valid, sign));
     if (contenders instanceof Limbs limbs) {
-      return Optional.of(Sieve.extreme(limbs, sign));
+      return Optional.of(Sieve.extreme(limbs, sign, rival));
     }
     return contenders
         .validRows()
         .mapToObj(contenders::get)
         .reduce(sign > 0 ? BigDecimal::max : BigDecimal::min);
+  }
+
+  /** False if the {@link #limit} shows that the extreme is no better than a rival. */
+  public static boolean mayBeat(Numbers numbers, int sign, BigDecimal rival) {
+    return !(limit(numbers, sign) instanceof BigDecimal limit) || sign * limit.compareTo(rival) > 0;
   }
 
   /**

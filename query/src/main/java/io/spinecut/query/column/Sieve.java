@@ -1,5 +1,7 @@
 package io.spinecut.query.column;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.bits.Bits;
@@ -8,6 +10,7 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares {@link Limbs}, or finds their extreme, a term at a time. The first term settles every
@@ -59,12 +62,18 @@ final class Sieve {
         .orElseGet(() -> new Sides(scratch.none(), scratch.none()));
   }
 
-  /** The largest number for a sign of 1, and the smallest for -1. Some row is valid. */
-  static BigDecimal extreme(Limbs numbers, int sign) {
-    return numbers.apart().stream()
-        .map(some -> new Sieve(some).extreme(sign))
-        .reduce(sign > 0 ? BigDecimal::max : BigDecimal::min)
-        .orElseThrow();
+  /**
+   * The largest number for a sign of 1, and the smallest for -1, or a rival that none of them
+   * beats. Some row is valid.
+   */
+  static BigDecimal extreme(Limbs numbers, int sign, @Nullable BigDecimal rival) {
+    BigDecimal best = rival;
+    for (Limbs some : numbers.apart()) {
+      if (best == null || NumberTotals.mayBeat(some, sign, best)) {
+        best = NumberTotals.combine(sign, best, new Sieve(some).extreme(sign, best));
+      }
+    }
+    return requireNonNull(best);
   }
 
   private Sides compare(BigDecimal mark) {
@@ -88,11 +97,17 @@ final class Sieve {
     return sides;
   }
 
-  private BigDecimal extreme(int sign) {
+  private BigDecimal extreme(int sign, @Nullable BigDecimal rival) {
     while (isWorthSifting()) {
       Narrow head = head();
       long slack = Narrow.clamp(reach().multiply(BigDecimal.TWO), RoundingMode.FLOOR);
-      long best = sign > 0 ? head.maximum() : head.minimum();
+      long best = head.extreme(sign);
+      if (rival != null && slack < Narrow.LIMIT) {
+        BigDecimal limit = BigDecimal.valueOf(best + sign * (slack + 1), head.scale());
+        if (sign * NumberTotals.plus(offset, limit).compareTo(rival) <= 0) {
+          return rival;
+        }
+      }
       keep(head, sign > 0 ? best - slack : best, sign > 0 ? best : best + slack);
     }
     if (terms.isEmpty()) {

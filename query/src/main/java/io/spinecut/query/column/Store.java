@@ -9,6 +9,7 @@ import io.spinecut.tree.TileSums;
 import io.spinecut.tree.bits.Bits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
@@ -55,6 +56,7 @@ final class Store {
   private final List<Packed> computed = new ArrayList<>(2);
   private final Lazy<long[]> needed;
   private @Nullable Lazy<long[]> nonZero;
+  private @Nullable Lazy<Optional<LimbBits>> bits;
   private @Nullable Packed spread;
   private int lastRow = -1;
   private long last;
@@ -113,6 +115,7 @@ final class Store {
     store.reacher = sign -> sign > 0 ? column.maximum() : -column.minimum();
     store.single = column::get;
     store.zeroOutside(holders);
+    store.bits = new Lazy<>(() -> Optional.ofNullable(LimbBits.of(scratch, column)));
     return store;
   }
 
@@ -144,6 +147,11 @@ final class Store {
   /** Whether the numbers are known to be 0 on every row outside a mask. */
   boolean isZeroOutside(long[] rows) {
     return nonZero != null && scratch.isWithin(nonZero.get(), rows);
+  }
+
+  /** Null unless the numbers are a stored limb of few bits. */
+  @Nullable LimbBits bits() {
+    return bits == null ? null : bits.get().orElse(null);
   }
 
   long reach(int sign) {

@@ -36,6 +36,15 @@ final class IntLanes {
     return into;
   }
 
+  /** As {@link LimbLanes#multiplyAdd}, which spares two columns of longs. */
+  static long[] multiplyAdd(
+      int[] left, long factor, int[] right, long offset, long[] into, int rows) {
+    for (int row = 0; row < rows; row++) {
+      into[row] = left[row] * factor + right[row] + offset;
+    }
+    return into;
+  }
+
   static long[] less(int[] left, int[] right, long[] into, int rows) {
     for (int word = 0, words = Bits.words(rows); word < words; word++) {
       long bits = 0;

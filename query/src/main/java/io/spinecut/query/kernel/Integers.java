@@ -82,6 +82,14 @@ public final class Integers {
     return like(Lanes.multiply(longs(), other.longs(), scratch.longs(), count));
   }
 
+  /** {@code this * factor + other + offset}, modulo 2^64. */
+  public Integers multiplyAdd(long factor, Integers other, long offset) {
+    long[] into = scratch.longs();
+    return ints != null && other.ints != null
+        ? like(IntLanes.multiplyAdd(ints, factor, other.ints, offset, into, count))
+        : like(LimbLanes.multiplyAdd(longs(), factor, other.longs(), offset, into, count));
+  }
+
   /** {@code this * factor + offset}, given a bound on that. */
   public Integers affine(long factor, long offset, long bound) {
     return ints != null && isSmall(bound)

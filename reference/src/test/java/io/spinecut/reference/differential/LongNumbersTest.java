@@ -48,6 +48,8 @@ class LongNumbersTest {
           "(max(//_/sum(ancestor-or-self::_/v)), min(//_/sum(.//_/v)), sum(//_/sum(.//v)))",
           "(count(//_[max(.//_/v) > v]), sum(//_/min(ancestor::_/v)), count(//_[v > ../../v]))",
           "(sum(//_/(v * v * w)), max(//_/(v div w)), sum(//_/(v div w)), sum(//_/(v mod 7)))",
+          "(sum(//_/(v * w)), sum(//_[v > X]/(w * v)), sum(//_/(w * w)), sum(//_[r/_]/(v * v)))",
+          "(max(//_[v < X]/v), min(//_[v > X]/v), max(//_[w = 1]/v), min(//_[not(r/_)]/v))",
           "(count(//_[avg(r/_/v) > X]), sum(//_/round(v, 3)), sum(//_/floor(abs(v) * 1.5)))",
           "for $n in //_ group by $w := $n/w order by $w return [$w, sum($n/v), max($n/v)]",
           "for $n in //_ order by $n/v descending return string($n/v)",

@@ -54,6 +54,34 @@ public record Planes(byte[] bytes, int offset, int count, int bits) {
     Bits.trim(into, count);
   }
 
+  /** Writes the mask of the values that have a bit set. */
+  public void withBit(int bit, long[] into) {
+    new Planes(bytes, offset + 8 * words() * bit, count, 1).between(1, 1, into);
+  }
+
+  /**
+   * The largest value of a mask for a sign of 1, or the smallest for -1. From the highest bit down,
+   * it keeps the values that have the better one, if there are any. The mask isn't empty.
+   */
+  public long extreme(long[] mask, int sign, Scratch.Pool pool) {
+    int mark = pool.mark();
+    long[] left = pool.mask(count);
+    long[] better = pool.mask(count);
+    Bits.copy(mask, left, count);
+    long value = 0;
+    for (int bit = bits - 1; bit >= 0; bit--) {
+      withBit(bit, better);
+      var _ = sign > 0 ? Bits.and(left, better, better, count) : Bits.andNot(left, better, better, count);
+      boolean found = !Bits.isEmpty(better, count);
+      if (found) {
+        Bits.copy(better, left, count);
+      }
+      value |= (found == sign > 0 ? 1L : 0) << bit;
+    }
+    pool.release(mark);
+    return value;
+  }
+
   /** Writes the mask of the values whose bit is set in a mask of {@code codes} bits. */
   public void select(long[] passing, int codes, long[] into, Scratch.Pool pool) {
     int mark = pool.mark();

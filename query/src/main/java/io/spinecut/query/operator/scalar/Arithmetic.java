@@ -172,12 +172,23 @@ public final class Arithmetic {
 
   /** The larger of the two, or the one that is valid. */
   public static Operator<Numbers> larger(Operator<Numbers> left, Operator<Numbers> right) {
-    return choose(compare(left, Relation.LESS, right), right, orElse(left, right));
+    return choose(compareRest(left, Relation.LESS, right), right, orElse(left, right));
   }
 
   /** The smaller of the two, or the one that is valid. */
   public static Operator<Numbers> smaller(Operator<Numbers> left, Operator<Numbers> right) {
-    return choose(compare(left, Relation.GREATER, right), right, orElse(left, right));
+    return choose(compareRest(left, Relation.GREATER, right), right, orElse(left, right));
+  }
+
+  /**
+   * A comparison that leaves out a first addend that both sides have, as a fold's results often do.
+   * It may be true where that addend isn't valid, and so neither side is.
+   */
+  private static Operator<long[]> compareRest(
+      Operator<Numbers> left, Relation relation, Operator<Numbers> right) {
+    return right instanceof SignedSum sum && sum.sign > 0 && sum.left.equals(left)
+        ? compare(ZERO, relation, sum.right)
+        : compare(left, relation, right);
   }
 
   public static Operator<Numbers> add(Operator<Numbers> left, Operator<Numbers> right) {
@@ -190,25 +201,35 @@ public final class Arithmetic {
 
   private static Operator<Numbers> signedSum(
       String name, Operator<Numbers> left, int sign, Operator<Numbers> right) {
-    if (right == ZERO) {
-      return left;
+    return right == ZERO ? left : new SignedSum(name, left, sign, right);
+  }
+
+  private static final class SignedSum extends Operator<Numbers> {
+    private final Operator<Numbers> left;
+    private final int sign;
+    private final Operator<Numbers> right;
+
+    SignedSum(String name, Operator<Numbers> left, int sign, Operator<Numbers> right) {
+      super(Scope.CONSTANT, name, List.of(), List.of(left, right));
+      this.left = left;
+      this.sign = sign;
+      this.right = right;
     }
-    return new Operator<>(Operator.Scope.CONSTANT, name, List.of(), List.of(left, right)) {
-      @Override
-      public Numbers evaluate(Frame frame) {
-        return NumberMath.add(frame.get(left), sign, frame.get(right));
-      }
 
-      @Override
-      public Support support() {
-        return BOTH;
-      }
+    @Override
+    public Numbers evaluate(Frame frame) {
+      return NumberMath.add(frame.get(left), sign, frame.get(right));
+    }
 
-      @Override
-      public int shiftsWith(int input) {
-        return input == 0 ? 1 : sign;
-      }
-    };
+    @Override
+    public Support support() {
+      return BOTH;
+    }
+
+    @Override
+    public int shiftsWith(int input) {
+      return input == 0 ? 1 : sign;
+    }
   }
 
   public static Operator<Numbers> multiply(Operator<Numbers> left, Operator<Numbers> right) {

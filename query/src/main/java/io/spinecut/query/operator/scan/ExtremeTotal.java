@@ -48,12 +48,11 @@ final class ExtremeTotal extends Total<Numbers, Optional<BigDecimal>>
     Numbers own = Arithmetic.among(frame, frame.real(), numbers);
     return partial.isPresent() && !mayBeat(own, partial.get())
         ? partial
-        : monoid.combine(partial, NumberTotals.extreme(own, monoid.sign));
+        : monoid.combine(partial, NumberTotals.extreme(own, monoid.sign, partial.orElse(null)));
   }
 
   private boolean mayBeat(Numbers column, BigDecimal best) {
-    return !(NumberTotals.limit(column, monoid.sign) instanceof BigDecimal limit)
-        || monoid.sign * Integer.signum(limit.compareTo(best)) > 0;
+    return NumberTotals.mayBeat(column, monoid.sign, best);
   }
 
   @Override

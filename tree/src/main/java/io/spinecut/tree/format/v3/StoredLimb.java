@@ -6,6 +6,7 @@ import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.PlaneKernels;
 import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A limb of {@link ColumnNumbers}. Its part is read when it is first needed. */
@@ -125,16 +126,48 @@ final class StoredLimb implements Limb {
   @Override
   public long sum(long[] chosen) {
     int mark = temporary.mark();
+    long[] packed = placesOf(chosen);
+    int count = Bits.count(packed, places);
+    long sum = count == 0 ? 0 : PlaneKernels.BEST.sum(planes(), packed) + minimum() * count;
+    temporary.release(mark);
+    return sum;
+  }
+
+  @Override
+  public OptionalLong extreme(long[] chosen, int sign) {
+    if (minimum() == maximum()) {
+      return OptionalLong.of(minimum());
+    }
+    int mark = temporary.mark();
+    long extreme = minimum() + planes().extreme(placesOf(chosen), sign, temporary);
+    temporary.release(mark);
+    return OptionalLong.of(extreme);
+  }
+
+  @Override
+  public boolean withBit(int bit, long[] into) {
+    if (places == rows) {
+      planes().withBit(bit, into);
+      Bits.and(holders(), into, rows);
+    } else {
+      int mark = temporary.mark();
+      long[] packed = temporary.mask(places);
+      planes().withBit(bit, packed);
+      Bits.deposit(packed, holders(), rows, into);
+      temporary.release(mark);
+    }
+    return true;
+  }
+
+  /** A temporary mask of the places of the holders among some rows. */
+  private long[] placesOf(long[] chosen) {
     long[] packed = temporary.mask(rows);
     if (places == rows) {
       var _ = Bits.and(chosen, holders(), packed, rows);
     } else {
       Bits.extract(chosen, holders(), rows, packed);
     }
-    int count = Bits.count(packed, places);
-    long sum = count == 0 ? 0 : PlaneKernels.BEST.sum(planes(), packed) + minimum() * count;
-    temporary.release(mark);
-    return sum;
+    return packed;
   }
 
   @Override
