@@ -31,6 +31,28 @@ class DifferentialTest {
     }
   }
 
+  /** The tokenizer guesses each attribute's name and quote from the one before. */
+  @Test
+  void attributesThatNearlyRepeatMatchThePeer() {
+    var random = new Random(3);
+    List<String> spaces = List.of(" ", " ", " ", " ", "  ", "\n\t");
+    StringBuilder text = new StringBuilder("<r>");
+    for (int element = 0; element < 5_000; element++) {
+      text.append("<a");
+      for (int length = 1; length < 16; length += 1 + random.nextInt(4) / 3) {
+        String quote = random.nextInt(8) == 0 ? "'" : "\"";
+        text.append(spaces.get(random.nextInt(spaces.size())))
+            .append("n".repeat(length - 1))
+            .append(random.nextInt(8) == 0 ? 'x' : 'y')
+            .append("=" + quote + element + quote);
+      }
+      text.append(random.nextBoolean() ? "/>" : " />");
+    }
+    byte[] source = text.append("</r>").toString().getBytes(UTF_8);
+    Cuts.assertSame(
+        Cuts.at(source, Outcome.whole(Format.XML), 100_000), Peers.read(source, Format.XML), "");
+  }
+
   @ParameterizedTest
   @EnumSource
   void everyPrefixHasOneOutcome(Format format) {

@@ -26,6 +26,7 @@ class RefusalTest {
           XML   | <a>AT&T</a>               | MALFORMED_XML Line 1, byte 5   | &amp;
           XML   | <a>&nbsp;</a>             | UNKNOWN_ENTITY Line 1, byte 3  | --dtd
           XML   | <a b='1' b='2'/>          | MALFORMED_XML Line 1, byte 9   | b is repeated
+          XML   | <r><a b='' c=''/><a c='' b=''/><a b='' c=''/><a b='' c='' b=''/></r> | MALFORMED_XML Line 1, byte 58 | b is repeated
           XML   | <a xmlns='' xmlns=''/>    | MALFORMED_XML Line 1, byte 12  | xmlns is repeated
           XML   | <a b='x<y'/>              | MALFORMED_XML Line 1, byte 7   | holds '<'
           XML   | {"a":1}                   | MALFORMED_XML Line 1, byte 0   | --format

@@ -19,6 +19,7 @@ import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.bits.Characters;
 import io.spinecut.tree.spine.Mismatch;
 import io.spinecut.tree.write.RowCursor;
+import io.spinecut.tree.write.Successors;
 import io.spinecut.tree.write.TokenSink;
 import java.nio.charset.Charset;
 
@@ -149,7 +150,7 @@ public final class XmlTokenizer extends Tokenizer {
         break;
       }
       rows.row(label, stop - (at + 1));
-      stop = in[stop] == '>' ? stop : ordinaryAttributes(in, stop, rows);
+      stop = in[stop] == '>' ? stop : ordinaryAttributes(in, stop, label, rows);
       if (in[stop] == '/' && in[stop + 1] == '>') {
         at = stop + 2;
         continue;
@@ -218,28 +219,28 @@ public final class XmlTokenizer extends Tokenizer {
   }
 
   /** Returns where the ordinary ones end. */
-  private int ordinaryAttributes(byte[] in, int from, RowCursor rows) {
+  private int ordinaryAttributes(byte[] in, int from, int element, RowCursor rows) {
+    int previous = element;
     long seen = 0;
     int bytes = 0;
     int at = from;
     while (Characters.isSpace(in[at]) && at - from < Limits.MARKUP_BYTES / 2 && rows.hasRoom()) {
-      int name = in[at + 1] > ' ' ? at + 1 : Bytes.skipIndent(in, at, /* lineFeeds= */ true);
-      int equals = XmlCharacters.likelyNameEnd(in, name);
-      int quote = in[equals + 1];
-      int label = label(RowCursor.ATTRIBUTE, in, name, equals, rows);
-      if (label == RowCursor.UNKNOWN
-          || in[equals] != '='
-          || (quote != '"' && quote != '\'')
-          || ((seen >>> label & 1) != 0 && rows.hasCell(label))) {
-        at = in[name] == '/' ? name : at;
+      long guess = rows.successors.find(previous, in, at);
+      guess = guess == Successors.NONE ? attributeName(in, at, previous, rows) : guess;
+      int label = Successors.label(guess);
+      if (guess == Successors.NONE || ((seen >>> label & 1) != 0 && rows.hasCell(label))) {
+        int next = pastSpace(in, at);
+        at = in[next] == '/' ? next : at;
         break;
       }
-      int value = equals + 2;
+      int nameBytes = Successors.nameBytes(guess);
+      int value = at + Successors.length(guess);
+      int quote = in[value - 1];
       long word = Bytes.word(in, value);
       int length = (byte) word > '9' ? 0 : RowCursor.integerLength(word);
       int close = value + length;
       if (length > 0 && in[close] == quote) {
-        rows.integer(label, equals - name, word, length);
+        rows.integer(label, nameBytes, word, length);
       } else {
         length = XmlCharacters.shortValueLength(word, quote);
         boolean isShort = length < 8 && in[value + length] == quote;
@@ -247,18 +248,34 @@ public final class XmlTokenizer extends Tokenizer {
         if (close < 0) {
           break;
         } else if (isShort) {
-          rows.shortCell(label, equals - name, word, length);
+          rows.shortCell(label, nameBytes, word, length);
         } else {
           length = texts.length();
-          rows.written(label, equals - name, length);
+          rows.written(label, nameBytes, length);
         }
       }
       seen |= 1L << label;
-      bytes += equals - name + length;
+      bytes += nameBytes + length;
+      previous = label;
       at = close + 1;
     }
     unfinishedBytes = bytes;
     return at;
+  }
+
+  /** Reads from a space to past the opening quote. It gives no guess unless that is ordinary. */
+  private static long attributeName(byte[] in, int space, int previous, RowCursor rows) {
+    int name = pastSpace(in, space);
+    int equals = XmlCharacters.likelyNameEnd(in, name);
+    int quote = in[equals + 1];
+    int label = label(RowCursor.ATTRIBUTE, in, name, equals, rows);
+    return label == RowCursor.UNKNOWN || in[equals] != '=' || (quote != '"' && quote != '\'')
+        ? Successors.NONE
+        : rows.successors.learn(previous, in, space, equals + 2 - space, label, equals - name);
+  }
+
+  private static int pastSpace(byte[] in, int space) {
+    return in[space + 1] > ' ' ? space + 1 : Bytes.skipIndent(in, space, /* lineFeeds= */ true);
   }
 
   private void entityContent(byte[] text, int length) {

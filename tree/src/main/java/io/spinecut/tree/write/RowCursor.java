@@ -53,6 +53,9 @@ public final class RowCursor extends Rows {
 
   final Closes closes = new Closes();
 
+  /** It is cleared when the labels get other numbers. */
+  public final Successors successors = new Successors();
+
   // The bounds that the tiler sets: on opens, on closes, and on the close run's levels and weight.
   int mostWeight;
   int lowestLevel;
@@ -90,6 +93,7 @@ public final class RowCursor extends Rows {
       table = labelTable;
       Arrays.fill(recent, 0);
       Arrays.fill(recentLong, 0);
+      successors.clear();
     }
   }
 
