@@ -198,7 +198,8 @@ public final class ColumnChecks {
   private static void checkPlanes(
       Limb limb, long[] unscaled, long[] holders, long[] chosen, int rows) {
     IntPredicate counts = row -> Bits.get(holders, row) && Bits.get(chosen, row);
-    var range = IntStream.range(0, rows).filter(counts).mapToLong(row -> unscaled[row]).summaryStatistics();
+    var range =
+        IntStream.range(0, rows).filter(counts).mapToLong(row -> unscaled[row]).summaryStatistics();
     if (range.getCount() > 0) {
       long[] some = mask(rows, counts);
       assertThat(limb.extreme(some, 1).orElse(range.getMax())).isEqualTo(range.getMax());
@@ -209,7 +210,9 @@ public final class ColumnChecks {
       long[] mask = dirtyMask(rows);
       if (limb.withBit(bit, mask)) {
         assertMask(
-            mask, rows, row -> Bits.get(holders, row) && (unscaled[row] - limb.minimum() & place) != 0);
+            mask,
+            rows,
+            row -> Bits.get(holders, row) && (unscaled[row] - limb.minimum() & place) != 0);
       }
     }
   }

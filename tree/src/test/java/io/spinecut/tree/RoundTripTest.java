@@ -3,6 +3,7 @@ package io.spinecut.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.tree.spine.Manifest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -44,6 +45,33 @@ class RoundTripTest {
         }
       }
     }
+  }
+
+  /** The first element lacks attributes that later ones have between its own. */
+  @Test
+  void optionalAttributesInOneOrderTakeNoRoomForIt() {
+    assertThat(storedBytesAfter("af")).isLessThanOrEqualTo(storedBytesAfter("abcdef"));
+    assertThat(storedBytesAfter("fa")).isGreaterThan(storedBytesAfter("abcdef") + 500);
+  }
+
+  /** An element with some attributes, and then many that have a to f at random, in that order. */
+  private static int storedBytesAfter(String first) {
+    Random random = new Random(1);
+    Label record = Token.element("record");
+    List<Token> tokens = new ArrayList<>(List.of(Token.open(Token.DOCUMENT), Token.open(record)));
+    for (int element = 0; element < 2_000; element++) {
+      tokens.add(Token.open(record));
+      for (String name : (element == 0 ? first : "abcdef").split("")) {
+        if (element == 0 || random.nextBoolean()) {
+          tokens.add(Token.attribute(name, "1"));
+        }
+      }
+      tokens.add(Token.close(record));
+    }
+    tokens.addAll(List.of(Token.close(record), Token.close(Token.DOCUMENT)));
+    Ingested ingested = Ingested.of(tokens, TileLimits.DEFAULT);
+    check(tokens, ingested, random);
+    return ingested.files().getFirst().length;
   }
 
   @ParameterizedTest

@@ -588,10 +588,14 @@ public final class Narrow extends Numbers {
       OptionalLong held =
           scratch.isEmpty(holders) ? OptionalLong.of(0) : store.column.extreme(holders, sign);
       if (held.isPresent()) {
-        return sign * held.getAsLong() < 0 && !scratch.isWithin(valid, holders) ? 0 : held.getAsLong();
+        return sign * held.getAsLong() < 0 && !scratch.isWithin(valid, holders)
+            ? 0
+            : held.getAsLong();
       }
     }
     Selection rows = selection();
-    return sign > 0 ? values(rows).maximum(rows.pack(valid)) : values(rows).minimum(rows.pack(valid));
+    return sign > 0
+        ? values(rows).maximum(rows.pack(valid))
+        : values(rows).minimum(rows.pack(valid));
   }
 }

@@ -48,7 +48,8 @@ public final class NumberTotals {
   }
 
   /** The same, but if it doesn't beat a rival, the result may be that. */
-  public static Optional<BigDecimal> extreme(Numbers numbers, int sign, @Nullable BigDecimal rival) {
+  public static Optional<BigDecimal> extreme(
+      Numbers numbers, int sign, @Nullable BigDecimal rival) {
     if (numbers.scratch.isEmpty(numbers.valid)) {
       return Optional.empty();
     }

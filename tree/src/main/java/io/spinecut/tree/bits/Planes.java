@@ -71,7 +71,10 @@ public record Planes(byte[] bytes, int offset, int count, int bits) {
     long value = 0;
     for (int bit = bits - 1; bit >= 0; bit--) {
       withBit(bit, better);
-      var _ = sign > 0 ? Bits.and(left, better, better, count) : Bits.andNot(left, better, better, count);
+      var _ =
+          sign > 0
+              ? Bits.and(left, better, better, count)
+              : Bits.andNot(left, better, better, count);
       boolean found = !Bits.isEmpty(better, count);
       if (found) {
         Bits.copy(better, left, count);

@@ -55,6 +55,9 @@ final class CodedRows {
   int firstAttribute;
   int labels;
 
+  /** Whether every element has its attributes in the order of their codes. */
+  boolean attributesAscend;
+
   /** How many distinct names the labels have. */
   int names;
 
@@ -104,6 +107,7 @@ final class CodedRows {
     }
     firstAttribute = codes.size();
     codes.encode(buffer.cellLabels, firstCell, cells, cellCodes, 0);
+    attributesAscend = orderAttributes();
     classifyLabels(foldedLabels);
     count(split, resume);
     findRoots();
@@ -161,6 +165,20 @@ final class CodedRows {
     if (cellCodes.length < cells) {
       cellCodes = new int[cells + cells / 4];
     }
+  }
+
+  /** Gives the attributes other codes if that makes them ascend, and returns whether they do. */
+  private boolean orderAttributes() {
+    AttributeOrder order = new AttributeOrder(this, codes.size());
+    if (order.ascends()) {
+      return true;
+    }
+    int[] shared = order.shared();
+    if (shared != null) {
+      codes.reorderLast(shared);
+      codes.encode(shape.rows().cellLabels, firstCell, cells, cellCodes, 0);
+    }
+    return shared != null;
   }
 
   private void classifyLabels(int[] foldedLabels) {

@@ -37,6 +37,15 @@ final class LabelCodes {
     return count;
   }
 
+  /** Gives the last codes out again, to the labels that have had these. */
+  void reorderLast(int[] formerCodes) {
+    int[] moved = Arrays.stream(formerCodes).map(this::idOf).toArray();
+    size -= moved.length;
+    for (int id : moved) {
+      var _ = add(id);
+    }
+  }
+
   int idOf(int code) {
     return ids[code];
   }

@@ -39,7 +39,8 @@ public final class Successors {
    * #NONE} for over 65,535.
    */
   public long learn(int previous, byte[] bytes, int at, int length, int label, int nameBytes) {
-    long guess = length > Character.MAX_VALUE ? NONE : (long) label << 32 | (long) nameBytes << 16 | length;
+    long guess =
+        length > Character.MAX_VALUE ? NONE : (long) label << 32 | (long) nameBytes << 16 | length;
     if (length <= LONGEST) {
       int slot = (previous & SLOTS - 1) * STRIDE;
       slots[slot] = Bytes.getLong(bytes, at);

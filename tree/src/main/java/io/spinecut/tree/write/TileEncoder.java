@@ -105,7 +105,7 @@ final class TileEncoder {
       folder.runs.write(tile.rows, lanes::storedMember, out.body());
       out.end(Section.RUNS);
     }
-    if (header.get(Count.POOLED) > 0 || !attributesAscend()) {
+    if (header.get(Count.POOLED) > 0 || !tile.attributesAscend) {
       writeAttributeOrder();
     }
     if (namespaces.size() > 0) {
@@ -127,22 +127,6 @@ final class TileEncoder {
       out.addLane(
           labels.storedCodes[code], set, tile.columnOf[code], lanes.isInDocumentOrder(lane));
     }
-  }
-
-  /** Whether every element has its attributes in the order of their columns. */
-  private boolean attributesAscend() {
-    int firstAttribute = tile.firstAttribute;
-    if (tile.labels - firstAttribute < 2) {
-      return true;
-    }
-    int[] owners = tile.shape.rows().cellRows;
-    int[] codes = tile.cellCodes;
-    int descents = 0;
-    for (int i = 1; i < tile.cells; i++) {
-      int sameRow = owners[tile.firstCell + i] - owners[tile.firstCell + i - 1] - 1;
-      descents |= sameRow & (firstAttribute - 1 - codes[i]) & (codes[i] - codes[i - 1]);
-    }
-    return descents >= 0;
   }
 
   private void writeAttributeOrder() {
