@@ -75,7 +75,8 @@ public final class NumberTotals {
 
   /** False if the {@link #limit} shows that the extreme is no better than a rival. */
   public static boolean mayBeat(Numbers numbers, int sign, BigDecimal rival) {
-    return !(limit(numbers, sign) instanceof BigDecimal limit) || sign * limit.compareTo(rival) > 0;
+    return !(limit(numbers, sign) instanceof BigDecimal limit)
+        || sign * Integer.signum(limit.compareTo(rival)) > 0;
   }
 
   /**

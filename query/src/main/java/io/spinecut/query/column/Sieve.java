@@ -104,7 +104,7 @@ final class Sieve {
       long best = head.extreme(sign);
       if (rival != null && slack < Narrow.LIMIT) {
         BigDecimal limit = BigDecimal.valueOf(best + sign * (slack + 1), head.scale());
-        if (sign * NumberTotals.plus(offset, limit).compareTo(rival) <= 0) {
+        if (sign * Integer.signum(NumberTotals.plus(offset, limit).compareTo(rival)) <= 0) {
           return rival;
         }
       }
