@@ -39,7 +39,7 @@ class PlanLimitsTest {
         "2000 operators",
         count -> {
           var all = IntStream.range(0, count).mapToObj(at -> operator(at, List.of())).toList();
-          assertThat(new Graph(all).size()).isEqualTo(count);
+          assertThat(new Graph(all, _ -> true).size()).isEqualTo(count);
         });
   }
 
@@ -53,7 +53,7 @@ class PlanLimitsTest {
           for (int at = 0; at < count; at++) {
             top = operator(0, List.of(top));
           }
-          assertThat(new Graph(List.of(top)).size()).isEqualTo(count + 1);
+          assertThat(new Graph(List.of(top), _ -> true).size()).isEqualTo(count + 1);
         });
   }
 
@@ -67,7 +67,8 @@ class PlanLimitsTest {
           for (int at = 0; at < count; at++) {
             total = Totals.sum(Arithmetic.add(Nodes.POSITION, total));
           }
-          assertThat(Schedule.of(new Graph(List.of(total)), Shortcuts.none())).hasSize(count);
+          assertThat(Schedule.of(new Graph(List.of(total), _ -> true), Shortcuts.none()))
+              .hasSize(count);
         });
   }
 
