@@ -50,6 +50,9 @@ class SparseDocumentsTest {
         "/* ! (for $o in distinct-values(a[//a]//a/name()) order by $o return $o)",
         "/* ! ((for $o in distinct-values(b[w = 1]/name()) order by $o return $o) ! position())",
         "//* ! count((for $o in //a order by name($o) return $o) ! position())",
+        "for $n in //c return $n/(ancestor::c/text())[position() <= 4]",
+        "for $n in (for $s in (//a, //*/*) order by name($s) return $s/root())"
+            + " group by $g := name($n) return [$g, count($n[2])]",
         "//*/count(text() | .//@*)",
         "for $n in (for $s in (for $s in //a order by name($s) return $s/ancestor::a[1])"
             + " order by name($s) return $s/root()) return [name($n)]",

@@ -97,6 +97,11 @@ public final class Mask {
     return !factors.isEmpty();
   }
 
+  /** Whether it keeps only rows up to some position. */
+  boolean hasLastPlace() {
+    return factors.stream().anyMatch(it -> it.place != null && it.place.range.isBounded());
+  }
+
   public boolean isNone() {
     return labels.isEmpty();
   }

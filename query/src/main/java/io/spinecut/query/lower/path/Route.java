@@ -12,6 +12,7 @@ import io.spinecut.query.lower.path.Link.Pick;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,7 +171,20 @@ public record Route(List<Link> links) {
    * targets.
    */
   public boolean isField() {
-    return !anyLink(link -> !(isFunctional(link) || link.is(Reach.CHILD) || isFew(link)));
+    return IntStream.range(0, links.size()).allMatch(this::staysFew);
+  }
+
+  private boolean staysFew(int at) {
+    Link link = links.get(at);
+    if (link instanceof Fork fork) {
+      return fork.branches().stream().allMatch(Route::isField);
+    }
+    return isFunctional(link)
+        || link.is(Reach.CHILD)
+        || isFew(link)
+        || (at + 1 < links.size()
+            && links.get(at + 1) instanceof Keep(Mask rows)
+            && rows.hasLastPlace());
   }
 
   private static boolean isFew(Link link) {

@@ -146,7 +146,7 @@ public final class Mapping {
    */
   public static Value bind(Context context, Value value, Mapper body) {
     if (value instanceof Table(Context rows, List<SortKey> order, Nodes node)
-        && staysInPlace(node)) {
+        && isOutOfReach(node)) {
       Value present = new Row(node.route().exists());
       return map(
           context,
