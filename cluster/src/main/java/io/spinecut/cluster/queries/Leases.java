@@ -9,6 +9,13 @@ import java.time.Duration;
 /** Keeps the versions of running queries held, and ends the attempts that pass their deadline. */
 final class Leases implements AutoCloseable {
   static final Duration LEASE = Duration.ofSeconds(60);
+
+  /**
+   * An ID has one version, so it can never be answered once that is gone. Its hold therefore has to
+   * outlast a fault and the client's retries. An answer or a cancel ends it at once.
+   */
+  static final Duration PIN_LEASE = Duration.ofMinutes(10);
+
   static final Duration KEEP_ANSWER = Duration.ofHours(24);
 
   /** A renewal is also how a coordinator learns that another has cancelled or answered the ID. */
@@ -63,7 +70,7 @@ final class Leases implements AutoCloseable {
         catalog.hold(execution.entry.getVersion(), LEASE);
         return;
       }
-      QueryEntry entry = catalog.pin(execution.entry, LEASE);
+      QueryEntry entry = catalog.pin(execution.entry, PIN_LEASE);
       if (entry.getState() != QueryEntry.State.RUNNING) {
         executions.end(execution, () -> Outcomes.shown(entry));
       }

@@ -110,7 +110,7 @@ public final class QueryService implements AutoCloseable {
     }
     QueryEntry entry = catalog.query(user, id).orElseThrow(() -> noSuchQuery(id));
     return entry.getState() == QueryEntry.State.RUNNING
-        ? adopt(key, entry, () -> catalog.pin(entry, Leases.LEASE), wait)
+        ? adopt(key, entry, () -> catalog.pin(entry, Leases.PIN_LEASE), wait)
         : Outcomes.shown(entry);
   }
 

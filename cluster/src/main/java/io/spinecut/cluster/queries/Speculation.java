@@ -81,7 +81,7 @@ final class Speculation {
     }
     QueryEntry entry;
     try {
-      entry = catalog.pin(asked, Leases.LEASE, proposal.build());
+      entry = catalog.pin(asked, Leases.PIN_LEASE, proposal.build());
     } catch (SpinecutException e) {
       if (e.kind() == SpinecutException.Kind.NOT_FOUND) {
         resolved.invalidate(nameIn(asked));

@@ -99,6 +99,20 @@ class QueryServiceTest {
   }
 
   @Test
+  void aRemovedVersionWaitsMinutesForAClientWhoseAttemptWasLost() {
+    meanwhile =
+        () -> {
+          throw SpinecutException.unavailable("QUERY_STOPPED", "a fault");
+        };
+    assertRetryable(() -> submit(TEXT));
+    catalog.removeDocument("doc");
+    pause(Duration.ofMinutes(9));
+
+    meanwhile = this::answerElsewhere;
+    assertAnswered(submit(TEXT));
+  }
+
+  @Test
   void filesThatWereConvertedDuringAPauseCostOnlyARetry() {
     meanwhile = this::convertAndPause;
 
@@ -201,7 +215,11 @@ class QueryServiceTest {
 
   /** Outlasts the lease on the version. */
   private void pause() {
-    for (long second = 0; second < 2 * Leases.LEASE.toSeconds(); second++) {
+    pause(Leases.PIN_LEASE.multipliedBy(2));
+  }
+
+  private void pause(Duration length) {
+    for (long second = 0; second < length.toSeconds(); second++) {
       millis.addAndGet(1_000);
       var _ = catalog.members();
     }
