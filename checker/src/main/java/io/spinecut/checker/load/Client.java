@@ -223,9 +223,13 @@ public final class Client {
     return persist(url -> api.ask(url, ask, true, 3_000));
   }
 
-  /** Sends two queries under one new ID at the same moment, each to any coordinator. */
+  /**
+   * Sends two queries under one new ID at the same moment, each to any coordinator, and sees the
+   * second to its end. The first is left to the caller.
+   */
   void race(Ask one, Ask other) throws InterruptedException {
     sideBySide(url -> api.ask(url, one, true, 3_000), url -> api.ask(url, other, true, 3_000));
+    query(other);
   }
 
   void queryByCommand(Ask ask) throws InterruptedException {
