@@ -38,7 +38,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * out from each source without Spinecut.
  */
 @ParameterizedClass
-@ValueSource(strings = {"1/xml", "1/json", "2/xml", "3/xml", "3/json"})
+@ValueSource(
+    strings = {"1/xml", "1/json", "2/xml", "3/xml", "3/json", "3-appendix/xml", "3-appendix/json"})
 class StoredVersionTest {
   @Parameter String name = "";
 

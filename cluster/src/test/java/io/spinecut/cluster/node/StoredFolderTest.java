@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * files again: a release that changes a format adds one, from {@link StoredFolderWriter}.
  */
 @ParameterizedClass
-@ValueSource(strings = {"1.zip", "2.zip", "3.zip"})
+@ValueSource(strings = {"1.zip", "2.zip", "3.zip", "3-appendix.zip"})
 class StoredFolderTest {
   @Parameter String name = "";
   @TempDir Path dir;
