@@ -67,6 +67,25 @@ Brackets became tables, so they partition like any other. A histogram's partitio
 are bounded. Whether to list a bracket's numbers exactly had gone by the total over all groups. With 100 million groups that would have let one
 of them put 800 million numbers on one worker, so each group now decides for itself.
 
+## When groups look keys up
+
+Two forms still brought every group to the driver, and so stopped at 20 million: a filter that tests groups against a path from the root, and a
+median in a second `group by`. Both have a sink over partitions that reads a second large table by other keys. Only passes could ask.
+
+| Option | Verdict (reasoned; only the last was built) |
+|---|---|
+| Partition the groups again, by the key that they look up | A plan of its own for each look-up, and the rows have to come back |
+| Force partitions wherever a large table is read | Whether a source goes by partition fixes its groups' numbers, and is decided before later tables have a size |
+| **A partition asks as a chunk does, and the driver asks for groups that it has** | Chosen. The loop that sends, answers and sends again is shared. The driver can wait, so it never guesses |
+
+An answer is filed under the number of the task that asked. A chunk and a partition with one number share theirs, which is harmless: an answer depends
+only on its key. `distinct-values($k)[. + 1 = $k]` reads one table both as its rows and for look-ups, so a partition can now defer its look-ups to the whole.
+
+## Sets in a partition
+
+A table's size counted 200 bytes for each group's object, and a joined string's set may have thousands of items. A partition of 3,500 such groups could so
+hold gigabytes. We found that by reading, not by a failure. Sets now report their items, and a table of sets is sized by the sum of its parts, not by its distinct keys.
+
 ## What it gained
 
 In the busy hour on 16 machines of 2 cores, C4's median wait fell from 306 to 185 ms and its worst from 593 to 319. C7's fell from 828 to 252, and
@@ -74,6 +93,18 @@ from 1,472 to 319. That is 11 queries of each, and the two builds differ in much
 
 On 16 machines of 4 cores with heaps of 256 MB, 100 million distinct ids took 5 to 6 s, the join 27 s, and a median for each of 5 million authors
 40 s. That is over 3 µs of a core for each distinct id, against 0.7 in one process on the same 100 million. We didn't find out where the rest goes.
+
+## On 20 GB, with a worker killed
+
+[The figures](../docs/scaling.md#large-answers) are from 8 machines of 4 cores and 150 million posts. Ingest through one stream took 147 s. A script on the victim's machine watched the query's
+progress, and killed the worker once a fifth of a chosen superstep's tasks were done.
+Making its runs again took at most 2.6 s.
+
+Yet the kill seemed to cost `distinct-ids` 22 s and `daily-users` 11, with little more task time. The fault was in the method. The script asked the first coordinator, and one that is asked about a running query runs it as well:
+the logs show one query ending on two coordinators. `authors-by-thread` happened to be the first coordinator's own, and there the kill cost 4 s of 27. We saw this only after the machines were gone, and didn't measure again.
+
+Twice the script hit a pass over the chunks in place of a merge, because a query's superstep numbers depend on its plan. `authors-by-thread` was run again for that: the first kill, in its grouping pass, gave 28 s.
+That second run outlasted its driver, so its answer was compared with the checked one of `authors-below-threads`, which is the same number. Workers that were only slow were also taken for lost in runs with no fault, at a cost of under a second each.
 
 ## Wrong guesses
 
@@ -87,6 +118,5 @@ On 16 machines of 4 cores with heaps of 256 MB, 100 million distinct ids took 5 
 
 ## What is left
 
-- A node's own set still holds 4,096 values when they are listed or joined, even below nodes that don't nest. Only counts and `=` are free of it.
 - A reducer waits for its fetches on a task's thread, and doesn't ask for the next partition meanwhile.
 - Each round fetches its partitions anew, so "the top 20 of" a grouping merges it twice.

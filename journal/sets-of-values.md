@@ -53,6 +53,24 @@ pieces send the same set, but a caterpillar's shorter pieces each lack a few val
 `@w = following::*/@w` joined the same two large sets on every row of a caterpillar, and took 7.1 times as long as on the balanced tree. A set now
 remembers the last large one that added nothing to it, which gives 0.3. The balanced tree still pays up to the cap on a row: 130 CPU seconds a GB.
 
+## Past the cap
+
+Below nodes that don't nest, each value has one owner, so the cap protects nothing. Yet listing a thread's distinct authors, or joining its scores, failed from 4,097 on.
+
+| Option | Verdict (reasoned; only the last was built) |
+|---|---|
+| A larger cap | A set is sent to every piece of a spine, so the driver's work grows with it. And it is still a cap |
+| Always group by owner and value | Every small case would pay for a join, and lose `at` and `position()` |
+| Sets for small owners and groups for large ones, in one plan, as counts do | A count is one number either way. A list would have two kinds of row |
+| **Run again, by key, once a set has overflowed** | Chosen. No query that worked has another plan, and one that failed pays for its failure first |
+
+In the second plan a distinct value is the first of its owner's nodes that has it: the least rank in its group, which each node looks up. That is a sorted sequence of nodes,
+which everything else already takes. A join is gathered in its owner's group and made one string there, so that a task fetches a byte for each character, and not 400 for each item. It keeps the limits
+of a join from the root and of a string. Whether a set overflows doesn't depend on the cut, so neither does the plan. The random cases run both plans of each query that has two.
+
+`eval` on a million posts with a 256 MB heap, on two cores of an overloaded host, once each and with ingest: the distinct authors of each thread took 12.9 CPU seconds to count, 18.7 to filter
+and count, and joining each thread's scores 20.4. So the two runs cost 6 to 7 µs a post more than a count. Dates, and distinct values that are numbered, have no second plan.
+
 ## Wrong answers found on the way
 
 - `(for $p in //post order by … return $p)/string(@author)` came in document order, and `(//a, //a)/name()` without

@@ -89,3 +89,17 @@ Later pages follow the rule for renting skis. A page costs about a scan, which I
 
 Arrow's Java library needs `--add-opens=java.base/java.nio`, which every node and `eval` now have. The command line's small class path has no Arrow, so it gets even a small
 table from a coordinator. `frame` keeps floats for fractions unless `decimals=True`: programs written for it do arithmetic with floats, which a `Decimal` refuses.
+
+## Disk space
+
+A worker refused a result's file only at its last 64 MiB. So any reader could fill every disk for an hour, and ingest and repair would stop. Spilled groups could do the same while their query ran.
+
+| Option | Verdict (reasoned; only the last was built) |
+|---|---|
+| Quotas in the catalog | A write for each file, or an estimate before the size is known. And it is one disk that fills, not the sum |
+| Evict the least recently used result | Files go only on a terminal state, and a result may have outlived its version |
+| **Each worker keeps shares of its own disk** | Chosen: a quarter of what documents leave for one user, and a half for all. The fractions are a judgement |
+
+An upload's ID now starts with a hash of its user, so a restarted worker recounts from its folders. Files that are being written aren't counted, so a share can be passed by a few.
+
+A task that found no room on any copy had ended its query with `CHUNK_UNAVAILABLE`, on which the command line doesn't fall back to pages. Only a want of machines had been named. The cause now comes through.
