@@ -142,3 +142,32 @@ ns a record and the ratio to small integers, from `bench numbers` on eight cores
 
 **The aim of 3 is still missed** by numbers of many magnitudes and by tiles with an outlier. Sums and products have to read five or six times the bits, and sit at 3 to 4.8.
 An average and the top rows took longer on long numbers than before (43 → 62 and 24 → 39 ns on ids). Estimates on all rows, in place of packed ones, were slower still, so the cause is elsewhere, and wasn't found.
+
+## Maxima and products on planes
+
+`bench numbers`, in ns a record: two runs of a3cf66a1 → two of 527a8331, each with a fresh seed, on one core of a VM at a load of 50 to 170.
+
+| Query | Small | Ids | Doubles | Over 12 orders | One in 5,000 huge |
+|---|---|---|---|---|---|
+| maximum | 0.31, 0.43 → 0.32, 0.29 | 1, 1.3 → 0.7, 0.57 | 1, 1.4 → 0.78, 0.47 | 1, 1.4 → 0.88, 0.66 | 2, 3.3 → 1.2, 1 |
+| heaviest path | 1.1, 1.5 → 0.56, 1.5 | 2.6, 2.2 → 2.7, 2.1 | 2.6, 2 → 3, 2.2 | 3.2, 3.5 → 5.5, 4.5 | 9.5, 8.2 → 12, 6.6 |
+| sum of products | 1.5, 1.5 → 1.1, 0.99 | 4.8, 4.4 → 3, 2.8 | 5.3, 5.2 → 4.3, 3.1 | 6.9, 6.7 → 6.2, 4.1 | 4.2, 4 → 3.4, 2.2 |
+| fold | 12, 14 → 15, 19 | 29, 37 → 27, 36 | 36, 37 → 37, 51 | 58, 66 → 54, 92 | 47, 65 → 45, 73 |
+
+Those runs are too far apart to show a small gain. The next figures are the least of 20 or 30, with both builds in one JVM on one seed.
+
+| Change | Small | Ids | Doubles | Over 12 orders | Huge |
+|---|---|---|---|---|---|
+| A stored limb's maximum is found from its highest plane down, and the sieve stops once it can't beat the best so far | 0.7 → 0.6 | 1.1 → 0.8 | 1.2 → 0.8 | 1.4 → 1.0 | 2.3 → 1.4 |
+| A factor of up to six bits makes a sum of products a masked sum for each bit (`LimbBits`) | 1.8 → 1.2 | 4.9 → 2.8 | 5.7 → 2.9 | 7.3 → 3.8 | 4.0 → 2.2 |
+| A fold's result `max(v, v + t)` compares `t` with 0 | 12 → 11 | 24 → 22 | 34 → 26 | 52 → 45 | 45 → 35 |
+
+- **Limbs don't cancel.** `v < v + t` subtracted every limb of `v` from itself, and half of the rows tied, so all were read. Its columns also took the scratch past the 16 MB
+  that a worker keeps, and a query on doubles allocated 88 MB. It now allocates 2. Doubles over twelve orders still pass that limit.
+- **Factoring the whole result,** as `v + max(0, t)`, wasn't tried. A maximum takes a sum with a total over an axis to be cheap, and would run the fold on tiles that it now skips.
+- **The limit of six bits is reasoned,** from the operations in a count of bits and in unpacking. Only four were timed.
+- **Joining two limbs of ints without widening them** gained nothing that we could measure. It stays, since it takes two arrays fewer.
+- **The heaviest path gained nothing.** Only the first limb has bounds on its sums, and beside a huge value that is the outliers'. So every tile is scanned, up to three times.
+
+**The ratios hardly moved,** since small integers gain too. A sum or a product has to read 57 planes for 11, and copying and checking them is about two fifths of a sum on doubles.
+So **the aim of 3 is still missed**: narrowly by sums and products, and widely by the heaviest path wherever bounds let small integers skip nearly every tile.

@@ -52,3 +52,33 @@ Chunks have the same size to the byte. Speed ÷ the first release's, in three ru
 
 `wiki` and `map` miss. Parting the rows into fields and the rest is 12 to 17% of them, and the first release has no such pass; the sums of a tile's appendix are 5% of `map`.
 Half of a pretty-printed document's rows are indentation. To have the tokenizer keep those out of the rows would remove most of that pass, and changes every reader of the buffer.
+
+## A second round
+
+On a quiet machine `map` and `posts` had 0.79 and 0.78 of the first release's speed. These runs ingest from a file to disk, with the builds in one JVM, at a load of 110 to 200.
+
+| Change | Share of the profile, before and after |
+|---|---|
+| Integers of 9 to 16 digits and signed decimals are read as two words | reading the numbers of `map`: about 6% → 4% |
+| Each attribute's name and quote are guessed from the one before (`Successors`) | it doesn't show; 3 to 5% of `map` in two runs in turn |
+| A tile's attribute columns take an order that all its elements keep, so the order isn't stored (`AttributeOrder`) | storing it was 5% of `posts`, and 0.4% of its size |
+| Sealing copies a tile in steps of 64 KB, and not through an array that grows for each chunk | `posts` allocates about 40 MB for 140 |
+
+The later build also takes a second checksum of every file. Speed ÷ the first release's, as the median of each run:
+
+| | Before | After |
+|---|---|---|
+| `map`, 256 MB | 0.79, 0.74 | 0.82, 0.75 |
+| `posts`, 256 MB | 0.83, 0.74 | 0.82, 0.76 |
+| `wiki`, 256 MB | 0.76 | 0.76 |
+| `commits`, 256 MB | 0.81 | 0.81 |
+| `map`, 64 MB, without the third change | 0.82, 0.80 | 0.89, 0.86 |
+| `posts`, the same | 0.82, 0.84 | 0.83, 0.79 |
+
+**So only `map` is measurably quicker, and the aim isn't safely met.** Single rounds range from 0.54 to 1.3 here.
+
+- We took the 13% that `posts` spent in growing that array for a gain to be had. The speed hardly moved, so most of it was probably the copy from the mapped draft.
+- The 16% that `map` seemed to spend at the end of a vector search is the whole loop over attributes. By the machine code no instruction has over 2%, and the profiler gives
+  them all to the nearest line that it knows. In one JVM that loop also [allocated its vector](scans-by-hops.md#a-helper-cant-be-forced-inline), for about 6%. We couldn't make that happen again.
+- A local ingest writes every tile twice, in its draft and in its chunk, and the second time is 8% of `posts`. A cluster [seals in place](sealing-in-place.md). Doing so locally would
+  raise the figure, but not any cluster's speed, and the chunks would keep their drafts' spent bytes.

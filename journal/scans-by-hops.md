@@ -47,6 +47,21 @@ checked its bounds. It is now a pass over the mask for each plane. Together they
 
 Copying and checking are now about a third, and so is the scan. Its rounds wait for each other, and the last is mispredicted.
 
+## Against the release
+
+Every run behind [the table in the docs](../docs/performance.md#plain-shapes), on commit 527a8331, with both engines on the same three cores at a load of 120 to 190:
+
+| | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 |
+|---|---|---|---|---|---|---|
+| balanced, release 0.1.0 | 104, 132, 132 | 77, 100, 94 | 186, 260, 264 | 74, 87, 107 | 255, 351, 413 | 355, 446, 337 |
+| random, release 0.1.0 | 146, 146, 124 | 107, 103, 86 | 240, 222, 178 | 114, 98, 92 | 335, 261, 274 | 358, 289, 331 |
+| chain, release 0.1.0 | 62, 78, 59 | 58, 70, 66 | 125, 162, 111 | 61, 78, 84 | 119, 128, 246 | 250, 212, 357 |
+| caterpillar, release 0.1.0 | 72, 82, 99 | 70, 81, 95 | 125, 164, 186 | 69, 80, 92 | 160, 197, 168 | 233, 290, 232 |
+| balanced, now | 88, 53, 84 | 49, 66, 97 | 46, 46, 64 | 53, 63, 80 | 250, 260, 251 | 320, 357, 278 |
+| random, now | 48, 75, 45 | 44, 70, 47 | 22, 22, 37 | 51, 54, 52 | 248, 284, 229 | 237, 263, 219 |
+| chain, now | 42, 34, 32 | 19, 19, 13 | 28, 30, 21 | 24, 24, 16 | 44, 105, 36 | 229, 206, 212 |
+| caterpillar, now | 59, 64, 60 | 20, 26, 19 | 29, 30, 33 | 25, 35, 24 | 111, 111, 75 | 242, 294, 230 |
+
 ## A helper can't be forced inline
 
 The first version of the parent scan took 114, and in some JVMs all three allocated 35 to 95 MB a query. `-XX:+PrintInlining` said `NodeCountInliningCutoff`.

@@ -63,7 +63,7 @@ Marks on rows without siblings need no pairing either, which took Q1 there from 
 
 ## Against the release
 
-Every run behind [the table in the docs](../docs/performance.md#plain-shapes), which also has [the bounds on sums](bounds-on-sums.md):
+These runs also have [the bounds on sums](bounds-on-sums.md). Three of the scans have since gone over [to hops](scans-by-hops.md).
 
 | | Q1 | Q2 | Q3 | Q4 | Q5 | Q6 |
 |---|---|---|---|---|---|---|
