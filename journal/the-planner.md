@@ -87,14 +87,60 @@ Seen and left, as rarely asked or hard: `max(distinct-values(…))` (28 against 
 |---|---|
 | when a step needed a row for each attribute and text | `Views` decides from the types. Against the old way on 107,000 random queries it missed one case, since mended, and expanded about 1 in 10,000 needlessly, all with a path that is always empty. Those with a `text()` step weren't counted |
 | to learn a grouping's totals | The sink takes them on as they are asked for, and equal ones once. A total that depends on its own groups goes through a look-up by key |
-| when the plan for one document was refused | **It remains,** as `Compiler.lowerAccepted` |
+| when the plan for one document was refused | An empty route is taken wherever any route is |
 
-The last one fired for 1 accepted query in 200. A name that the document lacks made an empty route, which is a constant, and some rules refuse a constant where they take a path.
-Such steps now stay, which leaves 4 in 107,000: a predicate that the document's types make false. We then tried never to collapse an empty route.
-That refused 75 of 85,000 queries that had been accepted, so it was undone. Without the retry, a query would be accepted and then fail on some document.
+A query is accepted by lowering it for any document, and then lowered again with what is known of one. The last retry hid the cases where knowing more made a rule refuse.
+It fired for 1 accepted query in 200. A name that the document lacks made an empty route, which is a constant, and some rules refuse a constant where they take a path.
+
+| Tried | Outcome |
+|---|---|
+| Keep the step for a missing name | 4 in 107,000 were left, each with a predicate that the document's types make false |
+| Never collapse an empty route | Refused 75 of 85,000 queries that had been accepted. Undone |
+| Hide the document's types from the rules, and fold them only in operators | Not built: the checks and passes that types save are dropped by those same rules |
+| **Make the empty route belong to every class of route** | Chosen. It goes down by levels, stays inside and has at most one target, all vacuously. A step from no rows is empty too |
+
+Four cases were too few to show the causes. So we only lowered, which takes under a millisecond, and used eight documents that rule out nearly everything, such as `<r/>`, or five keys that are all null.
+
+| On 150,000 random queries | Accepted, and then refused for one of the eight | Refused outright |
+|---|---|---|
+| with the retry switched off | 457 | 5,288 |
+| the empty route in every class, and as what `order by` and `distinct-values` take | 9 | 5,109 |
+| empty routes stay empty, and so do steps from no rows | 11 | 5,076 |
+| the stored view, like the expanded one, knows that the root has no siblings | 0 | 5,074 |
+
+We had guessed that all were about emptiness. The last group was the opposite: the plan for any document saw that a path was dead, and the plan for one document didn't.
+Fresh seeds and 600 more documents then found six more causes in about a million queries, one of them of our own making. In two, the document let a path be simplified to a spelling that was refused,
+such as `(ancestor::a)[position() <= 4]` as a list. Those spellings are now accepted. One was an internal error that the retry had never caught.
+
+On the final code 290,191 fresh accepted queries, on six documents each, had no case, and none of the first 150,000 is newly refused. **That is a search and no proof.** A case that is left
+would be an `UNSUPPORTED` or `NOT_LINEAR` on one document, for a query that runs on others. `SparseDocumentsTest` keeps the cases, and goes on searching.
+
+One lowering may still fail unseen, though nothing is tried in its place: `Planner.canGatherByKey` asks whether a query whose sets overflow has a second plan.
+
+## Why several mechanisms stay
+
+The aim was one each for totals, positions and sets. Each has a general one that could serve alone, so we sent the special cases through it, and timed both.
+CPU ms a GB on 16 MB of XML, balanced and then a chain: the best run in 4 s or more on one core of a busy VM. The answers were equal.
+
+| Work | Its own mechanism | Through the general one | Loss |
+|---|---|---|---|
+| a sum over ancestors | typed `Monoid`: 317, 105 | objects with a `Combiner`: 2,003, 3,586 | 6 to 34 times |
+| a maximum over descendants | 363, 228 | 3,152, 3,243 | 9 to 14 |
+| a number from the nearest ancestor that passes a test | `PickMonoid`: 894, 636 | `PickCombiner`: 9,916, 9,933 | 11 to 16 |
+| the same, as a position | a pick: 894, 636 | `Ranks`: 3,207, 4,597 | 4 to 7 |
+| a sum over the three nearest ancestors | a window: 527, 442 | `Ranks`: 4,902, 8,119 | 9 to 18 |
+| each node's second child | a column of positions: 280, 136 | `Leaders`: 34,213, 18,765 | over 100 |
+| `@w = ancestor::*/@w` | [hashed sets](sets-of-values.md): 10,154, 4,623 | sorted sets: 27,631, 17,981 | 3 to 4 |
+
+An earlier run, with too short a warm-up, had smaller losses in some rows: 2.5 and 2.0 for sets, and 2.7 for the balanced sum.
+
+`Gather` is no third mechanism for totals, but the interface by which lowering asks for either. The one pair that ties is a pick and a window of width one, which took 596 and 503
+(3,810 and 734 in the earlier run). Neither can go: a window lies on one axis, where a pick takes any path, and a pick has no width.
 
 ## What was not achieved
 
-- **`query` did not shrink.** The compiler's part went from 11,700 lines in the release to 16,200, and the module from 32,900 to about 54,000 with the exchange, quantiles, JSON's types and the new kernels.
-- **Totals still have three layers.** `Gather` is the lowering's view of a total, `Monoid` scans a typed column, and `Combiner` is the case for objects that one `Monoid` wraps.
-  Sets have two forms, sorted and hashed, for the reasons in [their entry](sets-of-values.md).
+**`query` did not shrink.** The compiler's part went from 11,700 lines in the release to 16,200, and the module from 32,900 to about 57,000 with the exchange, quantiles, JSON's types and the new kernels.
+We expected the new engine to have left dead code, and it hadn't. The tests of `query` and `reference` run 98% of the module's 22,900 lines with code on them. A search of the class files for methods
+that nothing calls found three there, and no run of 12 lines stands twice. To be smaller it would have to accept fewer queries, or take the losses above.
+
+Varints are still written in three places, of five lines each: for arrays in `tree`, for streams in `Wire`, and for a result's rows.
