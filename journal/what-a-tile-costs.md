@@ -52,7 +52,7 @@ We expected `Prerequisites` to halve a look-up. It spares calls, but none of the
 | Design | Why not |
 |---|---|
 | An index for each chunk | A chunk has 3 to 8 tiles. Its filter would be one read for their 9 to 24, which saves about 1 ms a GB on a look-up whose wait is mostly the query's fixed cost. Sealing would have to hash every key again |
-| A view of just the roots of flat records, so that masks are a tenth as long | Masks are about a quarter of E1, and each set would first have to be moved to the view's rows |
+| A view of just the roots of flat records, so that masks are a tenth as long | Masks are about a quarter of E1, and each set would first have to be moved to the view's rows. It [was built later](only-the-roots.md) |
 | Each label's parents' labels in the synopsis, so that `a/b` needs no scan | It adds a pass to ingest, which has no time to spare, and scans by links had just made that step cheap |
 | Code for one form, such as a count over one lane | It could reach 2 ms a GB on C1, and would serve no query that differs |
 
