@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The copying of one pass: has workers fill the holdings that lack files. All workers copy at once,
- * each one group at a time, at a limited rate, and the groups with the fewest copies first.
+ * each at a limited rate, and the groups with the fewest copies first.
  */
 final class Repairs {
   private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
@@ -29,7 +29,20 @@ final class Repairs {
   /** A worker starts no more groups after this long, so that a new failure is soon seen. */
   private static final long PASS_NANOS = 10_000_000_000L;
 
-  private record Repair(GroupState state, Member worker, long copies, List<FileName> files) {}
+  /** A small group's time goes to calls and syncs, so a worker takes up to this many at once. */
+  private static final int GROUPS_AT_ONCE = 8;
+
+  private record Repair(GroupState state, Member worker, long copies, List<FileName> files) {
+    long bytes() {
+      return files.stream().mapToLong(FileName::length).sum();
+    }
+  }
+
+  private enum Outcome {
+    FILLED,
+    FAILED,
+    WORKER_FAILED
+  }
 
   private final Peers peers;
   private final Manifests manifests;
@@ -97,29 +110,54 @@ final class Repairs {
     queue.sort(Comparator.comparingLong(Repair::copies));
     long start = peers.concurrency().nanoTime();
     boolean filled = false;
-    for (Repair repair : queue) {
+    for (int next = 0; next < queue.size(); ) {
       if (filled && peers.concurrency().nanoTime() - start > PASS_NANOS) {
         break;
       }
-      try {
-        fill(repair);
-        filled = true;
-      } catch (SpinecutException e) {
-        LOG.warn(
-            "{} could not be given group {} of upload {}: {}",
-            repair.worker.getId(),
-            repair.state.index(),
-            repair.state.placement().getUploadId(),
-            e.getMessage());
-        if (e.code().equals("NODE_UNREACHABLE") || e.code().equals("DISK_FULL")) {
-          break;
-        }
+      List<Repair> batch = firstBatch(queue.subList(next, queue.size()));
+      next += batch.size();
+      double bytes = batch.stream().mapToLong(Repair::bytes).sum();
+      List<Outcome> outcomes =
+          peers.concurrency().map(batch, GROUPS_AT_ONCE, it -> tryToFill(it, it.bytes() / bytes));
+      filled |= outcomes.contains(Outcome.FILLED);
+      if (outcomes.contains(Outcome.WORKER_FAILED)) {
+        break;
       }
     }
     return filled;
   }
 
-  private void fill(Repair repair) {
+  /** The first group, and those as urgent that fit into a second's copying beside it. */
+  private List<Repair> firstBatch(List<Repair> queue) {
+    long rate = peers.settings().repairBytesPerSecond();
+    long room = rate == 0 ? Long.MAX_VALUE : rate - queue.getFirst().bytes();
+    int count = 1;
+    while (count < Math.min(queue.size(), GROUPS_AT_ONCE)
+        && queue.get(count).copies == queue.getFirst().copies
+        && (room -= queue.get(count).bytes()) >= 0) {
+      count++;
+    }
+    return queue.subList(0, count);
+  }
+
+  private Outcome tryToFill(Repair repair, double shareOfRate) {
+    try {
+      fill(repair, (long) Math.ceil(shareOfRate * peers.settings().repairBytesPerSecond()));
+      return Outcome.FILLED;
+    } catch (SpinecutException e) {
+      LOG.warn(
+          "{} could not be given group {} of upload {}: {}",
+          repair.worker.getId(),
+          repair.state.index(),
+          repair.state.placement().getUploadId(),
+          e.getMessage());
+      return e.code().equals("NODE_UNREACHABLE") || e.code().equals("DISK_FULL")
+          ? Outcome.WORKER_FAILED
+          : Outcome.FAILED;
+    }
+  }
+
+  private void fill(Repair repair, long rate) {
     GroupState state = repair.state;
     // The fill deletes whatever is not on this list, so the list is checked first.
     if (FileName.digest(repair.files) != state.group().getDigest()) {
@@ -130,7 +168,6 @@ final class Repairs {
     List<Source> sources = state.survey().sources(state.placement().getUploadId(), state.index());
     sources.remove(Holdings.source(repair.worker.getAddress(), state.holding(disk)));
     Collections.rotate(sources, state.index());
-    long rate = peers.settings().repairBytesPerSecond();
     peers
         .storage(repair.worker)
         .fill(

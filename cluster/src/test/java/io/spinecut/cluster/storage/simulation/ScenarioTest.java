@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,25 @@ final class ScenarioTest {
     invariants.healed(workers.subList(1, 6));
     assertThat(health().disksInUse()).doesNotContain(workers.getFirst().store().diskId());
     invariants.exact(version, SAMPLE);
+  }
+
+  @Test
+  void aWorkerCopiesSeveralSmallGroupsAtOnce() {
+    addWorkers(3);
+    ingest();
+    workers.getFirst().setState(Member.State.DRAINING);
+    addWorkers(1);
+    Worker heir = workers.getLast();
+    AtomicLong mostAtOnce = new AtomicLong();
+    Runnable step = heir.disk.beforeStep;
+    heir.disk.beforeStep =
+        () -> {
+          mostAtOnce.accumulateAndGet(files(heir, "partial-"), Math::max);
+          step.run();
+        };
+    heal();
+    invariants.healed(workers.subList(1, 4));
+    assertThat(mostAtOnce).hasValueBetween(2, 8);
   }
 
   @Test
