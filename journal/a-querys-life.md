@@ -53,3 +53,16 @@ entry on paths that are rare. `QueryServiceTest` has a case for each, and nine o
 | the deletion of the rows that it was storing | `QUERY_CANCELLED`, for an answered ID | retryable, as on the other coordinators |
 
 A refusal of a *new* ID, for its text or for a missing document, still uses up nothing.
+
+## How long a lost query holds its version
+
+A later run had a coordinator wiped just after it pinned two IDs. Their client came back after 112 s. The hold had lapsed after 60, `rm` had taken the version, and the reply was a final `QUERY_EXPIRED`, for what was only a fault.
+
+| Option | Verdict (reasoned) |
+|---|---|
+| Excuse it in the promise and the checker | a fault within the budget would still end a query |
+| Pin the ID to a newer version | a 202 may have shown the first, and an ID has one version |
+| Have another coordinator finish orphans when their hold ends | needs no client, but runs queries that nobody wants, those past their deadline too, and needs a bound of its own |
+| **Hold for ten minutes after the last attempt** | chosen. An answer or a cancel still frees at once, so only an abandoned query keeps a removed version's files that long |
+
+Any lease has the same end, and the promise now states this one. Later pages and exports keep their minute, since nothing releases those holds early.

@@ -29,3 +29,12 @@ listing each time, so nothing is remembered on either side.
 
 The benchmark first showed 1,000 moves in every pass at rest. That was its own doing: beside 2 KB chunks, a manifest
 outweighed whole workers.
+
+## Small groups, one at a time
+
+In one fault run a drain of 1,098 files missed the check's three minutes. Nothing hung: with 16 KB chunks, on cores that were oversubscribed about twelvefold, one worker took two or three groups a second, each waiting for the
+calls and syncs of the last. The rate limit, which was meant to set the pace, was never reached.
+
+A worker now takes up to eight equally urgent groups at once, as long as they fit into a second at its rate. They share that rate by their bytes, so they end together and the limit holds. Groups of real size still go alone.
+In the simulation, a drain of 42 files took 320 ms in place of 453, with its surveys and deletions. The two weren't timed in turn on real processes. A throttle that all of a worker's fills share would need no batches,
+but the worker would have to know which of them are rebalancing.
