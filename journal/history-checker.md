@@ -53,11 +53,13 @@ Each audit listed the promises afresh and added what the load never touched. No 
 | `kill-in-exchange` | no more tasks run again than the dead worker had results | random faults hit a holder only about once in three faults |
 | Six queries of one form at once | each one's own answer | a plan is shared, and its literals must not be. One form has four literals that are sometimes equal, 0 or 1, which changes the plan |
 | Rival `--part` uploaders | the export is the file of whoever exited 0 | 3 MB, so that the samples miss both letters about half the time |
+| Parameters: a number, a string and a list of 800 to 16,000 keys | the checker's own arithmetic; an ID takes only one set | the text is the same for all, so only the ledger's fingerprint and the plan's values tell them apart. The longest list is too large for the single catalog write |
+| A second file after the first, a late broken `PUT`, an ID at all coordinators during `rm`; `races`, `absent-holders` | [below](#making-the-rare-races-common) | each had come once in about 1,000 faults |
 | `stale-leader` | the same rules | a deposed leader serves for about a second, and random faults missed that |
 
 ## What it found
 
-[The latest check](#the-check-with-exchanges-and-stored-results) is below. Before the first release nearly every full run found something new, most often on starved cores.
+[The latest check](#the-check-after-those-fixes) is below. Before the first release nearly every full run found something new, most often on starved cores.
 That of `cb0f4bf` had 322 faults and found the last two below, though a rehearsal with 216 had passed half an hour earlier. The release's own, of `39213a2`, passed with 326 and 16 on separate machines.
 
 With format 3, rehearsals on the day's builds ran five `faults` and every scenario, and the final check had 463 faults. Neither found a bug in the product; the one run that failed was the checker's own mistake, listed below.
@@ -116,12 +118,67 @@ At `d25c9fb` each of the 25 kinds came at least ten times, and 30 rounds began d
 | Seen | Seed | Cause |
 |---|---|---|
 | A repeated abort of an upload got `UPLOAD_CLOSED` | 1023, at `d98c137` | the first took effect, and its coordinator died before replying. The first release had this too. Fixed in `d25c9fb` |
-| Two `--part` uploaders exited 0 with one file, and the export differed from it | 2044 | not fixed. One had been refused with the rival file, and had tried again. A draft's name has its offset, length and CRC-32C. But its index starts with the CRC-32C of what precedes it, and a CRC over data and their own CRC is a constant. Of 40 sources that differed in one letter, six had different drafts of one name, with no fault. So, by inference, the version got one uploader's draft under the other's checksum |
-| An ID got an answer from two coordinators, and `NO_SUCH_VERSION` from a third | 2018, with no fault in force | not fixed. Its version was removed as it ran. Probably the third had taken it over, and showed its own failure without reading the ledger again |
-| `UPLOAD_INCOMPLETE` just after the status `complete` | 2005, on separate machines | not fixed. `attempts` rose from 1 to 2 during the range, after a whole `PUT` had broken off. Probably that `PUT` took the upload over late, and its first slice replaced the saved work |
-| `RESULT_LOST`, with no holder asked | 2044 and 1023 | not fixed. Probably the coordinator's copy of the members had every holder as dead, as a partition or a pause ended. It is retryable, and the downloads that were looked at ended with the right rows |
+| Two `--part` uploaders exited 0 with one file, and the export differed from it | 2044 | drafts of different bytes had one name: [names-that-collided.md](names-that-collided.md). The guess at the time blamed the index's checksum and only `--part`. It was each tile's own checksum, and whole bodies were affected too. Fixed in `d16b046` |
+| An ID got an answer from two coordinators, and `NO_SUCH_VERSION` from a third | 2018, with no fault in force | its version was removed as it ran. The answer released the hold that all attempts share, and the third showed its own failure. Fixed in `6de7fcc` |
+| `UPLOAD_INCOMPLETE` just after the status `complete` | 2005, on separate machines | a whole `PUT` that had broken off arrived late, and its first slice replaced the saved work. Fixed in `09b4a41` |
+| `RESULT_LOST`, with no holder asked | 2044 and 1023 | the coordinator's copy of the members had every holder as dead, as a partition or a pause ended, and no reply counted as "all say lost". Fixed in `6de7fcc` |
 
 Each came once or twice in 500 faults, and the last four not at all in the 550 before. A check of 300 faults can easily miss bugs that rare.
+
+## Making the rare races common
+
+At those rates a check of 300 faults passes more often than not with the bugs still in, so it can't vouch for their fixes. Each got a load that aims at it.
+
+| Race | How it is provoked | Before its fix | After |
+|---|---|---|---|
+| drafts of one name | two files of one shape under one ID, with a letter moved in each slice; the export must be the acknowledged one | 3 wrong exports of 30, and one in the first `faults` run | 0 of 75 |
+| a late `PUT` | a third of the uploads in ranges send a broken whole body between `complete` and the commit. A coordinator can't tell that from one that was held up | 9 refusals in 60 uploads | 0 in 105 |
+| an answer and a removal | the query waits behind twelve others at one coordinator, while another answers it and `rm` follows | 14 replies of `NO_SUCH_VERSION` in 15 rounds | 0 in 45 |
+| holders believed dead | two holders are paused until they count as dead, and then a coordinator. They return, the third loses its files, and requests wait in the coordinator's socket as it wakes | `RESULT_LOST` once in 4 rounds, and **18 pages refused with a final 404** | neither, in 8 rounds |
+
+The 404 was a fifth bug, which no random run had shown: after a failed read, a page was computed from the version, and that was removed. It had been found by reading the code minutes earlier.
+
+The first `absent-holders` passed on the faulty build. It assumed that a coordinator keeps the list of holders with the result, but the list is made for each read. And it took
+`down` in the status for dead, which comes 10 s later. A scenario proves nothing until it has failed.
+
+Three rules became stricter. Before, `NO_SUCH_VERSION` beside an answer was noticed only if its request began after the answer's reply. Now no pinned ID may get it, and for a query that names its version
+the order doesn't matter. `RESULT_LOST` was excused while three workers were down; it no longer is. And all accepted `PUT`s of an ID must have one question, not only one text.
+
+## The check after those fixes
+
+It ran twice. The first failed on time, which led to a fix, and the second **passed**.
+
+| Run | On | Faults at `31fa959` | Faults at `968d78e` |
+|---|---|---|---|
+| `faults --isolate --operate --faults 50`, side by side: plain, `--scale 8 --rest 500`, `--from` 0.1.0 and `--from` `90b9b70`. Seeds 5001 to 5007, and then 5005 and 6001 to 6004 | 20 cores of a shared VM | 178 in seven runs; **1 failed** | 236 in five runs |
+| the same, plain, with seeds 6208 to 6210 | a 4-core VM each | | 102 |
+| the eleven scenarios, from `pairs` to `absent-holders` | 4-core VMs | 25; stopped after eight had passed | 32 |
+| `load --scale 4`, for 7 minutes, with 128 KiB chunks and exchanges from 1,000 groups. Power losses of one, two and all machines, partitions in one and both directions, pauses, kills, a wipe, two bad links and a slow disk | five separate 2-core VMs | 19 | 19 |
+
+At `968d78e` each of the 25 kinds came 12 to 16 times, and 12 rounds began during a conversion. It answered 48,321 queries and acknowledged 2,160 ingests.
+
+| Path | Taken | During a fault, on the checker's own machines |
+|---|---|---|
+| a query answered within 50 ms, which can take a single catalog write | 3,861 | |
+| a query with an exchange | 7,010 | 1,814, and 158 computed lost inputs again |
+| a query beside one of its form | 4,380 | 1,334 |
+| a result stored in files | 568 | 181 |
+| a range read from such files | 2,673 | 891 |
+| a download resumed after a failure | 577 | |
+| rows read after their version's removal | 1,987 | |
+
+Before those came 21 rehearsals with 360 faults, on the day's builds. One failed on the drafts' names, before their fix. The first two rows below are the others that failed.
+
+| Seen | Seed | Cause | Outcome |
+|---|---|---|---|
+| A page had no answer three minutes after a round | 3206, with `--scale 8`, at a load average of 160 to 200 | starvation, by the evidence. About 25 other queries ended in each 30 s, and tasks that had taken 0.5 s were spread over 44. The client polls random coordinators, so the grouping ran on all five, and workers let shorter queries pass it. Its first page came after 137 s, and the next was still running | **not changed**. The seed ran once more on a 4-core VM of its own: 11 rounds recovered, and it was stopped in the twelfth, without a verdict |
+| Two IDs got the final `QUERY_EXPIRED` | 3306 | their coordinator was wiped just after the pins, and the client came back 112 s later. The hold of 60 s had lapsed, and `rm` had taken the version | the hold is now ten minutes. Excusing the error in the checker was proposed and turned down. On real processes, an ID was answered 130 s after a kill of every node and `rm` |
+| A drain of 1,098 files took over three minutes | 5005, at `31fa959`, at a load average of 250 to 300 | the folders' dates show steady copying, two or three groups a second, most of it to one worker, which took one group at a time | a worker now takes up to eight small groups at once. Under that seed 1,192 files drained in 61 s, but the load was about 190, so the two times don't measure the fix |
+
+Seven clusters on 20 cores made 11 faults a minute, and five made about 13. More runs on the same cores only bring the three-minute limit nearer.
+
+With the longer hold, an ID that nobody finishes keeps a removed version past the checker's wait for freed files. The load had one such: the rival in a race for an ID. It is now seen to its end,
+so no run tests that an abandoned ID's hold ends. The drain's promise once said that the worker holds *nothing* that three others lack. That was never so for stored results and drafts, nor checked, and it now speaks of versions.
 
 ## The checker's own mistakes
 
@@ -186,6 +243,17 @@ The same was done for every change to a test while exchanges and stored results 
 | `QuantilesTest` | two more supersteps where an exchange begins | yes: still equalities |
 | `HedgePolicyTest`, `VoterChangesTest` | a case added; split into four files | yes: every line is kept, and no limit or seed moved |
 | `LargeResultTest` | damages the copies only once the merged runs are gone | yes: every copy is still damaged, and a second run demanded |
+
+And for every change since the failed check. Those not listed only add cases, or follow a signature.
+
+| Test | Change | As strict? |
+|---|---|---|
+| `LargeResultTest` | awaited `RESULT_LOST` for intact rows, which was the bug; now awaits `RESULT_HOLDERS_DOWN`, and forbids the other | stricter |
+| `VerifierTest` | a result that looks lost after a power cut was accepted, and is now a violation | stricter |
+| `WarmupTest` | looks for leftover files after each course | stricter |
+| `QueryServiceTest` | waits out the longer hold | yes: still twice the lease |
+| `Cut`, `Trial` | a quarter of the plain runs go to two workers; a query is also judged with its sets gathered by key | yes: the other three quarters still merge outputs |
+| `LastWordTest` | the crash moved from Java code to native code, and the process lingers 5 s where a node has 1 | **no**. No test now crashes in Java code, where a worker's last word can be missed: see [running-out-of-heap.md](running-out-of-heap.md) |
 
 ## The first release's examples
 
