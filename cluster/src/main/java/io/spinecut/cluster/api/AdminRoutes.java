@@ -10,6 +10,7 @@ import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.security.Tokens;
 import io.spinecut.cluster.storage.Health;
@@ -109,8 +110,7 @@ public final class AdminRoutes {
 
   private void forget(Context context) {
     Member member = member(context);
-    boolean retired =
-        member.getState() == Member.State.DRAINING || member.getState() == Member.State.DEAD;
+    boolean retired = MemberStates.isDraining(member) || MemberStates.isDead(member);
     if (member.getRole() == Member.Role.WORKER
         && (!retired || Health.of(view, _ -> true).disksInUse().contains(member.getDiskId()))) {
       throw new SpinecutException(

@@ -3,6 +3,7 @@ package io.spinecut.cluster.api;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.storage.Health;
 import java.util.ArrayList;
@@ -44,7 +45,7 @@ record ClusterStatus(
   }
 
   String state(Seen seen) {
-    if (seen.member().getState() == Member.State.DRAINING
+    if (MemberStates.isDraining(seen.member())
         && !storage.disksInUse().contains(seen.member().getDiskId())) {
       return "drained";
     }

@@ -2,6 +2,7 @@ package io.spinecut.cluster.exchange;
 
 import io.grpc.Channel;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.exchange.proto.ExchangeGrpc;
 import io.spinecut.cluster.exchange.proto.Exchanges;
 import io.spinecut.cluster.exchange.proto.Peers;
@@ -67,7 +68,7 @@ public final class Exchanger implements AutoCloseable {
     List<Member> all = workers();
     List<Member> sound =
         all.stream()
-            .filter(it -> it.getState() != Member.State.DEAD)
+            .filter(it -> !MemberStates.isDead(it))
             .filter(it -> !avoided.contains(it.getId()) && !isSuspect.test(it.getId()))
             .toList();
     return sound.isEmpty() ? all : sound;

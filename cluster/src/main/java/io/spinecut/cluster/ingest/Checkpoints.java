@@ -3,7 +3,7 @@ package io.spinecut.cluster.ingest;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
-import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.ingest.proto.Checkpoint;
 import io.spinecut.cluster.ingest.proto.SavedFile;
 import io.spinecut.cluster.ingest.proto.SavedSlice;
@@ -138,7 +138,7 @@ final class Checkpoints {
   private boolean survives(SavedFile file) {
     return file.getDisksList().stream()
         .flatMap(disk -> services.peers().view().holder(disk).stream())
-        .anyMatch(worker -> worker.getState() != Member.State.DEAD);
+        .anyMatch(worker -> !MemberStates.isDead(worker));
   }
 
   private Checkpoint read(OpenUpload upload, SavedFile file) {

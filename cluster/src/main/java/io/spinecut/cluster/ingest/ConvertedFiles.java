@@ -3,6 +3,7 @@ package io.spinecut.cluster.ingest;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Peers;
@@ -50,7 +51,7 @@ final class ConvertedFiles {
     List<Member> workers =
         peers.view().members().stream()
             .filter(member -> member.getRole() == Member.Role.WORKER)
-            .filter(member -> member.getState() != Member.State.DEAD)
+            .filter(member -> !MemberStates.isDead(member))
             .toList();
     ConvertedFiles found = new ConvertedFiles(peers);
     List<Optional<Inventory>> replies =

@@ -2,6 +2,7 @@ package io.spinecut.cluster.ingest;
 
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.Spread;
@@ -99,7 +100,7 @@ final class Roster {
   List<Source> sources(Collection<Long> disks, Holding holding) {
     return disks.stream()
         .flatMap(disk -> peers.view().holder(disk).stream())
-        .sorted(Comparator.comparing(w -> w.getState() == Member.State.DEAD || isSuspect(w)))
+        .sorted(Comparator.comparing(w -> MemberStates.isDead(w) || isSuspect(w)))
         .map(worker -> Holdings.source(worker.getAddress(), holding))
         .toList();
   }

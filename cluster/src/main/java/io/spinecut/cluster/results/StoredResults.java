@@ -9,6 +9,7 @@ import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.results.proto.ResultRecord;
 import io.spinecut.cluster.results.proto.ShelfAddress;
 import io.spinecut.cluster.storage.Spread;
@@ -243,7 +244,7 @@ public final class StoredResults {
             .setAddress(member.getAddress())
             .setMachine(member.getMachine())
             .setCores(member.getCores())
-            .setThoughtDead(member.getState() == Member.State.DEAD)
+            .setThoughtDead(MemberStates.isDead(member))
             .setTakesFiles(Spread.takesCopies(member));
       }
     }

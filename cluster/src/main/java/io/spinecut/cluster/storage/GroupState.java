@@ -4,6 +4,7 @@ import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
 import java.util.ArrayList;
@@ -62,7 +63,7 @@ record GroupState(Placement placement, int index, Survey survey) {
       long disk = group.getDisks(copy);
       Member worker = survey.asExpected(disk, placement.getUploadId());
       if (worker == null
-          || worker.getState() == Member.State.DRAINING
+          || MemberStates.isDraining(worker)
           || !group.containsJoined(disk)
           || Spread.sharesMachine(worker, holders)) {
         return List.of();

@@ -4,6 +4,7 @@ import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Source;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ public final class Groups {
   /** Where a group's files can be read, with workers that are thought dead last. */
   public static List<Source> sources(CatalogView view, Placement placement, int group) {
     return holders(view, placement.getGroups(group)).stream()
-        .sorted(Comparator.comparing(member -> member.getState() == Member.State.DEAD))
+        .sorted(Comparator.comparing(MemberStates::isDead))
         .map(member ->
             Holdings.source(member.getAddress(), holding(placement, group, member.getDiskId())))
         .toList();

@@ -6,6 +6,7 @@ import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -148,7 +149,7 @@ final class PlacementPlanner {
     }
 
     private boolean stays(Member worker, Group.Builder group) {
-      return worker.getState() != Member.State.DRAINING && worker.getDiskId() != group.getLeaving();
+      return !MemberStates.isDraining(worker) && worker.getDiskId() != group.getLeaving();
     }
 
     /** The best three, or as many as are on different machines. */

@@ -2,6 +2,7 @@ package io.spinecut.cluster.storage;
 
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
 import io.spinecut.cluster.storage.proto.InventoryRequest;
@@ -49,7 +50,7 @@ final class Survey {
     List<Member> workers =
         members.stream()
             .filter(member -> member.getRole() == Member.Role.WORKER)
-            .filter(member -> member.getState() != Member.State.DEAD)
+            .filter(member -> !MemberStates.isDead(member))
             .toList();
     Map<Long, InventoryRequest.Builder> requests = new HashMap<>();
     workers.forEach(worker -> requests.put(worker.getDiskId(), InventoryRequest.newBuilder()));

@@ -13,6 +13,7 @@ import io.spinecut.cluster.catalog.proto.Notice;
 import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.state.CatalogState;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -132,7 +133,7 @@ final class Witnesses {
 
   private Stream<Member> unheard(List<Member> members) {
     return members.stream()
-        .filter(member -> member.getState() != Member.State.DEAD)
+        .filter(member -> !MemberStates.isDead(member))
         .filter(member -> !heard.contains(member.getId()) && !heard.contains(member.getAddress()));
   }
 
@@ -175,7 +176,7 @@ final class Witnesses {
     Stream<String> workers =
         members().stream()
             .filter(member -> member.getRole() == Member.Role.WORKER)
-            .filter(member -> member.getState() != Member.State.DEAD)
+            .filter(member -> !MemberStates.isDead(member))
             .filter(member -> machines.add(member.getMachine()))
             .limit(PANEL_WORKERS)
             .map(Member::getAddress);

@@ -35,7 +35,7 @@ final class Members {
 
   /** The worker that has this disk, unless it is dead. */
   Optional<Member> liveHolder(long diskId) {
-    return holder(diskId).filter(member -> member.getState() != Member.State.DEAD);
+    return holder(diskId).filter(member -> !MemberStates.isDead(member));
   }
 
   Member register(Member member) {
