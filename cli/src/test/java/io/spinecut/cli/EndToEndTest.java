@@ -80,6 +80,42 @@ class EndToEndTest {
     assertThat(shell().output("query", "changing", "count(//a)")).isEqualTo("2\n");
   }
 
+  @Test
+  void aCopyOfTheFolderNeitherStartsBesideTheClusterNorStandsForIt() throws IOException {
+    Path copy = folder.resolve("copy");
+    for (String part : List.of("config", "secrets", "run", "cluster.json")) {
+      try (var files = Files.walk(dir().resolve(part))) {
+        for (Path file : files.toList()) {
+          Path target = copy.resolve(dir().relativize(file));
+          Files.createDirectories(target.resolveSibling(""));
+          Files.copy(file, target);
+        }
+      }
+    }
+    try {
+      assertThat(shell().error(TRY_AGAIN, "ls", "--dir", copy.toString())).contains("is down");
+      assertThat(shell().error(WRONG_INPUT, "up", "--dir", copy.toString(), QUICK_START))
+          .contains("in use", "copy");
+      assertThat(copy.resolve("logs")).isEmptyDirectory();
+      assertThat(shell().error(TRY_AGAIN, "ls", "--dir", copy.toString())).contains("is down");
+    } finally {
+      shell().output("down", "--dir", copy.toString());
+    }
+  }
+
+  @Test
+  void upIsAllItTakesAfterTwoCatalogFoldersAreLostWhileTheClusterIsDown() throws IOException {
+    shell().withInput("<r><a/></r>").output("ingest", "lasting", "-");
+    shell().output("down");
+    for (String voter : List.of("c4", "c5")) {
+      Files.move(dir().resolve("data").resolve(voter), folder.resolve("lost " + voter));
+    }
+
+    shell().output("up", QUICK_START);
+
+    assertThat(shell().output("query", "lasting", "count(//a)")).isEqualTo("1\n");
+  }
+
   private static void askOneOfEach(Workload workload, int variant) {
     for (QueryClass queryClass : workload.classes()) {
       CheckedQuery query = workload.query(queryClass, variant);

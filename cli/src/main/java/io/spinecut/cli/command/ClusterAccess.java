@@ -70,7 +70,7 @@ public final class ClusterAccess {
       throw new UsageException(
           "no cluster in " + dir + ": run 'spinecut up', or set SPINECUT_URL and SPINECUT_TOKEN");
     }
-    if (Files.exists(ClusterFile.stoppedMark(dir))) {
+    if (Files.exists(ClusterFile.stoppedMark(dir)) || ClusterFile.isCopied(dir)) {
       String message = "the cluster in " + dir + " is down; 'spinecut up' starts it";
       throw new ApiException(0, "CLUSTER_DOWN", message, true, null);
     }

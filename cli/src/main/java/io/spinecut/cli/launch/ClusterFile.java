@@ -37,6 +37,21 @@ public final class ClusterFile {
     return dir.resolve("run/stopped");
   }
 
+  /** Whether the file came with a copy of another folder, and so leads to that one's cluster. */
+  public static boolean isCopied(Path dir) throws IOException {
+    if (!NodeGroup.exists(dir)) {
+      return false;
+    }
+    Path logs = dir.resolve("logs");
+    for (JsonObject node : JsonObject.parse(Files.readAllBytes(in(dir))).objects("nodes")) {
+      Path written = Path.of(node.text("log")).resolveSibling("");
+      if (Files.exists(written) && !(Files.exists(logs) && Files.isSameFile(written, logs))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public static ClientSettings read(Path dir) throws IOException {
     JsonObject cluster = JsonObject.parse(Files.readAllBytes(in(dir)));
     return ClientSettings.of(cluster.texts("urls"), cluster.text("token"));

@@ -73,9 +73,13 @@ public final class LocalCluster {
     try (var _ = group.lock()) {
       boolean isNew = isNew();
       define();
-      Files.deleteIfExists(ClusterFile.stoppedMark(group.dir()));
       group.avoidMixingBuilds();
+      requireOwnPorts();
+      Files.deleteIfExists(ClusterFile.stoppedMark(group.dir()));
       List<NodeProcess> started = start(group.nodes());
+      if (!isNew) {
+        LostVoters.reseat(group, started);
+      }
       if (!isNew && isTokenRefused()) {
         renewToken();
       }
@@ -84,6 +88,21 @@ public final class LocalCluster {
         awaitWarmth();
       }
       return started;
+    }
+  }
+
+  /** A copy of this folder has the same ports and secrets, and would pass for this cluster. */
+  private void requireOwnPorts() throws IOException, InterruptedException {
+    for (NodeProcess node : group.nodes()) {
+      NodeConfig config = node.config();
+      for (int port : List.of(config.port(), config.servesApi() ? config.apiPort() : 0)) {
+        if (port != 0 && !node.isRunning() && !Ports.comesFree(port)) {
+          throw SpinecutException.invalid(
+              "PORT_IN_USE",
+              "port %d of %s is in use. A copy of a cluster's folder can't run beside the original"
+                  .formatted(port, node.id()));
+        }
+      }
     }
   }
 

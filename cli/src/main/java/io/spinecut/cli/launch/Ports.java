@@ -29,8 +29,20 @@ final class Ports {
 
   /** Whether the port is free and wasn't picked before. */
   boolean claim(int port) {
+    return isFree(port) && taken.add(port);
+  }
+
+  /** Waits a moment, since a node that was just killed may still hold its port. */
+  static boolean comesFree(int port) throws InterruptedException {
+    for (int tries = 0; tries < 50 && !isFree(port); tries++) {
+      Thread.sleep(100);
+    }
+    return isFree(port);
+  }
+
+  private static boolean isFree(int port) {
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return taken.add(port);
+      return true;
     } catch (IOException inUse) {
       return false;
     }

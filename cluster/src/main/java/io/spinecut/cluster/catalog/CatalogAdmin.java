@@ -15,6 +15,7 @@ import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.security.Tokens;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,20 +35,35 @@ import java.util.function.Function;
 public final class CatalogAdmin {
   private static final Command.None NONE = Command.None.getDefaultInstance();
   private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration ANSWER = Duration.ofSeconds(2);
+  private static final Duration FIRST_ANSWER = Duration.ofSeconds(10);
 
   private final Function<String, Channel> channels;
-  private final List<String> addresses;
+  private final VoterAddresses voters;
+  private final Duration firstAnswer;
   private final LeaderCalls calls;
 
+  /** For a command, whose first call also pays for its process's first handshake. */
   public CatalogAdmin(Channels channels, List<String> addresses) {
+    this(channels, new VoterAddresses(addresses), FIRST_ANSWER);
+  }
+
+  /** For a running node. */
+  public CatalogAdmin(Channels channels, VoterAddresses voters) {
+    this(channels, voters, ANSWER);
+  }
+
+  private CatalogAdmin(Channels channels, VoterAddresses voters, Duration firstAnswer) {
     this.channels = channels::get;
-    this.addresses = List.copyOf(addresses);
-    calls = new LeaderCalls(this.channels, addresses);
+    this.voters = voters;
+    this.firstAnswer = firstAnswer;
+    calls = new LeaderCalls(this.channels, voters);
   }
 
   /**
-   * Each voter's own word, by address. The voters are those that the most advanced one names, and
-   * any other that answers at a given address. It takes 2 s if one of them hangs.
+   * Each voter's word, by address, unless the leader finds it behind. The voters are those that the
+   * most advanced one names, and any other that answers at a given address. It takes 2 s if one of
+   * them hangs.
    */
   public List<VoterStatus> status() {
     return askEveryVoter(CatalogVoterBlockingStub::getStatus);
@@ -67,7 +83,12 @@ public final class CatalogAdmin {
    * majority has an old disk, commits are lost. Returns the status of each voter.
    */
   public List<VoterStatus> override() {
-    return askEveryVoter((voter, none) -> voter.withWaitForReady().overrideGate(none));
+    List<VoterStatus> answers =
+        askEveryVoter((voter, none) -> voter.withWaitForReady().overrideGate(none));
+    if (answers.stream().allMatch(voter -> voter.getState() == VoterStatus.State.UNREACHABLE)) {
+      throw SpinecutException.unavailable("CATALOG_UNAVAILABLE", "No voter answered.");
+    }
+    return answers;
   }
 
   /**
@@ -99,6 +120,13 @@ public final class CatalogAdmin {
         .filter(why -> !why.isEmpty());
   }
 
+  /** A deposed leader may not know it yet, so the latest term decides. */
+  public static Optional<VoterStatus> leader(Collection<VoterStatus> voters) {
+    return voters.stream()
+        .filter(voter -> voter.getState() == VoterStatus.State.LEADER)
+        .max(Comparator.comparingLong(VoterStatus::getTerm));
+  }
+
   public static boolean counts(VoterStatus voter) {
     return voter.getState() == VoterStatus.State.LEADER
         || voter.getState() == VoterStatus.State.FOLLOWER;
@@ -120,7 +148,7 @@ public final class CatalogAdmin {
   /** Saves everything acknowledged before this call. The file appears whole or not at all. */
   public void backup(Path file) throws IOException {
     Command tick = Command.newBuilder().setTick(NONE).build();
-    calls.call(PATIENCE, (voter, replies) -> voter.submit(tick, replies));
+    Refusals.orThrow(calls.call(PATIENCE, (voter, replies) -> voter.submit(tick, replies)));
     try {
       BackupFile.write(
           file, CatalogVoterGrpc.newBlockingStub(channels.apply(calls.leader())).backup(NONE));
@@ -133,11 +161,12 @@ public final class CatalogAdmin {
       extends BiFunction<CatalogVoterBlockingStub, Command.None, VoterStatus> {}
 
   private List<VoterStatus> askEveryVoter(Question question) {
-    Map<String, VoterStatus> answers = ask(addresses, question);
+    List<String> addresses = voters.likely();
+    Map<String, VoterStatus> answers = ask(addresses, question, firstAnswer);
     List<Peer> seats = seats(answers.values());
     List<String> seated = seats.stream().map(Peer::getAddress).toList();
     answers.putAll(
-        ask(seated.stream().filter(each -> !addresses.contains(each)).toList(), question));
+        ask(seated.stream().filter(each -> !addresses.contains(each)).toList(), question, ANSWER));
     for (Peer seat : seats) {
       answers.putIfAbsent(seat.getAddress(), unreachable(seat));
     }
@@ -146,7 +175,14 @@ public final class CatalogAdmin {
         answers.putIfAbsent(address, unreachable(Peer.newBuilder().setAddress(address).build()));
       }
     }
+    List<String> behind =
+        leader(answers.values()).<List<String>>map(VoterStatus::getBehindList).orElse(List.of());
     return answers.values().stream()
+        .map(voter ->
+            voter.getState() == VoterStatus.State.FOLLOWER
+                    && behind.contains(voter.getPeer().getId())
+                ? voter.toBuilder().setState(VoterStatus.State.BEHIND).build()
+                : voter)
         .sorted(
             Comparator.comparing(VoterStatus::getName)
                 .thenComparing(status -> status.getPeer().getAddress()))
@@ -161,18 +197,25 @@ public final class CatalogAdmin {
         .orElse(List.of());
   }
 
-  /** The answers of those that gave one. */
-  private Map<String, VoterStatus> ask(Collection<String> targets, Question question) {
+  /** The answers of those that gave one. Once one has, the others have little time left. */
+  private Map<String, VoterStatus> ask(
+      Collection<String> targets, Question question, Duration patience) {
     Map<String, CompletableFuture<VoterStatus>> pending = new HashMap<>();
+    VoterStatus none = VoterStatus.getDefaultInstance();
+    CompletableFuture<Void> first = new CompletableFuture<>();
     for (String address : targets) {
       CatalogVoterBlockingStub voter =
           CatalogVoterGrpc.newBlockingStub(channels.apply(address))
-              .withDeadlineAfter(2, TimeUnit.SECONDS);
-      pending.put(
-          address,
+              .withDeadlineAfter(patience.toMillis(), TimeUnit.MILLISECONDS);
+      CompletableFuture<VoterStatus> asked =
           CompletableFuture.supplyAsync(
-                  () -> question.apply(voter, NONE), Thread::startVirtualThread)
-              .exceptionally(_ -> VoterStatus.getDefaultInstance()));
+              () -> question.apply(voter, NONE), Thread::startVirtualThread);
+      CompletableFuture<VoterStatus> answer = asked.exceptionally(_ -> none);
+      var _ = asked.thenRun(() -> first.complete(null));
+      var _ =
+          first.thenRun(
+              () -> answer.completeOnTimeout(none, ANSWER.toMillis(), TimeUnit.MILLISECONDS));
+      pending.put(address, answer);
     }
     Map<String, VoterStatus> answers = new HashMap<>();
     pending.forEach((address, answer) -> answers.put(address, answer.join()));

@@ -6,6 +6,7 @@ import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
 import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc.CatalogVoterStub;
 import io.spinecut.cluster.catalog.proto.LeaderReply;
+import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.tree.error.SpinecutException;
@@ -14,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,15 +39,15 @@ final class LeaderCalls {
   private record Sighting(String address, long number) {}
 
   private final Function<String, Channel> channels;
-  private final Set<String> addresses;
+  private final VoterAddresses addresses;
   private final AtomicLong nextSearchNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong sightings = new AtomicLong();
   private volatile Sighting leader;
 
-  LeaderCalls(Function<String, Channel> channels, List<String> addresses) {
+  LeaderCalls(Function<String, Channel> channels, VoterAddresses addresses) {
     this.channels = channels;
-    this.addresses = new CopyOnWriteArraySet<>(addresses);
-    leader = new Sighting(addresses.getFirst(), 0);
+    this.addresses = addresses;
+    leader = new Sighting(addresses.likely().getFirst(), 0);
   }
 
   /** The voter that last answered as the leader. */
@@ -94,7 +94,7 @@ final class LeaderCalls {
         Set<String> asked =
             round == 0 || !latest.equals(followed) ? Set.of(latest.address) : Set.of();
         followed = latest;
-        for (String address : round > 0 && takeSearch() ? addresses : asked) {
+        for (String address : round > 0 && takeSearch() ? addresses.known() : asked) {
           if (waiting.add(address)) {
             request.accept(address, into(outcomes, address));
           }
@@ -105,12 +105,14 @@ final class LeaderCalls {
       if (outcome == null) {
         continue;
       }
+      List<String> named = outcome.reply.getVotersList().stream().map(Peer::getAddress).toList();
       if (outcome.reply.hasResult()) {
+        addresses.hearFromLeader(named);
         leader = new Sighting(outcome.address, sightings.incrementAndGet());
         return outcome.reply.getResult();
       }
       waiting.remove(outcome.address);
-      outcome.reply.getVotersList().forEach(voter -> addresses.add(voter.getAddress()));
+      addresses.hearOf(named);
       if (outcome.failure != null) {
         lastFailure =
             "; " + outcome.address + ": " + RpcErrors.fromStatus(outcome.failure).getMessage();

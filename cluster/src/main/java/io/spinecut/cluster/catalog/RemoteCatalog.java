@@ -29,12 +29,12 @@ public final class RemoteCatalog {
 
   /** The same for a node, which testifies with each command and notes each result's entry. */
   public static Catalog connect(Channels channels, List<String> addresses, Witness witness) {
-    return connect(channels, addresses, witness, null);
+    return connect(channels, new VoterAddresses(addresses), witness, null);
   }
 
   /** The same for a node that may have a voter of its own. */
   public static Catalog connect(
-      Channels channels, List<String> addresses, Witness witness, @Nullable OwnVoter own) {
+      Channels channels, VoterAddresses addresses, Witness witness, @Nullable OwnVoter own) {
     CatalogClient.Transport leader = toLeader(channels::get, addresses, PATIENCE, own);
     return new CatalogClient(
         command -> {
@@ -48,12 +48,13 @@ public final class RemoteCatalog {
 
   public static Catalog connect(
       Function<String, Channel> channels, List<String> addresses, Duration patience) {
-    return new CatalogClient(toLeader(channels, addresses, patience, null), new SecureRandom());
+    return new CatalogClient(
+        toLeader(channels, new VoterAddresses(addresses), patience, null), new SecureRandom());
   }
 
   private static CatalogClient.Transport toLeader(
       Function<String, Channel> channels,
-      List<String> addresses,
+      VoterAddresses addresses,
       Duration patience,
       @Nullable OwnVoter own) {
     LeaderCalls calls = new LeaderCalls(channels, addresses);

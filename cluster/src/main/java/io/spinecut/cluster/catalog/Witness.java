@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
@@ -43,6 +44,7 @@ public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
   private final Path file;
   private final AtomicReference<Mark> seen;
   private final ReentrantLock saving = new ReentrantLock();
+  private final Semaphore rumours = new Semaphore(0);
   private Mark saved;
   private boolean failing;
 
@@ -51,6 +53,24 @@ public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
     this.file = file;
     saved = load(file);
     seen = new AtomicReference<>(saved);
+  }
+
+  Mark seen() {
+    return seen.get();
+  }
+
+  /** Whether the node's own catalog is known to be in this epoch. A later one is only a rumour. */
+  boolean isIn(long epoch) {
+    long own = seen().getEpoch();
+    if (epoch > own && rumours.availablePermits() == 0) {
+      rumours.release();
+    }
+    return epoch == own;
+  }
+
+  /** Waits until a caller has named a later epoch. Any call to the catalog then settles that. */
+  public void awaitRumour() throws InterruptedException {
+    rumours.acquire();
   }
 
   Testimony testimony() {
@@ -80,7 +100,10 @@ public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
     Replies.unary(
         replies,
         () -> {
-          advance(notice.getChecked(), notice.getNext());
+          // Anybody who has restored a backup may tell of a new epoch.
+          if (isIn(notice.getNext().getEpoch())) {
+            advance(notice.getChecked(), notice.getNext());
+          }
           save();
           return testimony();
         });

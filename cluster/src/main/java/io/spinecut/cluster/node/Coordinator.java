@@ -14,7 +14,6 @@ import io.spinecut.cluster.api.SubtreeRoute;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.CatalogView;
-import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.exchange.Exchanger;
@@ -59,14 +58,15 @@ final class Coordinator {
   private final CoordinatorStorage storage;
   private volatile long refreshedNanos = System.nanoTime() - OUT_OF_TOUCH.toNanos();
 
-  private Coordinator(NodeConfig config, NodeIdentity identity, Catalog catalog, Parts parts) {
+  private Coordinator(NodeConfig config, NodeIdentity identity, CatalogLink link, Parts parts) {
+    Catalog catalog = link.catalog();
     view = new CatalogView(catalog);
-    channels = parts.add(new Channels(identity));
+    channels = parts.add(new Channels(identity, link.fence()));
     dispatcher =
         parts.add(
             new Dispatcher(id -> channels.get(address(id)), HedgePolicy.DEFAULT, guard::arrived));
     exchanger = parts.add(new Exchanger(view::members, channels::get, dispatcher::isSuspect));
-    transfers = parts.add(Channels.forTransfers(identity));
+    transfers = parts.add(Channels.forTransfers(identity, link.fence()));
     storage = parts.add(CoordinatorStorage.start(config.id(), catalog, view, transfers));
   }
 
@@ -74,22 +74,21 @@ final class Coordinator {
   static ApiServer start(
       NodeConfig config,
       NodeIdentity identity,
-      Catalog catalog,
+      CatalogLink link,
       BooleanSupplier leads,
-      Witness witness,
       Parts parts) {
-    return new Coordinator(config, identity, catalog, parts)
-        .serve(config, identity, catalog, leads, witness, parts);
+    return new Coordinator(config, identity, link, parts)
+        .serve(config, identity, link, leads, parts);
   }
 
   private ApiServer serve(
       NodeConfig config,
       NodeIdentity identity,
-      Catalog catalog,
+      CatalogLink link,
       BooleanSupplier leads,
-      Witness witness,
       Parts parts) {
-    Monitor monitor = new Monitor(config.id(), catalog, view, channels, transfers, dispatcher);
+    Catalog catalog = link.catalog();
+    Monitor monitor = new Monitor(config.id(), link, view, channels, transfers, dispatcher);
     parts.add(new Chore("view", Duration.ZERO, REFRESH, this::refresh));
     parts.add(new Chore("heartbeats", Duration.ZERO, Monitor.TICK, monitor::tick));
     parts.add(new Chore("worker-states", Monitor.REVIEW, Monitor.REVIEW, monitor::review));
@@ -105,7 +104,7 @@ final class Coordinator {
             catalog, this::open, metrics, config.runningQueries(), config.waitingQueries());
     var newVersions = new NewVersions(view, queries, storage.manifests());
     parts.add(new Chore("new-versions", REFRESH, REFRESH.dividedBy(2), newVersions::follow));
-    CatalogAdmin voters = new CatalogAdmin(channels, config.catalogAddresses());
+    CatalogAdmin voters = new CatalogAdmin(channels, link.voters());
     Routes routes = new Routes();
     StoredResults stored = new StoredResults(catalog, view, transfers::get);
     ResultService results = new ResultService(queries, stored);
@@ -136,11 +135,16 @@ final class Coordinator {
     }
     if (config.role() == NodeConfig.Role.COORDINATOR) {
       Presence presence =
-          new Presence(config, Member.Role.COORDINATOR, 0, Heartbeat::getDefaultInstance);
+          new Presence(config, Member.Role.COORDINATOR, 0, link, Heartbeat::getDefaultInstance);
       RpcServer server =
           parts.add(
-              RpcServer.start(config.host(), config.port(), identity, List.of(presence, witness)));
-      parts.add(presence.announce(catalog, server.address()));
+              RpcServer.start(
+                  config.host(),
+                  config.port(),
+                  identity,
+                  List.of(presence, link.witness()),
+                  link.fence()));
+      parts.add(presence.announce(server.address(), null));
     }
     return api;
   }

@@ -5,6 +5,7 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.VoterAddresses;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.scheduler.Dispatcher;
@@ -47,6 +48,7 @@ final class Monitor {
 
   private final String node;
   private final Catalog catalog;
+  private final VoterAddresses voters;
   private final CatalogView view;
   private final Channels channels;
   private final Channels transfers;
@@ -55,13 +57,14 @@ final class Monitor {
 
   Monitor(
       String node,
-      Catalog catalog,
+      CatalogLink link,
       CatalogView view,
       Channels channels,
       Channels transfers,
       Dispatcher dispatcher) {
     this.node = node;
-    this.catalog = catalog;
+    this.catalog = link.catalog();
+    this.voters = link.voters();
     this.view = view;
     this.channels = channels;
     this.transfers = transfers;
@@ -181,6 +184,7 @@ final class Monitor {
                   .setNode(member.getId())
                   .setDiskId(member.getDiskId())
                   .setTakenForOlder(takenForOlder)
+                  .addAllVoters(voters.seats())
                   .build(),
               this);
     }

@@ -4,6 +4,7 @@ import io.spinecut.cluster.api.ApiServer;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.OwnVoter;
 import io.spinecut.cluster.catalog.RemoteCatalog;
+import io.spinecut.cluster.catalog.VoterAddresses;
 import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.consensus.Voter;
 import io.spinecut.cluster.catalog.consensus.VoterConfig;
@@ -44,10 +45,13 @@ public final class Node implements AutoCloseable {
   /** Completes with the reason if the node can no longer work. */
   private final CompletableFuture<String> failure = new CompletableFuture<>();
 
+  private final VoterAddresses voters;
   private @Nullable ApiServer api;
   private Worker.@Nullable Started worker;
 
-  private Node() {}
+  private Node(NodeConfig config) {
+    voters = new VoterAddresses(config.catalogAddresses());
+  }
 
   /**
    * Prepares the folder of one of a new cluster's first catalog nodes. It is done once, on purpose,
@@ -75,7 +79,7 @@ public final class Node implements AutoCloseable {
 
   /** {@code faults} lets a test come between a worker's task pool and its engine. */
   static Node start(NodeConfig config, UnaryOperator<TaskService.Engine> faults) {
-    Node node = new Node();
+    Node node = new Node(config);
     try {
       node.assemble(config, faults);
     } catch (RuntimeException e) {
@@ -106,6 +110,15 @@ public final class Node implements AutoCloseable {
     return api().map(ApiServer::url);
   }
 
+  /** Why it can no longer work, if it cannot. */
+  Optional<String> failure() {
+    return failure.isDone() ? Optional.of(failure.join()) : Optional.empty();
+  }
+
+  VoterAddresses voters() {
+    return voters;
+  }
+
   Optional<ApiServer> api() {
     return Optional.ofNullable(api);
   }
@@ -124,18 +137,19 @@ public final class Node implements AutoCloseable {
               config.host(), config.port(), identity, List.of(voter.service(), witness)));
       own = new OwnVoter(voterConfig(config).address(), voter.service());
     }
-    Catalog catalog =
-        parts.add(RemoteCatalog.connect(channels, config.catalogAddresses(), witness, own));
+    Catalog catalog = parts.add(RemoteCatalog.connect(channels, voters, witness, own));
+    CatalogLink link = new CatalogLink(catalog, voters, witness);
     if (own != null) {
       addFirstToken(config.secrets().resolve(ClusterSecrets.ADMIN_TOKEN_HASH), catalog);
     }
     testify(catalog);
+    checkRumours(witness, catalog);
     if (config.role() == NodeConfig.Role.WORKER) {
-      worker = Worker.start(config, identity, catalog, witness, faults, parts);
+      worker = Worker.start(config, identity, link, failure::complete, faults, parts);
     }
     if (config.servesApi()) {
       BooleanSupplier leads = own == null ? () -> false : own::leads;
-      api = Coordinator.start(config, identity, catalog, leads, witness, parts);
+      api = Coordinator.start(config, identity, link, leads, parts);
     }
     LOG.atInfo()
         .addKeyValue("node", config.id())
@@ -150,6 +164,21 @@ public final class Node implements AutoCloseable {
    */
   private void testify(Catalog catalog) {
     once("testimony", () -> catalog.uploadStates(List.of()));
+  }
+
+  /** Asks this node's own catalog whenever a caller says that it has been restored. */
+  private void checkRumours(Witness witness, Catalog catalog) {
+    Runnable check =
+        () -> {
+          try {
+            witness.awaitRumour();
+            catalog.uploadStates(List.of());
+            witness.save();
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        };
+    parts.add(new Chore("epoch", Duration.ZERO, Duration.ofMillis(200), check));
   }
 
   /** Tries the work in the background until it succeeds. */

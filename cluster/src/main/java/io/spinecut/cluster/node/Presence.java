@@ -1,7 +1,6 @@
 package io.spinecut.cluster.node;
 
 import io.grpc.stub.StreamObserver;
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
@@ -10,8 +9,10 @@ import io.spinecut.cluster.scheduler.proto.PingRequest;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.tree.error.SpinecutException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,11 +25,19 @@ final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
   private static final Logger LOG = LoggerFactory.getLogger(Presence.class);
 
   private final Member member;
+  private final long boot = new SecureRandom().nextLong();
+  private final CatalogLink link;
   private final Supplier<Heartbeat> heartbeat;
   private volatile long pingedNanos;
   private volatile boolean registered;
 
-  Presence(NodeConfig config, Member.Role role, long diskId, Supplier<Heartbeat> heartbeat) {
+  Presence(
+      NodeConfig config,
+      Member.Role role,
+      long diskId,
+      CatalogLink link,
+      Supplier<Heartbeat> heartbeat) {
+    this.link = link;
     this.heartbeat = heartbeat;
     this.member =
         Member.newBuilder()
@@ -42,16 +51,23 @@ final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
             .build();
   }
 
-  /** Keeps the node registered at this address until the chore is closed. */
-  Chore announce(Catalog catalog, String address) {
+  /**
+   * Keeps the node registered at this address until the chore is closed. A coordinator stores
+   * nothing, so it need not look for twins.
+   */
+  Chore announce(String address, @Nullable Twins twins) {
     Runnable register =
         () -> {
           if (!registered || System.nanoTime() - pingedNanos > FORGOTTEN_AFTER.toNanos()) {
-            catalog.register(
+            Member self =
                 member.toBuilder()
                     .setAddress(address)
                     .setCapacityBytes(heartbeat.get().getFreeBytes())
-                    .build());
+                    .build();
+            if (twins != null) {
+              twins.requireNone(self, boot, link.catalog().members());
+            }
+            link.catalog().register(self);
             registered = true;
             pingedNanos = System.nanoTime();
             LOG.atInfo().addKeyValue("address", address).log("registered");
@@ -73,7 +89,8 @@ final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
           if (request.getTakenForOlder()) {
             registered = false;
           }
-          return heartbeat.get();
+          link.voters().hearOf(request.getVotersList());
+          return heartbeat.get().toBuilder().setBoot(boot).build();
         });
   }
 }

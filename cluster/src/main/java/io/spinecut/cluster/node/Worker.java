@@ -1,8 +1,6 @@
 package io.spinecut.cluster.node;
 
 import io.grpc.BindableService;
-import io.spinecut.cluster.catalog.Catalog;
-import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.exchange.ExchangeService;
 import io.spinecut.cluster.exchange.Reducers;
@@ -26,6 +24,7 @@ import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Puts a worker together: its files, its task pool and its port. */
@@ -38,8 +37,8 @@ final class Worker {
   static Started start(
       NodeConfig config,
       NodeIdentity identity,
-      Catalog catalog,
-      Witness witness,
+      CatalogLink link,
+      Consumer<String> onStop,
       UnaryOperator<TaskService.Engine> faults,
       Parts parts) {
     Channels transfers = parts.add(Channels.forTransfers(identity));
@@ -66,6 +65,7 @@ final class Worker {
             config,
             Member.Role.WORKER,
             store.diskId(),
+            link,
             () ->
                 Heartbeat.newBuilder()
                     .setFreeBytes(store.freeBytes())
@@ -79,7 +79,7 @@ final class Worker {
     List<BindableService> services = new ArrayList<>(storage.services());
     services.add(results);
     services.add(presence);
-    services.add(witness);
+    services.add(link.witness());
     services.add(exchange);
     TaskService tasks =
         parts.add(
@@ -90,8 +90,9 @@ final class Worker {
                 config.workerThreads(),
                 rightOfWay));
     services.add(tasks);
-    RpcServer server = parts.add(RpcServer.start(config.host(), config.port(), identity, services));
-    parts.add(presence.announce(catalog, server.address()));
+    RpcServer server =
+        parts.add(RpcServer.start(config.host(), config.port(), identity, services, link.fence()));
+    parts.add(presence.announce(server.address(), new Twins(transfers, onStop)));
     return new Started(runner, tasks);
   }
 

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.rpc;
 
 import io.grpc.ChannelCredentials;
+import io.grpc.ClientInterceptor;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
@@ -11,6 +12,7 @@ import io.spinecut.cluster.security.NodeIdentity;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -33,6 +35,7 @@ public final class Channels implements AutoCloseable {
 
   private final ChannelCredentials credentials;
   private final Duration idleTimeout;
+  private final List<ClientInterceptor> interceptors;
   private final ConcurrentHashMap<String, Entry> entries = new ConcurrentHashMap<>();
   private final ExecutorService callbacks =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("rpc-reply").factory());
@@ -49,16 +52,16 @@ public final class Channels implements AutoCloseable {
   }
 
   /** Connections that stay open, so that no call waits for a handshake. */
-  public Channels(NodeIdentity identity) {
-    this(identity, FOR_EVER);
+  public Channels(NodeIdentity identity, ClientInterceptor... interceptors) {
+    this(identity, FOR_EVER, interceptors);
   }
 
   /**
    * Connections for bulk data, apart from the others so that no task queues behind it. They close
    * when idle: over time a worker exchanges files with every other.
    */
-  public static Channels forTransfers(NodeIdentity identity) {
-    return new Channels(identity, Duration.ofSeconds(15));
+  public static Channels forTransfers(NodeIdentity identity, ClientInterceptor... interceptors) {
+    return new Channels(identity, Duration.ofSeconds(15), interceptors);
   }
 
   /** Connections among workers for the groups of queries, which stay open between those. */
@@ -66,8 +69,9 @@ public final class Channels implements AutoCloseable {
     return new Channels(identity, Duration.ofMinutes(5));
   }
 
-  private Channels(NodeIdentity identity, Duration idleTimeout) {
+  private Channels(NodeIdentity identity, Duration idleTimeout, ClientInterceptor... interceptors) {
     this.idleTimeout = idleTimeout;
+    this.interceptors = List.of(interceptors);
     try {
       credentials =
           NettySslContextChannelCredentials.create(
@@ -135,6 +139,7 @@ public final class Channels implements AutoCloseable {
             .flowControlWindow(RpcServer.WINDOW_BYTES)
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .executor(callbacks)
+            .intercept(interceptors)
             .intercept(trunk)
             .proxyDetector(_ -> null)
             .disableServiceConfigLookUp()

@@ -5,6 +5,7 @@ import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallExecutorSupplier;
+import io.grpc.ServerInterceptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
@@ -81,7 +82,11 @@ public final class RpcServer implements AutoCloseable {
 
   /** Listens on {@code host} alone. Port 0 takes any free port. */
   public static RpcServer start(
-      String host, int port, NodeIdentity identity, List<? extends BindableService> services) {
+      String host,
+      int port,
+      NodeIdentity identity,
+      List<? extends BindableService> services,
+      ServerInterceptor... interceptors) {
     ExecutorService handlers =
         Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("rpc").factory());
     List<ServerServiceDefinition> quick =
@@ -122,6 +127,7 @@ public final class RpcServer implements AutoCloseable {
             .permitKeepAliveWithoutCalls(true);
     services.forEach(builder::addService);
     builder.addService(trunks);
+    List.of(interceptors).forEach(builder::intercept);
     try {
       return new RpcServer(host, builder.build().start(), handlers);
     } catch (IOException e) {

@@ -4,6 +4,7 @@ import io.spinecut.cluster.catalog.proto.RaftReply;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -67,9 +68,9 @@ final class Admissions {
     }
   }
 
-  synchronized int format(String peer) {
-    Follower follower = followers.get(peer);
-    return follower == null ? 0 : follower.report.getFormat();
+  /** What the peer last said of itself, if it has followed in this term. */
+  synchronized Optional<RaftReply> report(String peer) {
+    return Optional.ofNullable(followers.get(peer)).map(Follower::report);
   }
 
   /** The peer's boot if it is due to be admitted, or else 0. */

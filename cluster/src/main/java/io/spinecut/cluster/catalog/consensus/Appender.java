@@ -330,6 +330,7 @@ final class Appender extends LogAppenderBase {
           report.getApplied().getIndex());
     }
     history = verdict;
+    links.attendance().setForeign(peer, verdict != Forks.Verdict.OURS);
     if (verdict == Forks.Verdict.ABANDONED) {
       dismissedBoot = report.getBoot();
     }

@@ -2,6 +2,7 @@ package io.spinecut.cluster.catalog.consensus;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -15,6 +16,7 @@ final class Attendance {
   private final LongSupplier nanos;
   private final Duration grace;
   private final Map<String, Long> silentSince = new HashMap<>();
+  private final Set<String> foreign = new HashSet<>();
   private long arrivedAt;
   private long calledAt;
 
@@ -28,7 +30,7 @@ final class Attendance {
   synchronized void record(String peer, boolean answered) {
     forgetIfOutOfDate();
     calledAt = nanos.getAsLong();
-    if (!answered) {
+    if (!answered || foreign.contains(peer)) {
       silentSince.putIfAbsent(peer, calledAt);
       return;
     }
@@ -36,6 +38,15 @@ final class Attendance {
     Long since = silentSince.remove(peer);
     if (since != null && calledAt - since > grace.toNanos() / 2) {
       arrivedAt = calledAt;
+    }
+  }
+
+  /** A peer that has applied another history is no more use than one that is down. */
+  synchronized void setForeign(String peer, boolean isForeign) {
+    if (isForeign) {
+      foreign.add(peer);
+    } else {
+      foreign.remove(peer);
     }
   }
 

@@ -3,12 +3,15 @@ package io.spinecut.cluster.catalog.consensus;
 import io.spinecut.cluster.catalog.PeerIds;
 import io.spinecut.cluster.catalog.proto.Mark;
 import io.spinecut.cluster.catalog.proto.Testimony;
+import java.io.IOException;
 import java.util.function.Consumer;
 import org.apache.ratis.server.RaftServer;
 
 /**
- * Tells a leader whether a follower has applied entries of another history, as one has that was
- * away while the others went back in time. Raft can't tell, since the two may share their terms.
+ * Tells a voter whether a peer has applied entries of another history, as one has that was away
+ * while the others went back in time. Raft can't tell, since the two may share their terms. Such a
+ * peer often has the latest term, and would win every election, but could then commit nothing. So
+ * two histories give each other no votes.
  */
 final class Forks {
   /** What a follower has applied. */
@@ -22,11 +25,37 @@ final class Forks {
 
   private final LogApplier applier;
   private final Consumer<Testimony> report;
+  private volatile long committedAtStart = Long.MAX_VALUE;
 
   /** {@code report} puts a testimony in the log, and does not wait. */
   Forks(LogApplier applier, Consumer<Testimony> report) {
     this.applier = applier;
     this.report = report;
+  }
+
+  /** Notes how far the log, as it was found on disk, is known to be committed. */
+  void started(RaftServer.Division division) {
+    committedAtStart = division.getRaftLog().getLastCommittedIndex();
+  }
+
+  /** Until a voter has applied its log again, its mark may be from before a fork. */
+  void requireReplayed(RaftServer.Division division) throws IOException {
+    if (division.getInfo().getLastAppliedIndex() < committedAtStart) {
+      throw new IOException("This voter is still applying its log");
+    }
+  }
+
+  Mark ownMark() {
+    return applier.lastMark();
+  }
+
+  /** Of two voters, the one that has applied more can always tell. */
+  boolean contradicts(Mark applied) {
+    Mark own = ownMark();
+    return applied.getLineage() != 0
+        && applied.getLineage() != own.getLineage()
+        && applied.getIndex() <= own.getIndex()
+        && !applier.ask(state -> state.hasApplied(applied)).orElse(true);
   }
 
   /** The mark must be from before a reply in which the follower accepted this leader. */

@@ -7,6 +7,7 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.ratis.conf.Parameters;
@@ -79,6 +80,7 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     RaftServer.Division division = Objects.requireNonNull(server).getDivision(Replica.GROUP);
     guard.check(division);
+    forks.requireReplayed(division);
     RaftPeer peer =
         division.getRaftConf().getPeer(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
     if (peer == null) {
@@ -90,8 +92,16 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
       VoterFolder.syncVote(division);
     }
     try {
-      RaftCall.Builder call = RaftCall.newBuilder().setRequestVote(RaftLinks.bytes(request));
+      RaftCall.Builder call =
+          RaftCall.newBuilder()
+              .setRequestVote(RaftLinks.bytes(request))
+              .setApplied(forks.ownMark());
       RaftReply vote = links.call(peer, call, 2L * timeouts.maxRpcTimeoutMs()).get();
+      boolean foreign = forks.contradicts(vote.getApplied());
+      gate.attendance().setForeign(id, foreign);
+      if (foreign) {
+        throw new IOException(id + " has applied another history");
+      }
       var reply = RequestVoteReplyProto.parseFrom(vote.getReply().asReadOnlyByteBuffer());
       if (reply.getServerReply().getSuccess()) {
         round.granted(id, vote, gate.quorum(division));
@@ -131,9 +141,9 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
     return campaignTerm >= term;
   }
 
-  /** The newest format of the catalog that a follower has told this leader it reads, or 0. */
-  synchronized int formatOf(String follower) {
-    return admissions == null ? 0 : admissions.format(follower);
+  /** What a follower has last told this leader of itself. */
+  synchronized Optional<RaftReply> reportOf(String follower) {
+    return admissions == null ? Optional.empty() : admissions.report(follower);
   }
 
   /** How many rounds this boot has begun. */

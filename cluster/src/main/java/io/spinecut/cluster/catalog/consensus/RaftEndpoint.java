@@ -6,7 +6,6 @@ import io.spinecut.cluster.catalog.proto.RaftReply;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.util.concurrent.locks.Lock;
-import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -27,7 +26,7 @@ final class RaftEndpoint {
   private final VoteGate gate;
   private final GatedRpc rpc;
   private final Timeouts timeouts;
-  private final Supplier<Mark> lastApplied;
+  private final Forks forks;
 
   private final VoterListGuard guard;
 
@@ -43,12 +42,12 @@ final class RaftEndpoint {
       GatedRpc rpc,
       Timeouts timeouts,
       VoterListGuard guard,
-      Supplier<Mark> lastApplied) {
+      Forks forks) {
     this.division = division;
     this.gate = gate;
     this.rpc = rpc;
     this.timeouts = timeouts;
-    this.lastApplied = lastApplied;
+    this.forks = forks;
     this.guard = guard;
     writing = guard.writing();
     server = division.getRaftServer();
@@ -60,9 +59,14 @@ final class RaftEndpoint {
       throw SpinecutException.unavailable(
           "ANOTHER_VOTER", "This is voter " + gate.id() + ", not " + call.getTo() + ".");
     }
+    forks.requireReplayed(division);
+    if (forks.contradicts(call.getApplied())) {
+      throw SpinecutException.unavailable(
+          "ANOTHER_HISTORY", "Voter " + gate.id() + " has applied another history.");
+    }
     gate.admit(call.getAdmitBoot());
     gate.dismiss(call.getDismissBoot());
-    Mark applied = lastApplied.get();
+    Mark applied = forks.ownMark();
     boolean wasAdmitted = gate.isAdmitted();
     long arrived = System.nanoTime();
     MessageLite reply =

@@ -36,6 +36,10 @@ final class RaftLinks {
     return UnsafeByteOperations.unsafeWrap(message.toByteArray());
   }
 
+  Attendance attendance() {
+    return gate.attendance();
+  }
+
   CompletableFuture<RaftReply> call(RaftPeer peer, RaftCall.Builder call, long deadlineMillis) {
     String id = peer.getId().toString();
     long sent = System.nanoTime();

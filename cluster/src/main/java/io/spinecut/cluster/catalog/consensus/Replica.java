@@ -6,6 +6,7 @@ import io.grpc.Channel;
 import io.spinecut.cluster.catalog.PeerIds;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Peer;
+import io.spinecut.cluster.catalog.proto.RaftReply;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Seat;
 import io.spinecut.cluster.catalog.proto.Testimony;
@@ -69,6 +70,7 @@ final class Replica implements AutoCloseable {
   private static final int STALLED_LEADER_CHECKS = 10;
   private static final int STALLED_CAMPAIGN_CHECKS = 150;
 
+  private final Seat seat;
   private final Peer self;
   private final boolean beganEmpty;
   private final VoteGate gate;
@@ -88,23 +90,25 @@ final class Replica implements AutoCloseable {
   private final Standstill flushes = new Standstill(STALLED_LEADER_CHECKS);
   private final Standstill silences = new Standstill(STALLED_LEADER_CHECKS);
   private final Standstill ballots = new Standstill(STALLED_CAMPAIGN_CHECKS);
+  private final Laggards laggards = new Laggards();
   private volatile @Nullable Throwable logFailure;
 
   Replica(VoterConfig config, VoterFolder folder, Function<String, Channel> channels)
       throws IOException {
-    Seat seat = folder.seat();
+    seat = folder.seat();
     self = Peer.newBuilder().setId(seat.getId()).setAddress(config.address()).build();
     beganEmpty = folder.takeNewId();
     gate = new VoteGate(seat.getId(), config.grace());
     applier = new LogApplier(folder, this::applied, failure -> logFailure = failure);
     guard = new VoterListGuard(applier);
+    Forks forks = new Forks(applier, this::report);
     rpc =
         new GatedRpc(
             gate,
             new RaftLinks(channels, gate, timeouts),
             timeouts,
             () -> tickWanted.set(true),
-            new Forks(applier, this::report),
+            forks,
             guard);
     RaftProperties properties = RatisSettings.of(folder.raft(), config.snapshotEntries());
     RaftConfigKeys.Rpc.setType(properties, rpc.getRpcType());
@@ -128,7 +132,8 @@ final class Replica implements AutoCloseable {
       throw e;
     }
     timeouts.installIn(division);
-    endpoint = new RaftEndpoint(division, gate, rpc, timeouts, guard, applier::lastMark);
+    forks.started(division);
+    endpoint = new RaftEndpoint(division, gate, rpc, timeouts, guard, forks);
     witnesses = new Witnesses(this, channels, config.grace());
   }
 
@@ -235,9 +240,34 @@ final class Replica implements AutoCloseable {
         && applier.rollback().isEmpty()
         && division.getRaftConf().getAllPeers().stream()
             .map(peer -> peer.getId().toString())
-            .allMatch(id -> id.equals(gate.id()) || rpc.formatOf(id) >= CatalogState.FORMAT)) {
+            .allMatch(id -> id.equals(gate.id()) || formatOf(id) >= CatalogState.FORMAT)) {
       submit(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT).build()).join();
     }
+  }
+
+  /**
+   * A founder that has not been heard from reads what this one did when both were made. A restored
+   * catalog must not wait for it, as its versions may have been converted since the backup.
+   */
+  private int formatOf(String follower) {
+    boolean founder =
+        seat.getFoundersList().stream().anyMatch(peer -> peer.getId().equals(follower));
+    return rpc.reportOf(follower).map(RaftReply::getFormat).orElse(founder ? seat.getFormat() : 0);
+  }
+
+  /** On the leader, every {@link #CHECK_MILLIS}. */
+  void noteProgress() {
+    laggards.check(
+        division.getInfo().getCurrentTerm(), division.getRaftLog().getLastCommittedIndex());
+  }
+
+  private List<String> behind() {
+    long term = division.getInfo().getCurrentTerm();
+    return voters().stream()
+        .map(Peer::getId)
+        .filter(id -> !id.equals(gate.id()))
+        .filter(id -> laggards.lags(term, rpc.reportOf(id).map(RaftReply::getHeldIndex).orElse(0L)))
+        .toList();
   }
 
   /** Changes the voters if they still are those expected, and returns whether it did. */
@@ -375,6 +405,7 @@ final class Replica implements AutoCloseable {
         .setLastIndex(division.getRaftLog().getNextIndex() - 1)
         .setAppliedIndex(division.getInfo().getLastAppliedIndex())
         .addAllVoters(voters())
+        .addAllBehind(leads() ? behind() : List.of())
         .setRollback(applier.rollback().map(Throwable::getMessage).orElse(""))
         .build();
   }

@@ -172,6 +172,9 @@ public final class Voter implements AutoCloseable {
       tickedNanos = now;
       var _ = current.submit(Replica.TICK);
     }
+    if (current.leads()) {
+      current.noteProgress();
+    }
     current.admitIfAlone();
     current.resignIfStalled();
     // This keeps the connections open, so that an election waits for no handshake.

@@ -186,7 +186,8 @@ final class VoterFolder {
   }
 
   private Seat founder(UnaryOperator<String> ids) {
-    Seat.Builder seat = Seat.newBuilder().setId(ids.apply(config.name()));
+    Seat.Builder seat =
+        Seat.newBuilder().setId(ids.apply(config.name())).setFormat(CatalogState.FORMAT);
     new TreeMap<>(config.addresses())
         .forEach((name, address) ->
             seat.addFounders(Peer.newBuilder().setId(ids.apply(name)).setAddress(address)));

@@ -16,6 +16,7 @@ import io.spinecut.cluster.catalog.proto.Replacement;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.catalog.state.BackupFile;
+import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Limits;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.RocksStore;
@@ -25,6 +26,7 @@ import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -163,11 +165,17 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
     Path copy = scratch.resolve("backup-" + UUID.randomUUID());
     try {
       Replica replica = replicas.get();
-      if (replica.submit(Replica.TICK).join().isEmpty()) {
+      if (replica.gate().isHearing() || replica.submit(Replica.TICK).join().isEmpty()) {
         throw SpinecutException.unavailable("CATALOG_UNAVAILABLE", "The catalog's leader changed.");
       }
       replica.applier().checkpoint(copy);
       try (RocksStore store = RocksStore.open(copy)) {
+        // What a stopped catalog has lost may be in the backup that this one would replace.
+        new CatalogState(store)
+            .rollback()
+            .ifPresent(why -> {
+              throw why;
+            });
         BackupFile.pages(store, page -> sendWhenReady(pages, page));
       } finally {
         FileUtils.deleteFully(copy);
@@ -199,6 +207,7 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
             replies,
             () -> {
               Replica replica = replicas.get();
+              List<Peer> voters = replica.voters();
               CompletableFuture<Optional<Result>> result;
               try {
                 result = replica.leads() ? action.on(replica) : completedFuture(Optional.empty());
@@ -206,8 +215,8 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
                 result = completedFuture(Optional.of(Refusals.toResult(refusal)));
               }
               return result.thenApply(done -> {
-                LeaderReply.Builder reply = LeaderReply.newBuilder();
-                done.ifPresentOrElse(reply::setResult, () -> reply.addAllVoters(replica.voters()));
+                LeaderReply.Builder reply = LeaderReply.newBuilder().addAllVoters(voters);
+                done.ifPresent(reply::setResult);
                 return reply.build();
               });
             }));

@@ -18,12 +18,15 @@ import io.spinecut.cluster.rpc.FreePorts;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.security.TestIdentity;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Five real voters, more of which go back in time than the others can outvote. */
 class RollbackTest {
@@ -69,12 +72,15 @@ class RollbackTest {
       commitOnThreeAndRollTwoBack(voters, knowing);
       voters.start(0, 1, 2, 3);
       IntStream.range(0, 30).forEach(_ -> voters.catalog().members());
+      Path backup = dir.resolve("backup");
+      voters.admin().backup(backup);
+      byte[] saved = Files.readAllBytes(backup);
 
       assertRefused(STOPPED, () -> knowing.changes(0, 0));
       assertRefused(STOPPED, () -> voters.catalog().members());
 
-      Path backup = dir.resolve("backup");
-      voters.admin().backup(backup);
+      assertRefused(STOPPED, () -> voters.admin().backup(backup));
+      assertThat(backup).hasBinaryContent(saved);
       voters.stopAll();
       voters.wipe(ALL);
       IntStream.of(ALL).forEach(voter -> Voter.restore(voters.config(voter), backup));
@@ -104,6 +110,51 @@ class RollbackTest {
       voters.awaitCaughtUp(4);
       assertThat(VoterTest.localState(voters, 4, lost)).isEqualTo(Upload.State.UNKNOWN);
       assertThat(rollback(voters)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest(name = "resumed: {0}")
+  @ValueSource(booleans = {false, true})
+  void aVoterOfAnotherHistoryWinsNoElectionWithItsLaterTerm(boolean resumed) throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      Catalog knowing = voters.catalog(witness());
+      voters.awaitFormat();
+      registerWorkers(knowing, 3);
+      voters.awaitCaughtUp(ALL);
+      for (int voter = 0; voter < 4; voter++) {
+        voters.saveDisk(voter);
+      }
+      long term = voters.status(voters.leader()).getTerm();
+      while (voters.status(voters.leader()).getTerm() < term + 8) {
+        int leader = voters.leader();
+        voters.isolate(leader);
+        voters.catalogWithout(leader).members();
+        voters.heal();
+      }
+      ingest(knowing, "lost");
+      IntStream.range(0, 3).forEach(_ -> knowing.members());
+      voters.awaitCaughtUp(ALL);
+      voters.stopAll();
+      for (int voter = 0; voter < 4; voter++) {
+        voters.rollBack(voter);
+      }
+      voters.start(0, 1, 2, 3);
+      if (resumed) {
+        assertRefused(STOPPED, knowing::members);
+        voters.admin().acceptLoss();
+      }
+      Version kept = ingest(voters.catalog(), "kept");
+      IntStream.range(0, 3).forEach(_ -> voters.catalog().members());
+      voters.stopAll();
+
+      voters.start(4, 0, 1, 2, 3);
+
+      if (!resumed) {
+        Voters.await("the stop", () -> rollback(voters).isPresent());
+        voters.admin().acceptLoss();
+      }
+      assertThat(voters.catalog().versions("kept")).containsExactly(kept);
+      Voters.await("a new ID", () -> voters.id(4).startsWith("c4~"));
     }
   }
 

@@ -1,0 +1,58 @@
+package io.spinecut.cluster.node;
+
+import io.grpc.StatusRuntimeException;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.scheduler.proto.HeartbeatsGrpc;
+import io.spinecut.cluster.scheduler.proto.PingRequest;
+import io.spinecut.tree.error.SpinecutException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Keeps a worker from taking the place of a running one with its name, as a copy of that one's
+ * folder or machine would. The two would take turns, and each would lack what the other had stored.
+ */
+final class Twins {
+  /** A first call also pays for this process's first handshake. */
+  private static final long PATIENCE_SECONDS = 5;
+
+  private final Channels channels;
+  private final Consumer<String> onStop;
+
+  Twins(Channels channels, Consumer<String> onStop) {
+    this.channels = channels;
+    this.onStop = onStop;
+  }
+
+  /** Stops the node, and throws, if another process answers where the catalog has this worker. */
+  void requireNone(Member self, long boot, List<Member> members) {
+    for (Member listed : members) {
+      if (listed.getId().equals(self.getId())
+          && listed.getRole() == Member.Role.WORKER
+          && !listed.getAddress().equals(self.getAddress())
+          && isAnother(listed, boot)) {
+        String why =
+            "Worker '%s' already runs at %s. Stop that one first, or give this one another 'id' and an empty folder."
+                .formatted(self.getId(), listed.getAddress());
+        onStop.accept(why);
+        throw SpinecutException.invalid("WORKER_RUNS_TWICE", why);
+      }
+    }
+  }
+
+  /** The same process may have a second address. */
+  private boolean isAnother(Member listed, long boot) {
+    var ping = PingRequest.newBuilder().setNode(listed.getId()).setDiskId(listed.getDiskId());
+    try {
+      return HeartbeatsGrpc.newBlockingStub(channels.get(listed.getAddress()))
+              .withDeadlineAfter(PATIENCE_SECONDS, TimeUnit.SECONDS)
+              .ping(ping.build())
+              .getBoot()
+          != boot;
+    } catch (StatusRuntimeException gone) {
+      return false;
+    }
+  }
+}

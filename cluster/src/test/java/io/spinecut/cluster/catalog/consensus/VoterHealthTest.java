@@ -1,0 +1,76 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import static io.spinecut.cluster.catalog.consensus.Voters.ALL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.proto.BackupPage;
+import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.catalog.state.BackupFile;
+import io.spinecut.cluster.catalog.state.CatalogState;
+import io.spinecut.cluster.catalog.state.MemoryStore;
+import io.spinecut.tree.error.SpinecutException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the catalog does, and says, while one of five voters is of no use. */
+class VoterHealthTest {
+  @TempDir Path dir;
+
+  @Test
+  void aVoterThatAnswersButStoresNothingDoesNotCount() {
+    try (Voters voters = Voters.found(dir)) {
+      int hung = (voters.leader() + 1) % ALL.length;
+      voters.sift((_, to, call) -> to != hung || !call.getOrdered());
+      voters.catalog().members();
+
+      List<String> others =
+          IntStream.of(ALL).filter(voter -> voter != hung).mapToObj(voter -> "c" + voter).toList();
+      Voters.await("the report", () -> counting(voters).equals(others));
+
+      voters.heal();
+      Voters.await("its return", () -> counting(voters).size() == ALL.length);
+    }
+  }
+
+  @Test
+  void aRestoredBackupOfTheFirstFormatIsRaisedWithoutTheFifthVoter() throws IOException {
+    MemoryStore store = new MemoryStore();
+    new CatalogState(store).apply(Replica.TICK);
+    List<BackupPage> pages = new ArrayList<>();
+    BackupFile.pages(store, pages::add);
+    Path backup = dir.resolve("backup");
+    BackupFile.write(backup, pages.iterator());
+    try (Voters voters = new Voters(dir, 20_000)) {
+      IntStream.of(ALL).forEach(voter -> Voter.restore(voters.config(voter), backup));
+      voters.start(0, 1, 2, 3);
+
+      voters.awaitFormat();
+
+      assertThat(voters.voter(voters.leader()).replica().applier().ask(CatalogState::format))
+          .contains(CatalogState.FORMAT);
+    }
+  }
+
+  @Test
+  void anOverrideThatReachesNoVoterFails() {
+    try (Voters voters = new Voters(dir, 20_000)) {
+      assertThatThrownBy(() -> voters.admin().override())
+          .isInstanceOf(SpinecutException.class)
+          .hasMessageContaining("No voter answered");
+    }
+  }
+
+  private static List<String> counting(Voters voters) {
+    return voters.admin().status().stream()
+        .filter(CatalogAdmin::counts)
+        .map(VoterStatus::getName)
+        .toList();
+  }
+}

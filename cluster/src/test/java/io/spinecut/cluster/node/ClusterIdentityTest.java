@@ -1,0 +1,119 @@
+package io.spinecut.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.consensus.Voter;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.FreePorts;
+import io.spinecut.cluster.security.NodeIdentity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which catalog a node obeys, and which process stands for a worker, on whole nodes. */
+class ClusterIdentityTest {
+  @TempDir Path dir;
+
+  @Test
+  void aBackupThatIsTriedOutElsewhereLeavesTheClusterAlone() throws Exception {
+    try (TestCluster cluster = new TestCluster(dir);
+        Channels channels = channels()) {
+      ApiUser admin = cluster.admin("q1");
+      admin.ingest("doc", "<a><b/><b/></a>");
+      voters(cluster.config("c1", Map.of()), channels).backup(dir.resolve("backup"));
+      Map<String, String> elsewhere = Map.of("catalog", "c9@127.0.0.1:" + FreePorts.next());
+      NodeConfig spare = cluster.config("c9", elsewhere);
+      Voter.restore(Node.voterConfig(spare), dir.resolve("backup"));
+      cluster.start("c9", elsewhere);
+
+      ApiUser drill = cluster.admin("c9").withToken(voters(spare, channels).newAdminToken());
+      TestCluster.await(() -> drill.delete("/v1/documents/doc").status() == 200);
+      // Its leader tells its witnesses twice a second, and its healer sweeps at each change.
+      Thread.sleep(Duration.ofSeconds(4));
+
+      assertThat(TestCluster.WORKERS).noneMatch(id -> node(drill, id, "state").equals("up"));
+      assertThat(admin.query("after", "doc", "count(//b)").answer()).isEqualTo("2");
+    }
+  }
+
+  @Test
+  void aCopyOfARunningWorkerStopsAndAMovedWorkerIsTaken() throws IOException {
+    try (TestCluster cluster = new TestCluster(dir)) {
+      ApiUser admin = cluster.admin("q1");
+      String address = node(admin, "w1", "address");
+      try (var files = Files.walk(dir.resolve("w1/data"))) {
+        for (Path file : files.toList()) {
+          Path target = dir.resolve("copy").resolve(dir.resolve("w1").relativize(file));
+          Files.createDirectories(target.resolveSibling(""));
+          Files.copy(file, target);
+        }
+      }
+      Map<String, String> onTheCopy = Map.of("dir", dir.resolve("copy").toString());
+
+      try (Node copy = Node.start(cluster.config("w1", onTheCopy))) {
+        TestCluster.await(
+            () -> copy.failure().isPresent() || !node(admin, "w1", "address").equals(address));
+        assertThat(copy.failure()).get().asString().contains("'w1'", address);
+      }
+      assertThat(node(admin, "w1", "address")).isEqualTo(address);
+
+      cluster.stop("w1");
+      cluster.start("w1", onTheCopy);
+      TestCluster.await(() -> !node(admin, "w1", "address").equals(address));
+    }
+  }
+
+  @Test
+  void runningNodesFollowTheCatalogToNewMachines() {
+    List<String> first = List.of("c1", "c2", "c3");
+    try (TestCluster cluster = new TestCluster(dir, first);
+        Channels channels = channels()) {
+      ApiUser admin = cluster.admin("q1");
+      admin.ingest("doc", "<a><b/><b/></a>");
+      CatalogAdmin voters = voters(cluster.config("c1", Map.of()), channels);
+      TestCluster.await(() -> votersUp(admin) == 3);
+      String leader = admin.get("/v1/status").json().path("catalog").path("leader").asText();
+      int number = 4;
+      for (String old : first.stream().sorted(Comparator.comparing(leader::equals)).toList()) {
+        String address = "127.0.0.1:" + FreePorts.next();
+        String name = "c" + number++;
+        cluster.start(name, Map.of("catalog", name + "@" + address));
+        voters.replace(old, address);
+        cluster.stop(old);
+        TestCluster.await(() -> votersUp(admin) == 3 && !node(admin, name, "voter").isEmpty());
+      }
+      assertThat(admin.query("after", "doc", "count(//b)").answer()).isEqualTo("2");
+      TestCluster.await(() -> cluster.node("w1").voters().known().size() == 6);
+    }
+  }
+
+  private Channels channels() {
+    return new Channels(NodeIdentity.load(dir.resolve("secrets")));
+  }
+
+  private static CatalogAdmin voters(NodeConfig config, Channels channels) {
+    return new CatalogAdmin(channels, config.catalogAddresses());
+  }
+
+  private static int votersUp(ApiUser user) {
+    return user.get("/v1/status").json().path("catalog").path("votersUp").asInt();
+  }
+
+  /** One field of a node's status; empty if it is not listed. */
+  private static String node(ApiUser user, String id, String field) {
+    for (JsonNode node : user.get("/v1/status").json().path("nodes")) {
+      if (node.path("id").asText().equals(id)) {
+        return node.path(field).asText();
+      }
+    }
+    return "";
+  }
+}
