@@ -8,6 +8,11 @@ from .errors import SpinecutError
 
 _BLOCK_BYTES = 1 << 20
 _FORMATS = {".json": "json", ".geojson": "json", ".jsonl": "jsonl", ".ndjson": "jsonl"}
+_COMPRESSED = (".gz", ".bz2", ".xz", ".zst", ".zstd")
+
+
+def _stamp(status: os.stat_result) -> tuple[int, int, int]:
+    return status.st_ino, status.st_size, status.st_mtime_ns
 
 
 class Source:
@@ -19,15 +24,16 @@ class Source:
             self.size = len(self._content)
             self.format = "xml"
             return
-        self.size = self._content.stat().st_size
+        status = self._content.stat()
+        self.size = status.st_size
         if not self._content.is_file():
             raise ValueError(f"{self._content} is not a regular file, so a retry couldn't read it")
-        suffixes = self._content.suffixes[-2:]  # The last may be a compressor's.
-        known = (_FORMATS[suffix] for suffix in map(str.lower, suffixes) if suffix in _FORMATS)
-        self.format = "xml" if ".xml" in suffixes else next(known, "xml")
+        self._stamp = _stamp(status)
+        earlier, last = ["", "", *map(str.lower, self._content.suffixes)][-2:]
+        self.format = _FORMATS.get(earlier if last in _COMPRESSED else last, "xml")
 
     def blocks(self) -> Iterator[bytes]:
-        """Gives exactly `size` bytes. If the file has changed size, it never gives the last."""
+        """Gives exactly `size` bytes. If the file has changed, it never gives the last."""
         if isinstance(self._content, bytes):
             yield self._content
             return
@@ -37,7 +43,8 @@ class Source:
                 while left > 0:
                     block = file.read(min(left, _BLOCK_BYTES))
                     left -= len(block)
-                    if not block or (left == 0 and file.read(1)):
+                    changed = _stamp(os.fstat(file.fileno())) != self._stamp
+                    if changed or not block or (left == 0 and file.read(1)):
                         raise OSError("it changed while it was being sent")
                     yield block
         except OSError as error:

@@ -144,6 +144,19 @@ class ClientTest(unittest.TestCase):
             with self.assertRaisesRegex(SpinecutError, "CANNOT_READ"):
                 list(source.blocks())
 
+    def test_a_file_that_is_rewritten_in_place_is_never_sent_whole(self) -> None:
+        path = cluster().folder / "rewritten.xml.jsonl"
+        path.write_bytes(b"1\n" * (1 << 20))
+        os.utime(path, (0, 0))
+        source = Source(path)
+        self.assertEqual(source.format, "jsonl")
+        blocks = source.blocks()
+        next(blocks)
+        with path.open("r+b") as file:
+            file.write(b"2\n" * (1 << 20))
+        with self.assertRaisesRegex(SpinecutError, "CANNOT_READ"):
+            next(blocks)
+
     def test_refusals_have_codes(self) -> None:
         with self.assertRaisesRegex(SpinecutError, "NO_SUCH_DOCUMENT"):
             self.client.scalar("absent", "1")

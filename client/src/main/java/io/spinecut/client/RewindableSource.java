@@ -3,8 +3,13 @@ package io.spinecut.client;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
-/** Lets a stream that can be read only once be opened again a little way back. */
+/**
+ * Lets a stream that can be read only once be opened again a little way back. How the stream ended
+ * is kept too: the reader that met a failure may have been given up, and a stream that is asked
+ * again may say that it has simply ended.
+ */
 final class RewindableSource implements Source {
   private static final int PAGE_BYTES = 1 << 20;
   private static final int PAGES = 64;
@@ -12,9 +17,14 @@ final class RewindableSource implements Source {
   private final Source source;
   private final InputStream stream;
   private final byte[][] pages = new byte[PAGES][];
+  private final Stopwatch waiting;
   private long length;
+  private boolean ended;
+  private @Nullable Throwable failure;
 
-  RewindableSource(Source source) throws IOException {
+  /** {@code waiting} runs while the stream is being waited for. */
+  RewindableSource(Source source, Stopwatch waiting) throws IOException {
+    this.waiting = waiting;
     this.source = source;
     this.stream = source.open(0);
   }
@@ -27,39 +37,43 @@ final class RewindableSource implements Source {
   @Override
   public synchronized InputStream open(long offset) {
     requireKept(offset);
-    return new InputStream() {
-      private long position = offset;
-
-      @Override
-      public int read() throws IOException {
-        byte[] one = new byte[1];
-        return readNBytes(one, 0, 1) == 1 ? one[0] & 0xff : -1;
-      }
-
-      @Override
-      public int read(byte[] into, int at, int wanted) throws IOException {
-        int count = readAt(position, into, at, wanted);
-        position += Math.max(0, count);
-        return count;
-      }
-    };
+    return new PositionedStream(offset, this::readAt);
   }
 
   private synchronized int readAt(long position, byte[] into, int at, int wanted)
       throws IOException {
     requireKept(position);
     while (length <= position) {
-      int used = (int) (length % PAGE_BYTES);
-      int count = stream.read(page(length), used, PAGE_BYTES - used);
-      if (count < 0) {
+      if (ended) {
         return -1;
       }
-      length += count;
+      readMore();
     }
     int from = (int) (position % PAGE_BYTES);
     int count = (int) Math.min(Math.min(wanted, PAGE_BYTES - from), length - position);
     System.arraycopy(page(position), from, into, at, count);
     return count;
+  }
+
+  private void readMore() throws IOException {
+    switch (failure) {
+      case null -> {}
+      case IOException e -> throw e;
+      case RuntimeException e -> throw e;
+      default -> throw new IOException(failure);
+    }
+    int used = (int) (length % PAGE_BYTES);
+    waiting.start();
+    try {
+      int count = stream.read(page(length), used, PAGE_BYTES - used);
+      ended = count < 0;
+      length += Math.max(0, count);
+    } catch (Throwable e) {
+      failure = e;
+      throw e;
+    } finally {
+      waiting.stop();
+    }
   }
 
   private byte[] page(long position) {

@@ -2,8 +2,6 @@ package io.spinecut.client;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -31,41 +29,19 @@ public interface Source {
     return Optional.empty();
   }
 
-  /** A file, or a named pipe. */
+  /**
+   * A file, or a named pipe. An upload sends the file that has this path when it begins, and fails
+   * with {@code SOURCE_CHANGED} if that file is written to meanwhile.
+   */
   static Source of(Path file) throws IOException {
     if (Files.isDirectory(file)) {
       throw new IOException(file + " is a folder");
     }
-    if (!Files.isRegularFile(file)) {
-      return of(Files.newInputStream(file));
-    }
-    long size = Files.size(file);
-    return new Source() {
-      @Override
-      public InputStream open(long offset) throws IOException {
-        return Channels.newInputStream(FileChannel.open(file).position(offset));
-      }
-
-      @Override
-      public OptionalLong size() {
-        return OptionalLong.of(size);
-      }
-    };
+    return Files.isRegularFile(file) ? new FileSource(file) : of(Files.newInputStream(file));
   }
 
   /** A stream that can be read once. */
   static Source of(InputStream stream) {
-    return new Source() {
-      @Override
-      public InputStream open(long offset) throws IOException {
-        stream.skipNBytes(offset);
-        return stream;
-      }
-
-      @Override
-      public boolean repeatable() {
-        return false;
-      }
-    };
+    return new StreamSource(stream);
   }
 }

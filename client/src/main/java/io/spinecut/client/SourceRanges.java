@@ -86,7 +86,7 @@ final class SourceRanges {
         .start(() -> {
           try {
             readUpTo(Long.MAX_VALUE, () -> readingAhead);
-          } catch (IOException e) {
+          } catch (IOException | ApiException e) {
             // The comparison goes on from here, and meets it again.
           }
         });
@@ -129,10 +129,8 @@ final class SourceRanges {
     if (source.size().isPresent()) {
       return offset < source.size().getAsLong();
     }
-    try (InputStream in = source.open(offset)) {
-      return in.read() >= 0;
-    } catch (EOFException shorter) {
-      return false;
+    try (InputStream in = openUnlessShorter(offset, offset + 1)) {
+      return in.read(new byte[1], 0, 1) >= 0;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -142,16 +140,23 @@ final class SourceRanges {
   boolean matches(long start, long end, long checksum) {
     CRC32C actual = new CRC32C();
     long length = 0;
-    try (InputStream in = open(start, end, _ -> {})) {
+    try (InputStream in = openUnlessShorter(start, end)) {
       byte[] buffer = new byte[1 << 18];
       for (int count; (count = in.read(buffer, 0, buffer.length)) >= 0; length += count) {
         actual.update(buffer, 0, count);
       }
-    } catch (EOFException shorter) {
-      return false;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return length == end - start && actual.getValue() == checksum;
+  }
+
+  /** Only from opening does this exception mean a short source. From a read it means damage. */
+  private InputStream openUnlessShorter(long start, long end) throws IOException {
+    try {
+      return open(start, end, _ -> {});
+    } catch (EOFException shorter) {
+      return InputStream.nullInputStream();
+    }
   }
 }

@@ -140,7 +140,7 @@ public final class SpinecutClient {
 
   /** The same, and reports how many bytes of the source have been sent so far. */
   public DocumentVersion ingest(Upload upload, LongConsumer sentBytes) {
-    return new Uploader(transport, patience, upload, sentBytes).send();
+    return Uploader.send(transport, patience, upload, sentBytes);
   }
 
   /** The latest version of each document. */

@@ -39,6 +39,10 @@ public record Upload(
     return new Upload(newId, document, format, source, dtd, ifVersion, parts);
   }
 
+  Upload withSource(Source newSource) {
+    return new Upload(id, document, format, newSource, dtd, ifVersion, parts);
+  }
+
   public Upload withParts(Parts newParts) {
     return new Upload(id, document, format, source, dtd, ifVersion, newParts);
   }

@@ -50,7 +50,6 @@ final class Uploader {
   private static final long PROBE_BYTES = 32;
 
   private static final long SMALL_GAP_BYTES = 8 << 20;
-  private static final Duration POLL = Duration.ofMillis(250);
   private static final Duration STALL = Duration.ofSeconds(20);
 
   private final Transport transport;
@@ -60,8 +59,10 @@ final class Uploader {
   private final SourceRanges source;
   private final LongConsumer sentBytes;
   private final long[] sentByConnection;
+  private final Stopwatch waitingForSource = new Stopwatch();
 
-  Uploader(Transport transport, Duration patience, Upload upload, LongConsumer sentBytes) {
+  private Uploader(Transport transport, Duration patience, Upload upload, LongConsumer sentBytes)
+      throws IOException {
     this.transport = transport;
     this.patience = patience;
     this.upload = upload;
@@ -74,14 +75,22 @@ final class Uploader {
       throw new ApiException(
           0, "NOT_SPLITTABLE", "only an uncompressed file has parts", false, null);
     }
-    try {
-      this.source = new SourceRanges(given.repeatable() ? given : new RewindableSource(given));
+    this.source =
+        new SourceRanges(
+            given.repeatable() ? given : new RewindableSource(given, waitingForSource));
+  }
+
+  static DocumentVersion send(
+      Transport transport, Duration patience, Upload upload, LongConsumer sentBytes) {
+    try (OpenFile file = upload.source() instanceof FileSource named ? named.hold() : null) {
+      Upload held = file == null ? upload : upload.withSource(file);
+      return new Uploader(transport, patience, held, sentBytes).send();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  DocumentVersion send() {
+  private DocumentVersion send() {
     try {
       if (mayDifferFromOthers()) {
         source.readAhead();
@@ -180,7 +189,14 @@ final class Uploader {
   /** Offsets in a compressed source mean nothing to the cluster, so a retry sends all of it. */
   private DocumentVersion sendWhole() {
     Request request = describe(new Request("PUT", "documents", upload.document()));
-    return new DocumentVersion(transport.call(withBody(request, 0, END, sentBytes)));
+    withBody(request, 0, END, sentBytes).once();
+    for (Retries retries = retries(); ; ) {
+      try {
+        return new DocumentVersion(transport.call(request));
+      } catch (ApiException e) {
+        retries.allow(e, 0);
+      }
+    }
   }
 
   private Request withBody(Request request, long start, long end, LongConsumer position) {
@@ -266,7 +282,7 @@ final class Uploader {
       try {
         saved = new SavedRanges(transport.call(leg.once()));
       } catch (ApiException e) {
-        new Retries().allow(e, start);
+        retries().allow(e, start);
         return status(saved);
       }
     }
@@ -319,7 +335,7 @@ final class Uploader {
   /** Sends what a range lacks at its end. It gives up quietly if the cluster finds no cut in it. */
   private SavedRanges advance(SavedRanges known, Range range, LongConsumer position) {
     SavedRanges saved = known;
-    Retries retries = new Retries();
+    Retries retries = retries();
     int overrun = 0;
     for (long from;
         overrun < OVERRUNS.length && (from = saved.resumePoint(range)) < range.end(); ) {
@@ -343,7 +359,7 @@ final class Uploader {
 
   private SavedRanges finish(SavedRanges known) {
     SavedRanges saved = known;
-    Retries retries = new Retries();
+    Retries retries = retries();
     boolean alone = parts.uploaders() == 1;
     while (!saved.committed()) {
       List<Range> gaps = saved.gaps();
@@ -389,7 +405,7 @@ final class Uploader {
     SavedRanges saved = known;
     for (long changed = System.nanoTime();
         !saved.committed() && System.nanoTime() - changed < stallNanos; ) {
-      pause();
+      Retries.pause();
       SavedRanges now = status(saved);
       changed = now.activity() == saved.activity() ? changed : System.nanoTime();
       saved = now;
@@ -401,31 +417,7 @@ final class Uploader {
     return new SavedRanges(transport.call(new Request("GET", "uploads", saved.upload())));
   }
 
-  private static void pause() {
-    try {
-      Thread.sleep(POLL);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new ApiException(0, "INTERRUPTED", "the upload was interrupted", true, e);
-    }
-  }
-
-  /** Patience starts afresh whenever an upload has got further since its last failure. */
-  private final class Retries {
-    private long failedAt = -1;
-    private long troubleNanos;
-
-    void allow(ApiException failure, long position) {
-      if (position != failedAt) {
-        failedAt = position;
-        troubleNanos = System.nanoTime();
-      }
-      if (!failure.retryable()
-          || failure.code().equals("CANNOT_REWIND")
-          || System.nanoTime() - troubleNanos >= patience.toNanos()) {
-        throw failure;
-      }
-      pause();
-    }
+  private Retries retries() {
+    return new Retries(patience, waitingForSource);
   }
 }

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.ZstdOutputStream;
 import io.spinecut.formats.source.Boundary;
+import io.spinecut.formats.source.Compression;
 import io.spinecut.formats.source.SourceSlice;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -135,6 +137,21 @@ class EncodingTest {
       assertThat(Outcome.of(padded, XML)).isEqualTo("(a)");
       padded[padded.length - 1] = 1;
       assertThat(Outcome.of(padded, XML)).startsWith("!BAD_COMPRESSION");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "bzip2", "xz", "zstd"})
+  void damageIsReportedToEveryLaterRead(String codec) throws IOException {
+    var packed = new ByteArrayOutputStream();
+    try (var out = new CompressorStreamFactory().createCompressorOutputStream(codec, packed)) {
+      out.write("1\n".getBytes(UTF_8));
+    }
+    packed.write(packed.toByteArray(), 0, 5);
+    try (var unpacked = Compression.unpack(new ByteArrayInputStream(packed.toByteArray()))) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(unpacked::readAllBytes).hasMessageContaining("can't be unpacked");
+      }
     }
   }
 

@@ -133,7 +133,7 @@ class SourceLimitsTest {
           return Outcome.of(source, Outcome.whole(XML));
         };
     assertThat(withDictionary.apply(29)).isEqualTo("(a)");
-    assertThat(withDictionary.apply(30)).startsWith("!BAD_COMPRESSION").contains("memory");
+    assertThat(withDictionary.apply(30)).startsWith("!TOO_LONG").contains("memory");
   }
 
   private static String outcome(String source, IngestOptions options) {

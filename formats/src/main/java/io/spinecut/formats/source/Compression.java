@@ -14,6 +14,7 @@ import org.apache.commons.compress.compressors.xz.XZCompressorInputStream;
 import org.apache.commons.compress.compressors.zstandard.ZstdUtils;
 import org.jspecify.annotations.Nullable;
 import org.tukaani.xz.ArrayCache;
+import org.tukaani.xz.MemoryLimitException;
 import org.tukaani.xz.XZInputStream;
 
 /** Unpacks gzip, bzip2, xz and zstd, which are told by their first bytes and not by a name. */
@@ -142,6 +143,7 @@ public final class Compression {
     private @Nullable InputStream decoder;
     private boolean sourceFailed;
     private long unpacked;
+    private @Nullable IOException failure;
 
     Unpacked(InputStream source, @Nullable Budget budget) {
       this.source = new PushbackInputStream(new Watched(source), ZSTD_HEADER_BYTES);
@@ -150,6 +152,10 @@ public final class Compression {
 
     @Override
     public int read(byte[] into, int at, int length) throws IOException {
+      if (failure != null) {
+        // A decoder that has failed may go on to say that the source has ended.
+        throw blame(failure);
+      }
       try {
         if (decoder == null) {
           byte[] head = source.readNBytes(ZSTD_HEADER_BYTES);
@@ -163,6 +169,7 @@ public final class Compression {
         unpacked += Math.max(0, count);
         return count;
       } catch (IOException e) {
+        failure = e;
         throw blame(e);
       }
     }
@@ -196,6 +203,10 @@ public final class Compression {
     private SpinecutException blame(IOException e) throws IOException {
       if (sourceFailed) {
         throw e;
+      }
+      if (e instanceof MemoryLimitException) {
+        return SpinecutException.invalid(
+            "TOO_LONG", "The xz input needs over 128 MiB of memory; pipe it through 'xz -dc'");
       }
       String reason = e.getMessage() == null ? "it ends too soon" : e.getMessage();
       return SpinecutException.invalid(

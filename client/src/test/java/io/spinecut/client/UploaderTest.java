@@ -1,0 +1,152 @@
+package io.spinecut.client;
+
+import static io.spinecut.client.FakeCoordinator.error;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spinecut.client.FakeCoordinator.Reply;
+import io.spinecut.client.FakeCoordinator.Seen;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sources that change, fail or stall while a coordinator makes the client send them again. */
+@Timeout(60)
+class UploaderTest {
+  private static final Reply BUSY = error(503, "BUSY", true);
+  private static final Reply OPEN =
+      new Reply(200, "{\"upload\":\"u\",\"state\":\"open\",\"saved\":[],\"checks\":[]}");
+  private static final Reply COMMITTED =
+      new Reply(200, "{\"upload\":\"u\",\"state\":\"committed\",\"version\":{\"version\":1}}");
+
+  private final Path file;
+  private final Path next;
+
+  UploaderTest(@TempDir Path dir) throws IOException {
+    file = Files.writeString(dir.resolve("feed"), "\"mon\"\n");
+    next = Files.writeString(dir.resolve("next"), "\"tue\"\n");
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+  }
+
+  @Test
+  void aFileThatAnotherReplacesIsSentToItsEnd() throws IOException {
+    try (var server = failingOnce(() -> Files.move(next, file, ATOMIC_MOVE))) {
+      Source source = Source.of(file);
+      ingest(server, source);
+      assertThat(bodies(server)).containsExactly("\"mon\"\n", "\"mon\"\n");
+      ingest(server, source);
+      assertThat(bodies(server)).last().isEqualTo("\"tue\"\n");
+    }
+  }
+
+  @Test
+  void aFileThatIsRewrittenInPlaceIsRefused() throws IOException {
+    try (var server = failingOnce(() -> Files.writeString(file, "\"tue\"\n", WRITE))) {
+      assertThatThrownBy(() -> ingest(server, Source.of(file)))
+          .isInstanceOfSatisfying(
+              ApiException.class, e -> assertThat(e.code()).isEqualTo("SOURCE_CHANGED"));
+      assertThat(bodies(server)).containsExactly("\"mon\"\n");
+    }
+  }
+
+  /** The command's source for a compressed file opens the file's source again for each retry. */
+  @Test
+  void aSourceMadeFromAFileNeverGetsTheFileThatReplacedIt() throws IOException {
+    try (var server = failingOnce(() -> Files.move(next, file, ATOMIC_MOVE))) {
+      Source plain = Source.of(file);
+      Source derived = offset -> new BufferedInputStream(plain.open(offset));
+      assertThatThrownBy(() -> ingest(server, derived)).hasMessageContaining("changed");
+      assertThat(bodies(server)).containsExactly("\"mon\"\n");
+    }
+  }
+
+  @Test
+  void aStreamThatHasFailedNeverPassesForEnded() throws IOException {
+    AtomicBoolean failed = new AtomicBoolean();
+    InputStream reset =
+        new PositionedStream(
+            0,
+            (position, _, _, _) -> {
+              if (position > 0 && !failed.getAndSet(true)) {
+                throw new EOFException("reset");
+              }
+              return position == 0 ? 10 : -1;
+            });
+    var ranges = new SourceRanges(new RewindableSource(Source.of(reset), new Stopwatch()));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> ranges.open(0, SavedRanges.END, _ -> {}).readAllBytes())
+          .hasMessage("reset");
+    }
+    assertThatThrownBy(() -> ranges.hasByteAt(10)).isInstanceOf(UncheckedIOException.class);
+  }
+
+  @Test
+  void whatAnUploadLeftOfAStreamIsNotSentByTheNext() throws IOException {
+    Source source = Source.of(new ByteArrayInputStream("1\n".repeat(3 << 20).getBytes(UTF_8)));
+    try (var server = answeringRanges(_ -> error(409, "NO", false))) {
+      assertThatThrownBy(() -> ingest(server, source)).isInstanceOf(ApiException.class);
+      assertThatThrownBy(() -> ingest(server, source)).hasMessageContaining("earlier upload");
+    }
+  }
+
+  /** Nothing is saved between the failures, and they are further apart than the patience. */
+  @Test
+  void waitingForAStreamCostsNoPatience() {
+    var waiting = new Stopwatch();
+    var retries = new Retries(Duration.ofMillis(1), waiting);
+    var broken = new ApiException(0, "UNREACHABLE", "idle for too long", true, null);
+    waiting.start();
+    for (int failure = 0; failure < 3; failure++) {
+      retries.allow(broken, 0);
+    }
+    waiting.stop();
+    assertThatThrownBy(() -> List.of(1, 2).forEach(_ -> retries.allow(broken, 0))).isSameAs(broken);
+  }
+
+  private static FakeCoordinator failingOnce(Callable<?> meanwhile) throws IOException {
+    AtomicInteger ranges = new AtomicInteger();
+    return answeringRanges(_ -> {
+      if (ranges.getAndIncrement() > 0) {
+        return COMMITTED;
+      }
+      try {
+        meanwhile.call();
+      } catch (Exception e) {
+        throw new IllegalStateException(e);
+      }
+      return BUSY;
+    });
+  }
+
+  private static FakeCoordinator answeringRanges(Function<Seen, Reply> script) throws IOException {
+    return new FakeCoordinator(
+        (_, request) -> request.method().equals("PUT") ? script.apply(request) : OPEN);
+  }
+
+  private static List<String> bodies(FakeCoordinator server) {
+    return server.requests.stream().filter(r -> r.method().equals("PUT")).map(Seen::body).toList();
+  }
+
+  private static void ingest(FakeCoordinator server, Source source) {
+    new SpinecutClient(ClientSettings.of(List.of(server.url()), "token"))
+        .ingest(Upload.of("d", "jsonl", source));
+  }
+}
