@@ -13,6 +13,8 @@ import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -61,7 +63,7 @@ final class Replicator {
 
   /**
    * As {@link #store}, for a file that is cheaper to make than to copy: all three workers make it.
-   * One that fails, or makes other bytes, gets a copy after all.
+   * One that fails, or makes other bytes than the other two, gets a copy after all.
    */
   Stored makeOnEach(List<Long> preferred, Holding holding, Maker maker) {
     List<Member> team = persist(() -> roster.team(preferred));
@@ -69,15 +71,17 @@ final class Replicator {
         peers
             .concurrency()
             .map(team, Conventions.COPIES, worker -> tryToMake(worker, holding, maker));
-    Optional<Product> first = products.stream().flatMap(Optional::stream).findFirst();
-    if (first.isPresent()) {
+    List<Product> made = products.stream().flatMap(Optional::stream).toList();
+    Optional<Product> agreed =
+        made.stream().max(Comparator.comparingInt(each -> Collections.frequency(made, each)));
+    if (agreed.isPresent()) {
       List<Long> synced =
           IntStream.range(0, team.size())
-              .filter(i -> products.get(i).equals(first))
+              .filter(i -> products.get(i).equals(agreed))
               .mapToObj(i -> team.get(i).getDiskId())
               .toList();
       try {
-        return spread(first.get(), synced, preferred, holding);
+        return spread(agreed.get(), synced, preferred, holding);
       } catch (SpinecutException e) {
         requireRetryable(e);
       }

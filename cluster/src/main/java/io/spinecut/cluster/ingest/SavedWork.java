@@ -5,6 +5,7 @@ import io.spinecut.formats.Prolog;
 import io.spinecut.formats.SliceChain;
 import io.spinecut.formats.SliceReport;
 import io.spinecut.formats.source.Boundary;
+import io.spinecut.tree.bits.Checksums;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -28,6 +28,7 @@ public final class CoordinatorStorage implements AutoCloseable {
   private final RightOfWay rightOfWay = new RightOfWay();
   private final Manifests manifests;
   private final Uploads uploads;
+  private final Chore lease;
   private final Chore healer;
   private final Conversions conversions;
   private final Chore converter;
@@ -51,7 +52,9 @@ public final class CoordinatorStorage implements AutoCloseable {
             manifests,
             new SecureRandom(),
             Runtime.getRuntime().maxMemory() * 2 / 5);
-    healer = new Chore("healer", TICK, TICK, new Healer(node, peers, manifests)::tick);
+    var healing = new Healer(node, peers, manifests);
+    lease = new Chore("healer-lease", TICK, settings.healInterval(), healing::askForLease);
+    healer = new Chore("healer", TICK, TICK, healing::tick);
     conversions = uploads.conversions(node);
     converter = new Chore("conversion", TICK, TICK, conversions::tick);
   }
@@ -92,6 +95,7 @@ public final class CoordinatorStorage implements AutoCloseable {
 
   @Override
   public void close() {
+    lease.close();
     healer.close();
     converter.close();
     conversions.close();

@@ -14,6 +14,7 @@ import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.LocalDisk;
 import io.spinecut.cluster.storage.RemoteStorage;
+import io.spinecut.cluster.storage.Scrubs;
 import io.spinecut.cluster.storage.StorageEndpoint;
 import io.spinecut.cluster.storage.StorageSettings;
 import io.spinecut.cluster.storage.StorageWorker;
@@ -66,12 +67,8 @@ public final class WorkerStorage implements AutoCloseable {
         Math.min(runtime.maxMemory() / 4, SLICE_BYTES_PER_CORE * runtime.availableProcessors());
     var slices = ServerInterceptors.intercept(new IngestEndpoint(ingest, memoryBytes), rightOfWay);
     services = List.of(new StorageEndpoint(files), () -> slices);
-    scrub =
-        new Chore(
-            "scrub",
-            settings.scrubInterval(),
-            settings::scrubRest,
-            () -> files.scrub(settings.scrubBytesPerSecond()));
+    var scrubs = new Scrubs(store, files, settings, Concurrency.system());
+    scrub = new Chore("scrub", settings.scrubInterval(), settings.scrubInterval(), scrubs::tick);
   }
 
   /** Opens the folder, which holds nothing else. The channels should carry no queries. */

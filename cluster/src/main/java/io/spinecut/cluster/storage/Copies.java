@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
@@ -22,7 +23,7 @@ public final class Copies {
 
   /** Reads a small file into memory. */
   public byte[] read(FileName file, List<Source> sources) {
-    return firstOf(
+    return firstIntact(
         file,
         sources,
         source -> {
@@ -33,6 +34,23 @@ public final class Copies {
             throw new UncheckedIOException(e);
           }
           return content.toByteArray();
+        });
+  }
+
+  /** As {@link #firstOf}, and tells each source whose copy turns out to be corrupt. */
+  <T> T firstIntact(FileName file, List<Source> sources, Function<Source, T> attempt) {
+    return firstOf(
+        file,
+        sources,
+        source -> {
+          try {
+            return attempt.apply(source);
+          } catch (SpinecutException e) {
+            if (e.kind() == SpinecutException.Kind.CORRUPT) {
+              network.storage(source.getAddress()).check(source.getHolding(), file);
+            }
+            throw e;
+          }
         });
   }
 
@@ -53,31 +71,25 @@ public final class Copies {
         "NO_SOURCE", "no copy of " + file + " can be read" + causes);
   }
 
-  private static boolean isOwnDisk(SpinecutException failure) {
-    return failure.code().equals("DISK_FULL") || failure.code().equals("WRONG_DISK");
+  /** Whether a copy failed on the disk that was to take it. */
+  static boolean isOwnDisk(SpinecutException failure) {
+    return Set.of("DISK_FULL", "WRONG_DISK", WorkerStore.WRITE_FAILED).contains(failure.code());
   }
 
-  /** Streams one copy, and throws at its end if it was corrupt. The source is then told so. */
+  /** Streams one copy, and throws at its end if it was corrupt. */
   void transfer(FileName file, Source source, OutputStream out, LongConsumer progress)
       throws IOException {
     StorageService worker = network.storage(source.getAddress());
     CRC32C checksum = new CRC32C();
-    try {
-      for (long offset = 0; offset < file.length(); offset += StorageService.BLOCK_BYTES) {
-        byte[] block = worker.read(source.getHolding(), file, offset);
-        checksum.update(block);
-        out.write(block);
-        progress.accept(block.length);
-        Buffers.SHARED.give(block);
-      }
-      if ((int) checksum.getValue() != file.checksum()) {
-        throw WorkerStore.corrupt(file);
-      }
-    } catch (SpinecutException e) {
-      if (e.kind() == SpinecutException.Kind.CORRUPT) {
-        worker.check(source.getHolding(), file);
-      }
-      throw e;
+    for (long offset = 0; offset < file.length(); offset += StorageService.BLOCK_BYTES) {
+      byte[] block = worker.read(source.getHolding(), file, offset);
+      checksum.update(block);
+      out.write(block);
+      progress.accept(block.length);
+      Buffers.SHARED.give(block);
+    }
+    if ((int) checksum.getValue() != file.checksum()) {
+      throw WorkerStore.corrupt(file);
     }
   }
 }

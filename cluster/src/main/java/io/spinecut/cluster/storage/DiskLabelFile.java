@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 /** The file with the id by which the catalog knows a worker's disk. */
 final class DiskLabelFile {
   private static final String NAME = "disk-id";
+  private static final String PROBE = "partial-probe";
   private static final int PROBE_BYTES = 64 << 10;
   private static final long NO_ID = 0;
 
@@ -46,21 +47,41 @@ final class DiskLabelFile {
     }
   }
 
+  /** Throws if the label is there, but can't be read. A failed disk may still list its files. */
+  void requireReadable() throws IOException {
+    var _ = read(disk);
+  }
+
   /**
    * A damaged label would cost every copy on the disk at the next start. A missing one stays so.
    */
   void mend() throws IOException {
-    if (exists() && read(disk) == NO_ID) {
+    if (exists() && !isIntact()) {
       write();
       disk.syncFolder("");
     }
   }
 
-  /** Whether this is still the labelled disk, and it takes a test write. */
-  boolean probe() {
+  private boolean isIntact() {
     try {
-      writeSynced("probe", new byte[PROBE_BYTES]);
-      disk.delete("probe");
+      return read(disk) != NO_ID;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Whether this is still the labelled disk, and it takes a test write of at least this size. */
+  boolean probe(long bytes) {
+    try {
+      try (Disk.Output out = disk.create(PROBE)) {
+        byte[] block = new byte[PROBE_BYTES];
+        for (long written = 0; written < Math.max(1, bytes); written += block.length) {
+          out.write(block);
+        }
+        out.sync();
+      } finally {
+        disk.delete(PROBE);
+      }
       return exists();
     } catch (IOException e) {
       return false;
@@ -76,15 +97,11 @@ final class DiskLabelFile {
   }
 
   private void write() throws IOException {
-    writeSynced(NAME, Envelope.wrap(DiskLabel.newBuilder().setId(id).build()));
-  }
-
-  private void writeSynced(String file, byte[] content) throws IOException {
-    String partial = "partial-" + file;
+    String partial = "partial-" + NAME;
     try (Disk.Output out = disk.create(partial)) {
-      out.write(content);
+      out.write(Envelope.wrap(DiskLabel.newBuilder().setId(id).build()));
       out.sync();
     }
-    disk.move(partial, file);
+    disk.move(partial, NAME);
   }
 }

@@ -7,6 +7,7 @@ import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
+import io.spinecut.cluster.storage.proto.Target;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,6 +25,10 @@ record GroupState(Placement placement, int index, Survey survey) {
 
   Holding holding(long disk) {
     return Groups.holding(placement, index, disk);
+  }
+
+  Target target(long disk) {
+    return Holdings.target(disk, holding(disk));
   }
 
   /** Whether the disk was seen to have each of the group's files, and no other chunk. */

@@ -4,8 +4,6 @@ import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.tree.error.SpinecutException;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,32 +28,36 @@ public final class Healer {
   private final String node;
   private final Peers peers;
   private final Manifests manifests;
-  private Map<Long, Long> absentSinceNanos = Map.of();
+  private Setbacks setbacks;
   private Map<String, Assignment> assignments = Map.of();
-  private boolean leads;
+  private volatile boolean leads;
   private boolean busy = true;
   private long seenRevision;
-  private long askedNanos;
   private long passedNanos;
 
   public Healer(String node, Peers peers, Manifests manifests) {
     this.node = node;
     this.peers = peers;
     this.manifests = manifests;
-    this.askedNanos = peers.concurrency().nanoTime() - peers.settings().healInterval().toNanos();
-    this.passedNanos = askedNanos;
+    this.setbacks = new Setbacks(peers);
+    this.passedNanos = peers.concurrency().nanoTime() - peers.settings().healInterval().toNanos();
+  }
+
+  /**
+   * Takes or renews the lease. Call it once in each interval, on a thread of its own: a pass that
+   * waits for a failing worker may outlast the lease, and the next healer would wait all over
+   * again.
+   */
+  public void askForLease() {
+    leads =
+        peers.catalog().acquireLease(LEASE, node, peers.settings().healInterval().multipliedBy(3));
   }
 
   /** Call it often, from one thread. It makes a pass if one is due and this node has the lease. */
   public void tick() {
-    Duration interval = peers.settings().healInterval();
     long now = peers.concurrency().nanoTime();
-    if (now - askedNanos >= interval.toNanos()) {
-      askedNanos = now;
-      leads = peers.catalog().acquireLease(LEASE, node, interval.multipliedBy(3));
-    }
     if (!leads) {
-      absentSinceNanos = Map.of();
+      setbacks = new Setbacks(peers);
       assignments = Map.of();
     } else if (isDue(now - passedNanos)) {
       passedNanos = now;
@@ -77,19 +79,20 @@ public final class Healer {
     readAssignments();
     List<Member> members = peers.view().members();
     Survey survey = Survey.take(members, assignments, peers);
-    noteAbsences(members, survey);
+    setbacks.noteAbsences(members, survey);
 
+    var receivers = new Receivers(assignments.values(), survey, setbacks);
     var planner =
-        new PlacementPlanner(peers.view(), assignments.values(), survey, this::stillExpects);
+        new PlacementPlanner(peers.view(), assignments.values(), survey, setbacks, receivers);
     Map<String, Placement> placements = new LinkedHashMap<>();
-    Repairs repairs = new Repairs(peers, manifests);
+    Repairs repairs = new Repairs(peers, manifests, setbacks);
     boolean changed = false;
     for (Assignment before : assignments.values()) {
       PlacementPlanner.Plan plan = planner.plan(before);
       Placement after = change(before.placement(), plan.changes());
       changed |= after.getRevision() != before.placement().getRevision();
       placements.put(after.getUploadId(), after);
-      repairs.consider(after, plan.unsettled(), survey);
+      repairs.consider(after, plan, survey);
     }
     new Sweeper(peers, survey, placements).run();
     return repairs.run() || changed;
@@ -120,23 +123,5 @@ public final class Healer {
       }
     }
     return latest;
-  }
-
-  private void noteAbsences(List<Member> members, Survey survey) {
-    long now = peers.concurrency().nanoTime();
-    Map<Long, Long> absent = new HashMap<>();
-    for (Member member : members) {
-      if (survey.report(member.getDiskId()).isEmpty()) {
-        absent.put(member.getDiskId(), absentSinceNanos.getOrDefault(member.getDiskId(), now));
-      }
-    }
-    absentSinceNanos = absent;
-  }
-
-  /** A group that is down to one copy waits a quarter as long. */
-  private boolean stillExpects(long disk, long copiesInSight) {
-    long now = peers.concurrency().nanoTime();
-    long delay = peers.settings().repairDelay().toNanos() / (copiesInSight <= 1 ? 4 : 1);
-    return now - absentSinceNanos.getOrDefault(disk, now) < delay;
   }
 }

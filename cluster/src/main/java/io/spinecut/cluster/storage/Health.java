@@ -40,7 +40,7 @@ public record Health(
                 .count();
         chunks += group.getChunks();
         underReplicated += machines < Conventions.COPIES ? group.getChunks() : 0;
-        unavailable += Groups.holders(view, group).stream().noneMatch(up) ? group.getChunks() : 0;
+        unavailable += machines == 0 ? group.getChunks() : 0;
         disksInUse.addAll(group.getDisksList());
       }
     }

@@ -3,6 +3,8 @@ package io.spinecut.cluster.storage;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.file.BlobFile;
+import io.spinecut.tree.file.StoredFormat;
 import io.spinecut.tree.format.Chunks;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -34,7 +36,8 @@ final class MappedChunks {
 
   private record Location(Holding holding, FileName file) {}
 
-  private record Mapped(Location location, Disk.Mapping mapping, Chunk chunk, AtomicInteger users)
+  private record Mapped(
+      Location location, Disk.Mapping mapping, Chunk chunk, int identity, AtomicInteger users)
       implements OpenChunk {
     @Override
     public MemorySegment bytes() {
@@ -56,13 +59,16 @@ final class MappedChunks {
   OpenChunk open(String upload, int chunk, int checksum) {
     Key key = new Key(upload, chunk, checksum);
     long forgottenBefore;
+    Mapped known;
     synchronized (this) {
-      Mapped known = mapped.get(key);
+      known = mapped.get(key);
       if (known != null) {
         known.users.incrementAndGet();
-        return known;
       }
       forgottenBefore = forgotten;
+    }
+    if (known != null) {
+      return unchanged(known);
     }
     Mapped opened;
     try {
@@ -85,16 +91,34 @@ final class MappedChunks {
     return opened;
   }
 
-  private Mapped map(Location location) {
-    Disk.Mapping mapping = store.map(location.holding, location.file);
+  /** A mapping shows what has been written over its file since the index was checked. */
+  private static Mapped unchanged(Mapped known) {
     try {
-      if (mapping.bytes().byteSize() != location.file.length()) {
-        throw WorkerStore.corrupt(location.file);
+      if (identity(known.mapping) != known.identity) {
+        throw WorkerStore.corrupt(known.location.file);
       }
-      Chunk chunk = WorkerStore.readMapping(() -> Chunks.open(mapping.bytes()));
-      return new Mapped(location, mapping, chunk, new AtomicInteger(1));
+      return known;
     } catch (RuntimeException e) {
-      mapping.close();
+      known.close();
+      throw e;
+    }
+  }
+
+  private static int identity(Disk.Mapping mapping) {
+    return WorkerStore.readMapping(new BlobFile(mapping.bytes(), StoredFormat.CHUNK)::identity);
+  }
+
+  private Mapped map(Location location) {
+    Disk.@Nullable Mapping opened = null;
+    try {
+      Disk.Mapping mapping = store.map(location.holding, location.file);
+      opened = mapping;
+      Chunk chunk = WorkerStore.readMapping(() -> Chunks.open(mapping.bytes()));
+      return new Mapped(location, mapping, chunk, identity(mapping), new AtomicInteger(1));
+    } catch (RuntimeException e) {
+      if (opened != null) {
+        opened.close();
+      }
       store.check(location.holding, location.file, _ -> {});
       throw e;
     }
@@ -112,17 +136,24 @@ final class MappedChunks {
 
   private Map<Key, Location> list(String upload) {
     Map<Key, Location> listing = new HashMap<>();
-    for (Holding holding : store.holdings()) {
-      if (holding.getUpload().equals(upload)) {
-        for (FileName file : store.files(holding)) {
-          if (file.kind() == FileName.Kind.CHUNK) {
-            listing.put(
-                new Key(upload, file.number(), file.checksum()), new Location(holding, file));
-          }
-        }
-      }
+    List<Holding> holdings =
+        store.holdings().stream().filter(holding -> holding.getUpload().equals(upload)).toList();
+    // A copy that doesn't count is tried only for want of another.
+    for (Holding holding : holdings) {
+      store.filesByName(holding).forEach(file -> add(holding, file, listing));
+    }
+    for (Holding holding : holdings) {
+      store.files(holding).forEach(file -> add(holding, file, listing));
     }
     return listing;
+  }
+
+  private static void add(Holding holding, FileName file, Map<Key, Location> listing) {
+    if (file.kind() == FileName.Kind.CHUNK) {
+      listing.put(
+          new Key(holding.getUpload(), file.number(), file.checksum()),
+          new Location(holding, file));
+    }
   }
 
   /** Checks the whole file of a chunk, and has it mapped afresh next time. */
@@ -136,8 +167,8 @@ final class MappedChunks {
       Location location = known == null ? locate(key) : known.location;
       forget(location.holding, location.file);
       store.check(location.holding, location.file, _ -> {});
-    } catch (SpinecutException alreadyGone) {
-      // Nothing is left to set aside, and the next inventory shows the gap.
+    } catch (SpinecutException unopened) {
+      // It is gone or can't be opened, and the next inventory shows the gap.
     }
   }
 

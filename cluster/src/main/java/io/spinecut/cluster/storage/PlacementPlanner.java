@@ -7,9 +7,11 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
+import io.spinecut.cluster.storage.proto.Target;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,14 +31,10 @@ final class PlacementPlanner {
    */
   private static final double NEGLIGIBLE = 0.005;
 
-  /** Tells a worker that is restarting from one that is gone. */
-  interface Patience {
-    boolean stillExpects(long disk, long copiesInSight);
-  }
-
   private final CatalogView view;
   private final Survey survey;
-  private final Patience patience;
+  private final Setbacks setbacks;
+  private final Receivers receivers;
   private final Loads overall;
   private final long racks;
 
@@ -47,23 +45,29 @@ final class PlacementPlanner {
    * The next step for one placement.
    *
    * @param unsettled the groups that may need copying
+   * @param replaced the holdings that can't be filled, and for which others have been assigned
    */
-  record Plan(List<GroupChange> changes, List<Integer> unsettled) {}
+  record Plan(List<GroupChange> changes, List<Integer> unsettled, Set<Target> replaced) {}
 
   PlacementPlanner(
-      CatalogView view, Collection<Assignment> assignments, Survey survey, Patience patience) {
+      CatalogView view,
+      Collection<Assignment> assignments,
+      Survey survey,
+      Setbacks setbacks,
+      Receivers receivers) {
     this.view = view;
     this.survey = survey;
-    this.patience = patience;
+    this.setbacks = setbacks;
+    this.receivers = receivers;
     this.overall = new Loads(assignments);
     this.racks = racks(survey.receivers());
-    this.idle = new LinkedHashSet<>(survey.receivers());
+    this.idle = new LinkedHashSet<>(receivers.trusted(survey.receivers()));
   }
 
   Plan plan(Assignment assignment) {
     Placement placement = assignment.placement();
-    Version version = new Version(assignment);
-    Plan plan = new Plan(new ArrayList<>(), new ArrayList<>());
+    Plan plan = new Plan(new ArrayList<>(), new ArrayList<>(), new HashSet<>());
+    Version version = new Version(assignment, plan.replaced);
     for (int index = 0; index < placement.getGroupsCount(); index++) {
       GroupState state = new GroupState(placement, index, survey);
       Group before = state.group();
@@ -92,10 +96,12 @@ final class PlacementPlanner {
   /** Each version is balanced on its own, since a query waits for the worker with most of it. */
   private final class Version {
     private final Loads loads;
+    private final Set<Target> replaced;
     private long leastLoad;
     private long leastOverall;
 
-    Version(Assignment assignment) {
+    Version(Assignment assignment, Set<Target> replaced) {
+      this.replaced = replaced;
       loads = new Loads(List.of(assignment));
       findLeast();
     }
@@ -141,11 +147,22 @@ final class PlacementPlanner {
         if (state.isComplete(disk) && !counts) {
           next.addDisks(disk);
         } else if (!state.isComplete(disk) && counts) {
-          if (survey.report(disk).isPresent() || state.group().getDamagedList().contains(disk)) {
+          if (!mayBeWhole(disk) || state.group().getDamagedList().contains(disk)) {
             next.addDamaged(disk);
           }
         }
       }
+    }
+
+    /**
+     * Whether a disk on which no complete copy was seen is merely away. One whose worker goes on
+     * answering pings would otherwise count for ever.
+     */
+    private boolean mayBeWhole(long disk) {
+      return survey.report(disk).isEmpty()
+          && !survey.hasFailed(disk)
+          && (setbacks.stillExpects(disk, Conventions.COPIES)
+              || view.holder(disk).filter(worker -> !MemberStates.isDead(worker)).isEmpty());
     }
 
     private boolean stays(Member worker, Group.Builder group) {
@@ -167,22 +184,50 @@ final class PlacementPlanner {
 
     /** Assigns disks until three machines have a copy, will have one, or should soon be back. */
     private void recruit(GroupState state, Group.Builder next) {
+      List<Long> hopeless = state.assigned().stream().filter(it -> isHopeless(state, it)).toList();
+      hopeless.forEach(setbacks::doubt);
       List<Member> expected = new ArrayList<>();
       for (long disk : state.assigned()) {
         view.holder(disk)
-            .filter(worker -> stays(worker, next) && willHaveCopy(state, disk))
+            .filter(it -> stays(it, next) && !hopeless.contains(disk) && willHaveCopy(state, disk))
             .ifPresent(expected::add);
       }
       boolean hasSource = !survey.sources(state.placement().getUploadId(), state.index()).isEmpty();
       while (hasSource && Spread.machines(expected) < Conventions.COPIES) {
         Optional<Member> recruit =
-            Spread.next(expected, unassigned(survey.receivers(), next), this::load);
+            receivers.next(
+                expected,
+                unassigned(survey.receivers(), next),
+                Receivers.space(state.group()),
+                this::load);
         if (recruit.isEmpty()) {
           next.clearLeaving();
+          hopeless.forEach(disk -> startAfresh(state, disk, next));
           return;
         }
         assign(recruit.get(), next);
         expected.add(recruit.get());
+      }
+      hopeless.forEach(disk -> replaced.add(state.target(disk)));
+    }
+
+    private boolean isHopeless(GroupState state, long disk) {
+      return !state.isComplete(disk) && setbacks.despairsOf(state.target(disk), state.copies());
+    }
+
+    /**
+     * For want of another machine, gives a disk a second folder for the group. A damaged file or
+     * folder may refuse to be replaced, though the rest of its disk is sound.
+     */
+    private void startAfresh(GroupState state, long disk, Group.Builder next) {
+      long space = Receivers.space(state.group());
+      if (state.copies() > 0
+          && state.group().getDamagedList().contains(disk)
+          && survey.holdings(disk, state.placement().getUploadId(), state.index()) == 1
+          && survey.receivers().stream()
+              .anyMatch(worker -> worker.getDiskId() == disk && receivers.hasRoom(worker, space))) {
+        next.putJoined(disk, next.getGeneration() + 1);
+        receivers.promise(disk, space);
       }
     }
 
@@ -190,7 +235,7 @@ final class PlacementPlanner {
       return survey
           .report(disk)
           .map(report -> state.isComplete(disk) || report.acceptsData())
-          .orElseGet(() -> patience.stillExpects(disk, state.copies()));
+          .orElseGet(() -> setbacks.stillExpects(disk, state.copies()));
     }
 
     private List<Member> unassigned(Collection<Member> workers, Group.Builder group) {
@@ -200,6 +245,7 @@ final class PlacementPlanner {
     private void assign(Member worker, Group.Builder group) {
       group.putJoined(worker.getDiskId(), group.getGeneration() + 1);
       account(worker, group.getBytes());
+      receivers.promise(worker.getDiskId(), Receivers.space(group));
     }
 
     private void account(Member worker, long bytes) {
@@ -225,7 +271,11 @@ final class PlacementPlanner {
           continue;
         }
         List<Member> others = holders.stream().filter(worker -> !worker.equals(from)).toList();
-        Member to = Spread.next(others, unassigned(idle, next), this::load).orElse(null);
+        List<Member> roomy =
+            unassigned(idle, next).stream()
+                .filter(worker -> receivers.hasRoom(worker, Receivers.space(next)))
+                .toList();
+        Member to = Spread.next(others, roomy, this::load).orElse(null);
         if (to == null) {
           continue;
         }

@@ -6,15 +6,18 @@ import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.proto.FillRequest;
 import io.spinecut.cluster.storage.proto.Source;
+import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +36,10 @@ final class Repairs {
   private static final int GROUPS_AT_ONCE = 8;
 
   private record Repair(GroupState state, Member worker, long copies, List<FileName> files) {
+    Target target() {
+      return state.target(worker.getDiskId());
+    }
+
     long bytes() {
       return files.stream().mapToLong(FileName::length).sum();
     }
@@ -46,9 +53,12 @@ final class Repairs {
 
   private final Peers peers;
   private final Manifests manifests;
+  private final Setbacks setbacks;
+  private final Set<Target> incomplete = new HashSet<>();
   private final Map<Long, List<Repair>> queues = new LinkedHashMap<>();
 
-  Repairs(Peers peers, Manifests manifests) {
+  Repairs(Peers peers, Manifests manifests, Setbacks setbacks) {
+    this.setbacks = setbacks;
     this.peers = peers;
     this.manifests = manifests;
   }
@@ -57,14 +67,18 @@ final class Repairs {
    * Queues the copying that these groups need. It keeps their lists of files and not the manifest,
    * so a loss that touches every version has one manifest in memory at a time.
    */
-  void consider(Placement placement, List<Integer> groups, Survey survey) {
+  void consider(Placement placement, PlacementPlanner.Plan plan, Survey survey) {
     List<Repair> needed = new ArrayList<>();
     Map<Integer, List<FileName>> files = new HashMap<>();
-    for (int group : groups) {
+    for (int group : plan.unsettled()) {
       GroupState state = new GroupState(placement, group, survey);
       for (long disk : state.assigned()) {
         Survey.Report report = survey.report(disk).orElse(null);
+        if (!state.isComplete(disk)) {
+          incomplete.add(state.target(disk));
+        }
         if (report != null
+            && !plan.replaced().contains(state.target(disk))
             && (state.isComplete(disk) ? state.hasLeftovers(disk) : report.acceptsData())) {
           List<FileName> ofGroup = files.computeIfAbsent(group, _ -> new ArrayList<>());
           needed.add(new Repair(state, report.member(), state.copies(), ofGroup));
@@ -103,25 +117,35 @@ final class Repairs {
 
   /** Returns whether any holding was filled. */
   boolean run() {
+    setbacks.retain(incomplete);
     return peers.concurrency().map(List.copyOf(queues.values()), WIDTH, this::run).contains(true);
   }
 
   private boolean run(List<Repair> queue) {
-    queue.sort(Comparator.comparingLong(Repair::copies));
+    queue.sort(
+        Comparator.comparingLong(Repair::copies)
+            .thenComparing(repair -> setbacks.hasFailed(repair.target())));
     long start = peers.concurrency().nanoTime();
     boolean filled = false;
-    for (int next = 0; next < queue.size(); ) {
-      if (filled && peers.concurrency().nanoTime() - start > PASS_NANOS) {
-        break;
-      }
+    boolean workerFailed = false;
+    int next = 0;
+    while (next < queue.size()
+        && !workerFailed
+        && peers.concurrency().nanoTime() - start <= PASS_NANOS) {
       List<Repair> batch = firstBatch(queue.subList(next, queue.size()));
       next += batch.size();
       double bytes = batch.stream().mapToLong(Repair::bytes).sum();
       List<Outcome> outcomes =
           peers.concurrency().map(batch, GROUPS_AT_ONCE, it -> tryToFill(it, it.bytes() / bytes));
       filled |= outcomes.contains(Outcome.FILLED);
-      if (outcomes.contains(Outcome.WORKER_FAILED)) {
-        break;
+      workerFailed = outcomes.contains(Outcome.WORKER_FAILED);
+    }
+    // The groups that had no turn are judged by those that had.
+    for (Repair untried : queue.subList(next, queue.size())) {
+      if (filled) {
+        setbacks.forgive(untried.target());
+      } else {
+        setbacks.failed(untried.target(), start);
       }
     }
     return filled;
@@ -141,8 +165,10 @@ final class Repairs {
   }
 
   private Outcome tryToFill(Repair repair, double shareOfRate) {
+    long start = peers.concurrency().nanoTime();
     try {
       fill(repair, (long) Math.ceil(shareOfRate * peers.settings().repairBytesPerSecond()));
+      setbacks.forgive(repair.target());
       return Outcome.FILLED;
     } catch (SpinecutException e) {
       LOG.warn(
@@ -151,6 +177,10 @@ final class Repairs {
           repair.state.index(),
           repair.state.placement().getUploadId(),
           e.getMessage());
+      setbacks.failed(repair.target(), start);
+      if (Copies.isOwnDisk(e)) {
+        setbacks.doubt(repair.worker.getDiskId());
+      }
       return e.code().equals("NODE_UNREACHABLE") || e.code().equals("DISK_FULL")
           ? Outcome.WORKER_FAILED
           : Outcome.FAILED;
@@ -172,7 +202,7 @@ final class Repairs {
         .storage(repair.worker)
         .fill(
             FillRequest.newBuilder()
-                .setTarget(Holdings.target(disk, state.holding(disk)))
+                .setTarget(repair.target())
                 .addAllFiles(repair.files.stream().map(FileName::toString).toList())
                 .addAllSources(sources)
                 .setExact(true)

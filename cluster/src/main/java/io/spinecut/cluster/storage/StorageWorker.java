@@ -6,6 +6,8 @@ import io.spinecut.cluster.storage.proto.Inventory;
 import io.spinecut.cluster.storage.proto.InventoryRequest;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +47,7 @@ public final class StorageWorker implements StorageService {
     @Nullable SpinecutException unreadable = null;
     for (FileName file : store.missing(target, files)) {
       try {
-        Copies.firstOf(
+        copies.firstIntact(
             file,
             request.getSourcesList(),
             source -> {
@@ -80,19 +82,33 @@ public final class StorageWorker implements StorageService {
 
   @Override
   public void drop(List<Target> targets) {
-    targets.forEach(store::drop);
+    @Nullable SpinecutException failure = null;
+    for (Target target : targets) {
+      try {
+        store.drop(target);
+      } catch (SpinecutException e) {
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   /** Reads every file once, and sets aside those that are corrupt. The healer replaces them. */
   public void scrub(long bytesPerSecond) {
     store.mendLabel();
     Throttle throttle = new Throttle(concurrency, bytesPerSecond);
-    for (Holding holding : store.holdings()) {
-      for (FileName file : store.files(holding)) {
+    List<Holding> holdings = new ArrayList<>(store.holdings());
+    // It starts anywhere, so that a worker that restarts often still gets to every file.
+    Collections.rotate(holdings, Long.hashCode(concurrency.nanoTime()));
+    for (Holding holding : holdings) {
+      for (FileName file : store.filesByName(holding)) {
         try {
           store.check(holding, file, throttle::spend);
         } catch (SpinecutException e) {
-          if (!e.code().equals("NO_COPY")) {
+          // The store has recorded a file that can't be opened.
+          if (e.code().equals("SHUTTING_DOWN")) {
             throw e;
           }
         }

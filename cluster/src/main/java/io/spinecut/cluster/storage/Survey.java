@@ -33,13 +33,21 @@ final class Survey {
    */
   record Report(
       Member member,
-      boolean acceptsData,
+      long freeBytes,
       Set<String> asExpected,
-      Map<Holding, Inventory.Entry> entries) {}
+      Map<Holding, Inventory.Entry> entries) {
+    boolean acceptsData() {
+      return freeBytes > 0;
+    }
+  }
+
+  /** The report is absent if the worker gave none. */
+  private record Answer(Member member, @Nullable Report report, boolean diskFailed) {}
 
   private final Map<String, Assignment> assignments;
   private final Map<Long, Report> reports = new LinkedHashMap<>();
   private final Map<Holding, List<Source>> sourcesByGroup = new HashMap<>();
+  private final Set<Long> failedDisks = new HashSet<>();
   private final List<Member> receivers = new ArrayList<>();
 
   private Survey(Map<String, Assignment> assignments) {
@@ -72,30 +80,37 @@ final class Survey {
                     worker,
                     Objects.requireNonNull(requests.get(worker.getDiskId())).build(),
                     peers))
-        .stream()
-        .flatMap(Optional::stream)
         .forEach(survey::add);
     return survey;
   }
 
-  private static Optional<Report> ask(Member worker, InventoryRequest request, Peers peers) {
+  private static Answer ask(Member worker, InventoryRequest request, Peers peers) {
     Inventory inventory;
     try {
       inventory = peers.storage(worker).inventory(request);
-    } catch (SpinecutException unreachable) {
-      return Optional.empty();
+    } catch (SpinecutException e) {
+      return new Answer(worker, null, e.code().equals("DISK_FAILED"));
     }
     Map<Holding, Inventory.Entry> entries = new LinkedHashMap<>();
     inventory.getEntriesList().forEach(entry -> entries.put(entry.getHolding(), entry));
     Set<String> asExpected = new HashSet<>(inventory.getAsExpectedList());
-    return inventory.getDisk() == worker.getDiskId()
-        ? Optional.of(new Report(worker, inventory.getAcceptsData(), asExpected, entries))
-        : Optional.empty();
+    // Release 0.1.0 says only whether it has room.
+    boolean untold = inventory.getAcceptsData() && inventory.getFreeBytes() == 0;
+    long free = untold ? Long.MAX_VALUE : inventory.getFreeBytes();
+    var report = new Report(worker, free, asExpected, entries);
+    return new Answer(worker, inventory.getDisk() == worker.getDiskId() ? report : null, false);
   }
 
-  private void add(Report report) {
+  private void add(Answer answer) {
+    if (answer.diskFailed) {
+      failedDisks.add(answer.member.getDiskId());
+    }
+    Report report = answer.report;
+    if (report == null) {
+      return;
+    }
     reports.put(report.member.getDiskId(), report);
-    if (report.acceptsData && Spread.takesCopies(report.member)) {
+    if (report.acceptsData() && Spread.takesCopies(report.member)) {
       receivers.add(report.member);
     }
     for (Holding holding : report.entries.keySet()) {
@@ -111,6 +126,11 @@ final class Survey {
 
   Optional<Report> report(long disk) {
     return Optional.ofNullable(reports.get(disk));
+  }
+
+  /** Whether the disk's worker answered that it can't read it. */
+  boolean hasFailed(long disk) {
+    return failedDisks.contains(disk);
   }
 
   /** The worker with this disk, if it has just what the upload's placement gave it. */
@@ -141,6 +161,14 @@ final class Survey {
   /** The workers that can take new copies. */
   List<Member> receivers() {
     return receivers;
+  }
+
+  /** How many folders of a group a disk has. */
+  long holdings(long disk, String upload, int group) {
+    return report(disk).stream()
+        .flatMap(report -> report.entries.keySet().stream())
+        .filter(holding -> holding.getUpload().equals(upload) && holding.getGroup() == group)
+        .count();
   }
 
   /**

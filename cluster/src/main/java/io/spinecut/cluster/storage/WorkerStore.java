@@ -8,6 +8,8 @@ import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.file.BlobFile;
+import io.spinecut.tree.file.StoredFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -34,7 +36,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The files on one worker's disk. It keeps no index: what the disk lists is what the worker has, so
- * a wiped or rolled-back disk can't be mistaken for a whole one.
+ * a wiped or rolled-back disk can't be mistaken for a whole one. From that it leaves out the {@link
+ * BadCopies} that any reader has met.
  *
  * <pre>
  * disk-id
@@ -51,11 +54,17 @@ public final class WorkerStore implements AutoCloseable {
   private static final String PARTIAL = "partial-";
   private static final String CORRUPT_SUFFIX = ".corrupt";
   private static final int CHECK_BYTES = 256 << 10;
+  private static final long MOST_PROBE_BYTES = 64 << 20;
+
+  /** The code when this worker's own disk refuses a file, though it seemed to have room. */
+  static final String WRITE_FAILED = "WRITE_FAILED";
 
   private final Disk disk;
   private final DiskLabelFile label;
   private final long reserveBytes;
   private final MappedChunks chunks;
+  private final BadCopies bad = new BadCopies();
+  private final AtomicLong faults = new AtomicLong();
   private final AtomicLong partials = new AtomicLong();
   private final AtomicLong corruptCopies = new AtomicLong();
   private final Set<Holding> syncedFolders = ConcurrentHashMap.newKeySet();
@@ -66,6 +75,9 @@ public final class WorkerStore implements AutoCloseable {
   private final Map<Holding, Integer> unsyncedRenames = new ConcurrentHashMap<>();
 
   private volatile boolean failing;
+
+  /** The size of the last file whose writing failed. The test write is as large. */
+  private volatile long failedBytes;
 
   /**
    * The size of the largest file that didn't fit. Until one like it would, the disk counts as full.
@@ -107,8 +119,24 @@ public final class WorkerStore implements AutoCloseable {
     try {
       label.mend();
     } catch (IOException e) {
-      throw failure(e);
+      LOG.warn("cannot mend the disk's label", failure(e));
     }
+  }
+
+  /** Makes a test write, which a cache can't answer for a disk that has died. */
+  void probe() {
+    boolean failed = !label.probe(failedBytes);
+    if (failed) {
+      faults.incrementAndGet();
+    } else {
+      failedBytes = 0;
+    }
+    failing = failed;
+  }
+
+  /** Rises with each sign that the disk is in trouble. */
+  long faults() {
+    return faults.get();
   }
 
   public long diskId() {
@@ -196,8 +224,8 @@ public final class WorkerStore implements AutoCloseable {
     Holding holding = target.getHolding();
     String partial = folder(holding) + "/" + PARTIAL + partials.incrementAndGet();
     beingWritten.add(partial);
+    long length = expected == null ? 0 : expected.length();
     try {
-      long length = expected == null ? 0 : expected.length();
       if (disk.freeBytes() - reserveBytes <= length) {
         refusedBytes = Math.max(refusedBytes, length);
         throw SpinecutException.unavailable("DISK_FULL", "the worker's disk is full");
@@ -205,25 +233,36 @@ public final class WorkerStore implements AutoCloseable {
       disk.createFolder(folder(holding));
       FileName name;
       try (FileWriter file = opener.open(partial)) {
-        content.writeTo(file);
+        try {
+          content.writeTo(file);
+        } finally {
+          length = Math.max(length, file.length());
+        }
         name = new FileName(kind, number, file.length(), file.checksum());
         if (expected != null && !name.equals(expected)) {
           throw corrupt(expected);
         }
         file.sync();
       }
+      if (expected != null && hasForeignParts(partial, name)) {
+        throw corrupt(expected);
+      }
       unsyncedRenames.merge(holding, 1, Integer::sum);
       disk.move(partial, path(holding, name));
-      disk.delete(path(holding, name) + CORRUPT_SUFFIX);
+      if (bad.contains(path(holding, name))) {
+        bad.remove(path(holding, name));
+        chunks.forget(holding, name);
+      }
+      deleteQuietly(path(holding, name) + CORRUPT_SUFFIX);
       sync(holding);
       unsyncedRenames.computeIfPresent(holding, (_, count) -> count == 1 ? null : count - 1);
       return name;
     } catch (IOException | RuntimeException e) {
       deleteQuietly(partial);
       throw switch (e) {
-        case UncheckedIOException unchecked -> failure(unchecked.getCause());
+        case UncheckedIOException unchecked -> writeFailure(unchecked.getCause(), length);
         case RuntimeException other -> other;
-        default -> failure(e);
+        default -> writeFailure(e, length);
       };
     } finally {
       beingWritten.remove(partial);
@@ -239,7 +278,7 @@ public final class WorkerStore implements AutoCloseable {
     try {
       List<FileName> missing = new ArrayList<>();
       for (FileName file : files) {
-        if (!file.fits(disk.length(path(target.getHolding(), file)))) {
+        if (!has(target.getHolding(), file)) {
           missing.add(file);
         }
       }
@@ -248,7 +287,17 @@ public final class WorkerStore implements AutoCloseable {
       }
       return missing;
     } catch (IOException e) {
-      throw failure(e);
+      throw writeFailure(e, 0);
+    }
+  }
+
+  private boolean has(Holding holding, FileName file) {
+    String path = path(holding, file);
+    try {
+      return !bad.contains(path) && file.fits(disk.length(path));
+    } catch (IOException e) {
+      var _ = unopened(path, e);
+      return false;
     }
   }
 
@@ -270,22 +319,31 @@ public final class WorkerStore implements AutoCloseable {
   /** Reads part of a file, unchecked: the reader checks the whole against the name. */
   public byte[] read(Holding holding, FileName file, long offset, int length) {
     byte[] block = Buffers.SHARED.takeExactly(Math.clamp(file.length() - offset, 0, length));
-    try (InputStream in = disk.read(path(holding, file), offset)) {
+    try (InputStream in = openAt(path(holding, file), offset)) {
       if (in.readNBytes(block, 0, block.length) == block.length) {
         return block;
       }
     } catch (IOException e) {
-      throw failure(e);
+      setAside(holding, file, e);
     }
     throw corrupt(file);
   }
 
-  /** Maps a file for a reader that checks what it reads. If that fails, the file is set aside. */
+  private InputStream openAt(String path, long offset) {
+    try {
+      return disk.read(path, offset);
+    } catch (IOException e) {
+      throw unopened(path, e);
+    }
+  }
+
+  /**
+   * Maps a chunk or a draft for a reader that checks what it reads against the file's index. If
+   * that fails, the file is set aside.
+   */
   public <T> T withMapped(Holding holding, FileName file, Function<MemorySegment, T> reader) {
     try (Disk.Mapping mapping = map(holding, file)) {
-      MemorySegment bytes = mapping.bytes();
-      return readMapping(
-          () -> reader.apply(bytes.asSlice(0, Math.min(file.length(), bytes.byteSize()))));
+      return readMapping(() -> reader.apply(mapping.bytes()));
     } catch (SpinecutException e) {
       if (e.kind() == CORRUPT) {
         check(holding, file, _ -> {});
@@ -307,11 +365,50 @@ public final class WorkerStore implements AutoCloseable {
     }
   }
 
+  /** Maps a chunk or a draft, if its index is that of the file with this name. */
   Disk.Mapping map(Holding holding, FileName file) {
+    String path = path(holding, file);
+    if (bad.isCorrupt(path)) {
+      throw corrupt(file);
+    }
+    Disk.Mapping whole;
     try {
-      return disk.map(path(holding, file));
+      whole = disk.map(path);
     } catch (IOException e) {
-      throw failure(e);
+      throw unopened(path, e);
+    }
+    try {
+      if (!file.fits(whole.bytes().byteSize())
+          || readMapping(() -> blobs(whole, file).claimedChecksum()) != file.checksum()) {
+        throw corrupt(file);
+      }
+      return new Disk.Mapping(blobs(whole, file).bytes(), whole.unmap());
+    } catch (RuntimeException e) {
+      whole.close();
+      throw e;
+    }
+  }
+
+  private static BlobFile blobs(Disk.Mapping mapping, FileName file) {
+    return new BlobFile(
+        mapping.bytes().asSlice(0, Math.min(file.length(), mapping.bytes().byteSize())),
+        file.kind() == FileName.Kind.DRAFT ? StoredFormat.DRAFT : StoredFormat.CHUNK);
+  }
+
+  private boolean hasForeignParts(String path, FileName file) {
+    if (file.kind() != FileName.Kind.CHUNK && file.kind() != FileName.Kind.DRAFT) {
+      return false;
+    }
+    Disk.Mapping mapping;
+    try {
+      mapping = disk.map(path);
+    } catch (IOException e) {
+      throw unopened(path, e);
+    }
+    try (mapping) {
+      return readMapping(blobs(mapping, file)::hasForeignParts);
+    } catch (SpinecutException unreadable) {
+      return true;
     }
   }
 
@@ -324,38 +421,70 @@ public final class WorkerStore implements AutoCloseable {
     String path = path(holding, file);
     CRC32C checksum = new CRC32C();
     long length = 0;
-    InputStream opened;
-    try {
-      opened = disk.read(path, 0);
-    } catch (IOException e) {
-      throw failure(e);
-    }
-    try (InputStream in = opened) {
+    try (InputStream in = openAt(path, 0)) {
       byte[] block = new byte[Math.clamp(file.length(), 1, CHECK_BYTES)];
       for (int count = in.read(block); count > 0; count = in.read(block)) {
         checksum.update(block, 0, Math.clamp(file.length() - length, 0, count));
         length += count;
         progress.accept(count);
       }
-      if (file.fits(length) && (int) checksum.getValue() == file.checksum()) {
-        return true;
-      }
     } catch (IOException e) {
-      if (Thread.currentThread().isInterrupted()) {
-        throw Concurrency.interrupted();
-      }
-      LOG.warn("cannot read {}", path, e);
+      setAside(holding, file, e);
+      return false;
     }
-    LOG.warn("{} is corrupt, and is set aside until it is repaired", path);
-    corruptCopies.incrementAndGet();
+    if (!file.fits(length)
+        || (int) checksum.getValue() != file.checksum()
+        || hasForeignParts(path, file)) {
+      setAside(holding, file, null);
+      return false;
+    }
+    bad.remove(path);
+    return true;
+  }
+
+  private void setAside(Holding holding, FileName file, @Nullable IOException cause) {
+    if (Thread.currentThread().isInterrupted()) {
+      throw Concurrency.interrupted();
+    }
+    String path = path(holding, file);
+    if (bad.add(path, BadCopies.Fault.CORRUPT)) {
+      LOG.warn("{} is corrupt, and is set aside until it is repaired", path, cause);
+      corruptCopies.incrementAndGet();
+      faults.incrementAndGet();
+    }
     try {
       disk.move(path, path + CORRUPT_SUFFIX);
+      bad.remove(path);
+    } catch (NoSuchFileException gone) {
+      bad.remove(path);
     } catch (IOException e) {
-      throw failure(e);
+      LOG.debug("cannot rename {}", path, e);
     } finally {
       chunks.forget(holding, file);
     }
-    return false;
+  }
+
+  /** Records that a file can't be opened, and returns what to throw. */
+  private SpinecutException unopened(String path, IOException cause) {
+    if (cause instanceof NoSuchFileException || Thread.currentThread().isInterrupted()) {
+      bad.opened(path);
+      return failure(cause);
+    }
+    if (bad.add(path, BadCopies.Fault.UNOPENED)) {
+      LOG.warn("{} doesn't count as a copy until it can be opened: {}", path, cause.toString());
+      faults.incrementAndGet();
+    }
+    return diskFailed(cause);
+  }
+
+  private void retryUnopened() {
+    for (String path : bad.unopened()) {
+      try (InputStream _ = disk.read(path, 0)) {
+        bad.opened(path);
+      } catch (IOException e) {
+        var _ = unopened(path, e);
+      }
+    }
   }
 
   List<Holding> holdings() {
@@ -381,33 +510,61 @@ public final class WorkerStore implements AutoCloseable {
     return bytes;
   }
 
-  /** The files of a holding that aren't known to be corrupt. */
+  /** The files of a holding that count as copies. */
   List<FileName> files(Holding holding) {
-    return intact(list(folder(holding)));
+    return intact(holding, namesIn(holding));
   }
 
-  private static List<FileName> intact(List<String> names) {
+  /** The same with the {@link BadCopies}, for a reader that would give them another try. */
+  List<FileName> filesByName(Holding holding) {
+    return parse(namesIn(holding));
+  }
+
+  private List<FileName> intact(Holding holding, List<String> names) {
+    String folder = folder(holding) + "/";
+    return parse(names.stream().filter(name -> !bad.contains(folder + name)).toList());
+  }
+
+  private static List<FileName> parse(List<String> names) {
     return names.stream().flatMap(name -> FileName.tryParse(name).stream()).toList();
   }
 
+  /** A folder that can't be listed holds no copies, and hides none of the other folders. */
+  private List<String> namesIn(Holding holding) {
+    try {
+      return disk.list(folder(holding));
+    } catch (IOException e) {
+      var _ = unopened(folder(holding), e);
+      return List.of();
+    }
+  }
+
   /**
-   * Lists what is durable on the disk: on the strength of this, other copies are given up. A disk
-   * that has failed is tried again first.
+   * Lists what is durable and readable on the disk: on the strength of this, other copies are given
+   * up. What has failed is tried again first.
+   *
+   * @throws SpinecutException if the disk as a whole can't be read
    */
   Inventory inventory() {
-    if (failing || !label.exists()) {
-      failing = !label.probe();
+    try {
+      label.requireReadable();
+    } catch (IOException e) {
+      throw failure(e);
     }
+    if (failing || !label.exists()) {
+      probe();
+    }
+    retryUnopened();
     long free = freeBytes();
     Inventory.Builder inventory =
         Inventory.newBuilder().setDisk(diskId()).setAcceptsData(free > 0).setFreeBytes(free);
     for (Holding holding : holdings()) {
-      List<String> names = list(folder(holding));
-      if (!isDurable(holding)) {
+      List<String> names = namesIn(holding);
+      if (!names.isEmpty() && !isDurable(holding)) {
         continue;
       }
       List<FileName> permanent =
-          intact(names).stream().filter(file -> file.kind().isPermanent()).toList();
+          intact(holding, names).stream().filter(file -> file.kind().isPermanent()).toList();
       inventory
           .addEntriesBuilder()
           .setHolding(holding)
@@ -431,21 +588,29 @@ public final class WorkerStore implements AutoCloseable {
     }
   }
 
-  /** Deletes every file of the target but these, and those being written. */
+  /**
+   * Deletes every file of the target but these, and those being written. One that can't be deleted
+   * is tried again next time, and says nothing about the rest of the disk.
+   */
   void retain(Target target, Set<FileName> keep) {
     requireDisk(target);
     Holding holding = target.getHolding();
-    try {
-      for (String name : disk.list(folder(holding))) {
-        Optional<FileName> file = FileName.tryParse(name);
-        if (!beingWritten.contains(folder(holding) + "/" + name)
-            && file.filter(keep::contains).isEmpty()) {
-          disk.delete(folder(holding) + "/" + name);
-          file.ifPresent(deleted -> chunks.forget(holding, deleted));
+    @Nullable IOException failure = null;
+    for (String name : namesIn(holding)) {
+      String path = folder(holding) + "/" + name;
+      Optional<FileName> file = FileName.tryParse(name);
+      if (!beingWritten.contains(path) && file.filter(keep::contains).isEmpty()) {
+        try {
+          disk.delete(path);
+          bad.remove(path);
+        } catch (IOException e) {
+          failure = e;
         }
+        file.ifPresent(deleted -> chunks.forget(holding, deleted));
       }
-    } catch (IOException e) {
-      throw failure(e);
+    }
+    if (failure != null) {
+      throw diskFailed(failure);
     }
   }
 
@@ -483,6 +648,22 @@ public final class WorkerStore implements AutoCloseable {
       LOG.warn("the disk failed, and takes no new data until it passes a test write", cause);
     }
     failing = true;
+    faults.incrementAndGet();
+    return diskFailed(cause);
+  }
+
+  /** It has a code of its own, so that a copy's source isn't blamed for it. */
+  private SpinecutException writeFailure(@Nullable Exception cause, long bytes) {
+    SpinecutException failure = failure(cause);
+    if (!failure.code().equals("DISK_FAILED")) {
+      return failure;
+    }
+    failedBytes = Math.min(bytes, MOST_PROBE_BYTES);
+    return new SpinecutException(
+        UNAVAILABLE, WRITE_FAILED, String.valueOf(failure.getMessage()), cause);
+  }
+
+  private static SpinecutException diskFailed(@Nullable Exception cause) {
     return new SpinecutException(
         UNAVAILABLE, "DISK_FAILED", "the worker's disk failed: " + cause, cause);
   }

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.formats.Format;
+import io.spinecut.formats.SliceReport;
 import io.spinecut.formats.Splitter;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.TileLimits;
+import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.SpinePlan;
 import io.spinecut.tree.write.Draft;
@@ -22,20 +24,26 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** On the real file system. */
 final class WorkerStoreTest {
   private final Path dir;
   private final WorkerStore store;
   private final Target target;
-  private final byte[] content = sealedChunk();
+  private final byte[] content = sealedChunk("<a><b/><c/></a>");
   private final FileName name = FileName.of(FileName.Kind.CHUNK, 0, content);
 
   WorkerStoreTest(@TempDir Path dir) throws IOException {
@@ -126,10 +134,62 @@ final class WorkerStoreTest {
     assertThat(store.check(drafts, draft, _ -> {})).isTrue();
     assertThat(store.check(target.getHolding(), first, _ -> {})).isTrue();
     assertThat(store.missing(Holdings.target(store.diskId(), drafts), List.of(draft))).isEmpty();
-    assertThat(store.withMapped(drafts, draft, MemorySegment::byteSize)).isEqualTo(draft.length());
 
     store.drop(Holdings.target(store.diskId(), drafts));
     assertThat(chunkPath(first)).hasContent("draft+first");
+  }
+
+  @Test
+  void aDraftIsMappedWithoutTheChunkThatSharesItsFile() throws IOException {
+    byte[] bytes = tokenize("<a/>").bytes;
+    Holding drafts = Holdings.drafts("ab");
+    Target folder = Holdings.target(store.diskId(), drafts);
+    FileName draft = store.write(folder, FileName.Kind.DRAFT, 0, out -> out.write(bytes));
+    Files.write(draftPath(draft), ascii("+chunk"), StandardOpenOption.APPEND);
+    assertThat(store.withMapped(drafts, draft, MemorySegment::byteSize)).isEqualTo(draft.length());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherChunkUnderThisOnesNameIsRefused(boolean mappedBefore) throws IOException {
+    byte[] twin = sealedChunk("<a><b/><d/></a>");
+    assertThat(twin).hasSameSizeAs(content);
+    if (mappedBefore) {
+      store.open("ab", 0, name.checksum()).close();
+    }
+    Files.write(chunkPath(name), twin, StandardOpenOption.WRITE);
+    assertThatThrownBy(() -> store.open("ab", 0, name.checksum()))
+        .isInstanceOfSatisfying(SpinecutException.class, e -> assertThat(e.retryable()).isTrue());
+    store.reportCorrupt("ab", 0, name.checksum());
+    assertThat(store.missing(target, List.of(name))).containsExactly(name);
+  }
+
+  /** Values carry checksums of their own, and a file's CRC-32C is blind to such a part. */
+  @Test
+  void anotherChunksValuesAreNeitherKeptByTheScrubNorCopied() throws IOException {
+    byte[] own = sealedChunk(values(1));
+    byte[] twin = sealedChunk(values(2));
+    assertThat(twin).hasSameSizeAs(own);
+    int indexStart = own.length - 4 - Bytes.getInt(own, own.length - 4);
+    byte[] mixed = own.clone();
+    System.arraycopy(twin, 0, mixed, 0, indexStart);
+    FileName file = store.write(target, FileName.Kind.CHUNK, 1, out -> out.write(own));
+    assertThat(mixed).isNotEqualTo(own);
+    assertThat(FileName.of(FileName.Kind.CHUNK, 1, mixed)).isEqualTo(file);
+
+    assertRefused("CORRUPT_COPY", () -> store.write(target, file, out -> out.write(mixed)));
+    assertThat(store.check(target.getHolding(), file, _ -> {})).isTrue();
+    Files.write(chunkPath(file), mixed);
+    assertThat(store.check(target.getHolding(), file, _ -> {})).isFalse();
+  }
+
+  /** The same numbers in another order. */
+  private static String values(int seed) {
+    List<Integer> numbers = new ArrayList<>(IntStream.range(1_000, 3_000).boxed().toList());
+    Collections.shuffle(numbers, new Random(seed));
+    return numbers.stream()
+        .map(number -> "<p v='" + number + "'/>")
+        .collect(Collectors.joining("", "<r>", "</r>"));
   }
 
   @Test
@@ -191,17 +251,25 @@ final class WorkerStoreTest {
     return tile.labels(new int[tile.rows() + 128]).size();
   }
 
-  private static byte[] sealedChunk() throws IOException {
-    var source = new ByteArrayInputStream("<a><b/><c/></a>".getBytes(StandardCharsets.UTF_8));
-    Splitter splitter = Splitter.open(source, Format.XML, null, 100);
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Tokenized(byte[] bytes, SliceReport report) {}
+
+  private static Tokenized tokenize(String xml) throws IOException {
+    var source = new ByteArrayInputStream(xml.getBytes(StandardCharsets.UTF_8));
+    Splitter splitter = Splitter.open(source, Format.XML, null, 1 << 20);
     var draft = new ByteArrayOutputStream();
-    var report =
+    SliceReport report =
         splitter
             .prolog()
             .tokenize(Objects.requireNonNull(splitter.next()), draft, TileLimits.DEFAULT);
+    return new Tokenized(draft.toByteArray(), report);
+  }
+
+  private static byte[] sealedChunk(String xml) throws IOException {
+    Tokenized draft = tokenize(xml);
     var chunk = new ByteArrayOutputStream();
-    Draft.of(MemorySegment.ofArray(draft.toByteArray()))
-        .seal(SpinePlan.of(List.of(report.draft())).chunk(0), List.of(), chunk);
+    Draft.of(MemorySegment.ofArray(draft.bytes))
+        .seal(SpinePlan.of(List.of(draft.report.draft())).chunk(0), List.of(), chunk);
     return chunk.toByteArray();
   }
 

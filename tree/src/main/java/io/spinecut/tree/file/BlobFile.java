@@ -3,10 +3,13 @@ package io.spinecut.tree.file;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.bits.Checksums;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.function.ObjIntConsumer;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 
 /** Reads what a {@link BlobWriter} wrote. */
 public record BlobFile(MemorySegment bytes, StoredFormat format) {
@@ -22,6 +25,37 @@ public record BlobFile(MemorySegment bytes, StoredFormat format) {
     ByteReader index = message();
     index.readInt();
     return index;
+  }
+
+  /**
+   * The CRC32C that the whole file has if it matches its index, which alone is read. Whatever is
+   * then checked against the index belongs to the file with this checksum.
+   */
+  public int claimedChecksum() {
+    long start = indexStart();
+    CRC32C rest = new CRC32C();
+    update(rest, start, bytes.byteSize(), (_, _) -> {});
+    return Checksums.join(message().readInt(), (int) rest.getValue(), bytes.byteSize() - start);
+  }
+
+  /**
+   * The CRC32 that ends the index: see {@link BlobWriter}. Older formats have other bytes there.
+   */
+  public int identity() {
+    return readInt(bytes.byteSize() - TRAILER_BYTES - Integer.BYTES);
+  }
+
+  /**
+   * Whether a file that has the right CRC32C holds a part of some other file all the same, with
+   * that part's own checksum. It reads every byte. Older formats have no such parts.
+   */
+  public boolean hasForeignParts() {
+    if (bytes.byteSize() < HEADER_BYTES || header() != format.outwardly().header()) {
+      return false;
+    }
+    CRC32 crc = new CRC32();
+    update(crc, 0, indexStart(), (_, _) -> {});
+    return (int) crc.getValue() != identity();
   }
 
   /** Checks every byte, and returns the CRC32C of the whole file. */
@@ -85,7 +119,7 @@ public record BlobFile(MemorySegment bytes, StoredFormat format) {
     return Bytes.getInt(four, 0);
   }
 
-  private void update(CRC32C crc, long start, long end, ObjIntConsumer<byte[]> reader) {
+  private void update(Checksum crc, long start, long end, ObjIntConsumer<byte[]> reader) {
     byte[] buffer = new byte[Math.clamp(end - start, 0, CHECKSUM_STEP)];
     for (long at = start; at < end; at += CHECKSUM_STEP) {
       int length = (int) Math.min(CHECKSUM_STEP, end - at);
@@ -109,10 +143,14 @@ public record BlobFile(MemorySegment bytes, StoredFormat format) {
     ByteReader index = format.read(message);
     long header =
         format == StoredFormat.DRAFT ? format.outwardly().header() : Bytes.getLong(message, 4);
-    if (((long) readInt(4) << 32 | Integer.toUnsignedLong(readInt(0))) != header) {
+    if (header() != header) {
       throw format.corrupt("its header is wrong");
     }
     return index;
+  }
+
+  private long header() {
+    return (long) readInt(4) << 32 | Integer.toUnsignedLong(readInt(0));
   }
 
   private long indexStart() {

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * index's 32-bit length. The index is a message that starts with the CRC32C of all that precedes
  * it.
  *
- * <p>The index ends with a CRC32 of the same bytes, which nothing reads. A file is named by its
- * CRC32C, and that is blind to a part that is followed by its own, as a tile's values are. The
- * other polynomial sees them, so files that differ only there get different names.
+ * <p>The index ends with a CRC32 of the same bytes. A file is named by its CRC32C, and that is
+ * blind to a part that is followed by its own, as a tile's values are. The other polynomial sees
+ * them, so files that differ only there get different names.
  */
 public final class BlobWriter {
   private final OutputStream out;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
@@ -12,7 +11,6 @@ import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.UploadStatus;
 import io.spinecut.cluster.ingest.Uploads;
 import io.spinecut.cluster.storage.FileName;
-import io.spinecut.cluster.storage.Health;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Coordinator;
@@ -47,10 +45,11 @@ final class ScenarioTest {
   private static final Uploads.Request REQUEST =
       new Uploads.Request("ada", "d", "key", OptionalLong.empty(), SAMPLE.format(), 0);
 
-  private final SimulatedCluster cluster = new SimulatedCluster(1);
-  private final Invariants invariants = new Invariants(cluster);
+  private final Stage stage = new Stage();
+  private final SimulatedCluster cluster = stage.cluster;
+  private final Invariants invariants = stage.invariants;
   private final List<Worker> workers = cluster.workers;
-  private final Coordinator coordinator = cluster.addCoordinator();
+  private final Coordinator coordinator = stage.coordinator;
 
   @AfterEach
   void stop() {
@@ -67,22 +66,22 @@ final class ScenarioTest {
   @ParameterizedTest
   @CsvSource({"0,1", "0,2", "0,3", "0,4", "1,2", "1,3", "1,4", "2,3", "2,4", "3,4"})
   void anyTwoMachinesMayBeLostAtTheAcknowledgement(int first, int second) {
-    addWorkers(5);
+    stage.addWorkers(5);
     Version version = ingest();
     workers.get(first).kill();
     workers.get(second).kill();
     invariants.exact(version, SAMPLE);
-    assertThat(health().underReplicated()).isPositive();
-    heal();
+    assertThat(stage.health().underReplicated()).isPositive();
+    stage.heal();
     cluster.sleep(SimulatedCluster.SETTINGS.repairDelay());
-    heal();
+    stage.heal();
     invariants.healed(workers.stream().filter(worker -> worker.process.isAlive()).toList());
-    assertThat(health().underReplicated()).isZero();
+    assertThat(stage.health().underReplicated()).isZero();
   }
 
   @Test
   void aDiskThatLosesChunksAfterSealingIsFilledAgainBeforeTheCommit() {
-    addWorkers(3);
+    stage.addWorkers(3);
     Worker victim = workers.getFirst();
     SimulatedDisk.Snapshot empty = victim.disk.durable();
     AtomicBoolean fired = new AtomicBoolean();
@@ -103,40 +102,40 @@ final class ScenarioTest {
 
   @Test
   void aRestartWithinTheDelayMovesNothing() {
-    addWorkers(5);
+    stage.addWorkers(5);
     ingest();
-    heal();
+    stage.heal();
     workers.getFirst().kill();
-    heal();
+    stage.heal();
     workers.getFirst().start();
     cluster.sleep(Duration.ofSeconds(1));
-    heal();
+    stage.heal();
     assertThat(cluster.counts).doesNotContainKey("changePlacement");
   }
 
   @Test
   void newWorkersTakeTheirShareAndADrainedOneGivesUpAll() {
-    addWorkers(3);
+    stage.addWorkers(3);
     Version version = ingest();
     cluster.check = invariants::durable;
-    addWorkers(3);
-    heal();
+    stage.addWorkers(3);
+    stage.heal();
     long mean = workers.stream().mapToLong(worker -> files(worker, "chunk")).sum() / workers.size();
     assertThat(workers)
         .allSatisfy(w -> assertThat(files(w, "chunk")).isBetween(mean * 2 / 3, mean * 4 / 3));
     workers.getFirst().setState(Member.State.DRAINING);
-    heal();
+    stage.heal();
     invariants.healed(workers.subList(1, 6));
-    assertThat(health().disksInUse()).doesNotContain(workers.getFirst().store().diskId());
+    assertThat(stage.health().disksInUse()).doesNotContain(workers.getFirst().store().diskId());
     invariants.exact(version, SAMPLE);
   }
 
   @Test
   void aWorkerCopiesSeveralSmallGroupsAtOnce() {
-    addWorkers(3);
+    stage.addWorkers(3);
     ingest();
     workers.getFirst().setState(Member.State.DRAINING);
-    addWorkers(1);
+    stage.addWorkers(1);
     Worker heir = workers.getLast();
     AtomicLong mostAtOnce = new AtomicLong();
     Runnable step = heir.disk.beforeStep;
@@ -145,25 +144,25 @@ final class ScenarioTest {
           mostAtOnce.accumulateAndGet(files(heir, "partial-"), Math::max);
           step.run();
         };
-    heal();
+    stage.heal();
     invariants.healed(workers.subList(1, 4));
     assertThat(mostAtOnce).hasValueBetween(2, 8);
   }
 
   @Test
   void aFullDiskLosesNothingAndGetsNothing() {
-    addWorkers(4);
+    stage.addWorkers(4);
     workers.getFirst().disk.full = true;
     ingest();
-    heal();
+    stage.heal();
     invariants.healed(workers.subList(1, 4));
   }
 
   @Test
   void groupsWithOneCopyAreRepairedBeforeThoseWithTwo() {
-    addWorkers(4);
+    stage.addWorkers(4);
     ingest();
-    heal();
+    stage.heal();
     for (Worker wiped : workers.subList(0, 2)) {
       wiped.kill();
       wiped.disk.restore(new SimulatedDisk.Snapshot(Map.of()));
@@ -197,22 +196,22 @@ final class ScenarioTest {
 
   @Test
   void aRemovedVersionIsKeptWhileSomethingHoldsIt() {
-    addWorkers(3);
+    stage.addWorkers(3);
     ingest();
     Version held = cluster.catalog.resolve("d", 1, Duration.ofMinutes(1));
     cluster.catalog.removeDocument("d");
-    heal();
+    stage.heal();
     invariants.exact(held, SAMPLE);
     cluster.sleep(Duration.ofMinutes(2));
     cluster.catalog.members();
-    heal();
+    stage.heal();
     assertThat(workers).allMatch(worker -> files(worker, "holdings") == 0);
   }
 
   /** After a restore from a backup, the disks may be ahead of the catalog. */
   @Test
   void whatTheCatalogHasNotHeardOfIsKept() {
-    addWorkers(3);
+    stage.addWorkers(3);
     Version version = ingest();
     Worker worker = workers.getFirst();
     for (Holding newer :
@@ -220,13 +219,13 @@ final class ScenarioTest {
       var target = Holdings.target(worker.store().diskId(), newer);
       worker.store().write(target, FileName.Kind.CHUNK, 999, out -> out.write(1));
     }
-    heal();
+    stage.heal();
     assertThat(files(worker, "chunk-999")).isEqualTo(2);
   }
 
   @Test
   void savedWorkOutlivesTheCoordinatorAndTwoWorkers() {
-    addWorkers(5);
+    stage.addWorkers(5);
     UploadStatus before = sendHalf();
     coordinator.kill();
     workers.forEach(Worker::kill);
@@ -245,7 +244,7 @@ final class ScenarioTest {
   @ParameterizedTest
   @ValueSource(strings = {"status", "range", "commit"})
   void aRemovalDuringARequestIsGivenAsTheReason(String request) {
-    addWorkers(3);
+    stage.addWorkers(3);
     for (int reads = 1; reads <= 2; reads++) {
       UploadStatus half = sendHalf();
       String id = half.upload();
@@ -276,7 +275,7 @@ final class ScenarioTest {
   @ParameterizedTest
   @ValueSource(strings = {"status", "range"})
   void aRivalsCommitDuringARequestIsGivenAsItsResult(String request) {
-    addWorkers(3);
+    stage.addWorkers(3);
     UploadStatus half = sendHalf();
     String id = half.upload();
     int end = (int) half.saved().getFirst().end();
@@ -304,7 +303,7 @@ final class ScenarioTest {
 
   @Test
   void anUploadCannotCommitAfterItsLeaseOrARemovalAndItsDraftsGo() {
-    addWorkers(3);
+    stage.addWorkers(3);
     for (Runnable ending :
         List.<Runnable>of(
             () -> cluster.sleep(Duration.ofMinutes(2)),
@@ -312,18 +311,18 @@ final class ScenarioTest {
       String id = sendHalf().upload();
       assertRefused("UPLOAD_INCOMPLETE", () -> call(() -> coordinator.uploads().commit("ada", id)));
       send(id, 0, SAMPLE.source().length);
-      heal();
+      stage.heal();
       assertThat(files(workers.getFirst(), "draft-")).isPositive();
       ending.run();
       assertRefused("UPLOAD_CLOSED", () -> call(() -> coordinator.uploads().commit("ada", id)));
-      heal();
+      stage.heal();
       invariants.healed(workers);
     }
   }
 
   @Test
   void aWholeBodyNeverMixesWithWhatAnotherSavedUnderItsKey() {
-    addWorkers(3);
+    stage.addWorkers(3);
     sendHalf();
     Sample other = Sample.of(Shape.BALANCED, Notation.XML, 100 << 10);
     var body = new ByteArrayInputStream(other.source());
@@ -332,7 +331,7 @@ final class ScenarioTest {
 
   @Test
   void aWholeBodyThatBreaksOffLateDoesNotVoidTheRangesSentMeanwhile() {
-    addWorkers(3);
+    stage.addWorkers(3);
     Uploads uploads = coordinator.uploads();
     List<String> ids = new ArrayList<>();
     InputStream start = new ByteArrayInputStream(SAMPLE.source(), 0, SAMPLE.source().length - 1);
@@ -358,7 +357,7 @@ final class ScenarioTest {
 
   @Test
   void aMalformedBodyDoesNotCloseTheUploadForALaterAttempt() {
-    addWorkers(3);
+    stage.addWorkers(3);
     List<String> ids = new ArrayList<>();
     InputStream late =
         new FilterInputStream(new ByteArrayInputStream(Sample.xml("<a></b>").source())) {
@@ -375,7 +374,7 @@ final class ScenarioTest {
 
   @Test
   void aRefusalOfRangesIsGivenAgainUntilTheKeyStartsAfresh() {
-    addWorkers(3);
+    stage.addWorkers(3);
     Uploads uploads = coordinator.uploads();
     Sample malformed = Sample.xml("<r><s>" + "<a/>".repeat(20_000) + "</t></r>");
     String id = call(() -> uploads.begin(REQUEST, 0)).upload();
@@ -392,7 +391,7 @@ final class ScenarioTest {
     Io<Version> commit = () -> uploads.commit("ada", id);
     for (Io<?> request : List.<Io<?>>of(commit, commit, () -> uploads.status("ada", id), range)) {
       assertThatThrownBy(() -> call(request)).hasMessage(malformed.outcome());
-      heal();
+      stage.heal();
     }
     assertThat(workers).allMatch(worker -> files(worker, "holdings") == 0);
     invariants.exact(ingest(), SAMPLE);
@@ -401,7 +400,7 @@ final class ScenarioTest {
   /** A request that its client gave up on may arrive after the ranges that retry it. */
   @Test
   void aWholeBodysErrorIsGivenAsSuchToTheRangesUnderItsKey() {
-    addWorkers(3);
+    stage.addWorkers(3);
     String id = sendHalf().upload();
     var body = new ByteArrayInputStream(Sample.xml("<a></b>").source());
     assertRefused(
@@ -426,12 +425,6 @@ final class ScenarioTest {
     return call(() -> coordinator.uploads().send("ada", id, start, stop, null, body));
   }
 
-  private void addWorkers(int count) {
-    for (int i = 0; i < count; i++) {
-      cluster.addWorker("m" + workers.size(), "");
-    }
-  }
-
   private Version ingest() {
     return call(
         () -> coordinator.uploads().put(REQUEST, null, new ByteArrayInputStream(SAMPLE.source())));
@@ -445,21 +438,6 @@ final class ScenarioTest {
         throw new UncheckedIOException(e);
       }
     });
-  }
-
-  private void heal() {
-    for (int pass = 0; coordinator.run(coordinator.healer()::pass); pass++) {
-      assertThat(pass).isLessThan(100);
-    }
-  }
-
-  private Health health() {
-    CatalogView view = new CatalogView(cluster.catalog);
-    view.refresh();
-    return Health.of(
-        view,
-        member ->
-            workers.stream().anyMatch(w -> w.id.equals(member.getId()) && w.process.isAlive()));
   }
 
   private static long files(Worker worker, String part) {

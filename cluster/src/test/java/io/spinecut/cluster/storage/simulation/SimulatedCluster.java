@@ -116,6 +116,9 @@ public final class SimulatedCluster implements AutoCloseable {
     Scheduler.Program process = scheduler.newProgram();
     long isolatedUntilNanos;
 
+    /** It can be called, but its own calls to workers are lost. */
+    boolean cannotCall;
+
     Node(String id) {
       this.id = id;
       process.kill();
@@ -149,7 +152,7 @@ public final class SimulatedCluster implements AutoCloseable {
         throw SpinecutException.unavailable("NODE_UNREACHABLE", "refused");
       }
       int fate = scheduler.random.nextDouble() < unreliability ? scheduler.random.nextInt(3) : -1;
-      if (fate == 0 || isIsolated() || worker.isIsolated()) {
+      if (fate == 0 || cannotCall || isIsolated() || worker.isIsolated()) {
         count("lost request");
         process.sleep(TIMEOUT);
         throw SpinecutException.unavailable("NODE_UNREACHABLE", "lost");

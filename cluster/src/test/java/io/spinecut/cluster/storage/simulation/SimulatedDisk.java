@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,12 @@ public final class SimulatedDisk implements Disk {
   public long freeBytes = 1L << 40;
   public boolean full;
   public boolean failing;
+
+  /** The files that can be listed, but not opened, renamed, replaced or deleted. */
+  Predicate<String> broken = _ -> false;
+
+  /** What its files may take in all, or 0 for {@link #freeBytes} however many there are. */
+  long capacity;
 
   @Override
   public List<String> list(String folder) {
@@ -103,6 +110,7 @@ public final class SimulatedDisk implements Disk {
   public void move(String from, String to) throws IOException {
     step();
     File file = file(from);
+    requireSound(to);
     parent(to).entries.put(name(to), file);
     parent(from).entries.remove(name(from));
   }
@@ -114,6 +122,7 @@ public final class SimulatedDisk implements Disk {
       return;
     }
     step();
+    requireSound(path);
     if (!list(path).isEmpty()) {
       throw new DirectoryNotEmptyException(path);
     }
@@ -136,6 +145,9 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public long freeBytes() {
+    if (capacity > 0) {
+      return capacity - paths().stream().mapToLong(this::length).sum();
+    }
     return full ? 0 : freeBytes;
   }
 
@@ -215,6 +227,14 @@ public final class SimulatedDisk implements Disk {
     }
   }
 
+  /** Gives a file other bytes, durably. */
+  void overwrite(String path, byte[] bytes) {
+    if (find(path) instanceof File file) {
+      file.bytes = bytes;
+      file.synced = bytes;
+    }
+  }
+
   private void step() throws IOException {
     beforeStep.run();
     if (failing) {
@@ -230,7 +250,14 @@ public final class SimulatedDisk implements Disk {
     return entry;
   }
 
+  private void requireSound(String path) throws IOException {
+    if (broken.test(path)) {
+      throw new IOException("Bad message");
+    }
+  }
+
   private File file(String path) throws IOException {
+    requireSound(path);
     if (find(path) instanceof File file) {
       return file;
     }

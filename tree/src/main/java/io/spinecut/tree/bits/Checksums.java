@@ -1,7 +1,7 @@
-package io.spinecut.cluster.ingest;
+package io.spinecut.tree.bits;
 
-/** Joins CRC-32Cs, so that a source's checksum doesn't depend on how it was cut or who sent it. */
-final class Checksums {
+/** Joins CRC-32Cs, so that the checksum of a whole follows from those of its stretches. */
+public final class Checksums {
   /** The highest bit stands for the constant term. */
   private static final int POLYNOMIAL = 0x82f63b78;
 
@@ -10,7 +10,7 @@ final class Checksums {
   private Checksums() {}
 
   /** The checksum of two stretches, one after the other. Each byte multiplies the first by x^8. */
-  static int join(int first, int second, long secondBytes) {
+  public static int join(int first, int second, long secondBytes) {
     int shifted = first;
     int power = X_TO_THE_EIGHTH;
     for (long left = secondBytes; left > 0; left >>= 1) {
