@@ -40,10 +40,9 @@ public final class Driver implements AutoCloseable {
   /** The pieces that overlap each {@link RankRange} whose ranks are known. */
   private final Map<Integer, BitSet> ranges = new HashMap<>();
 
-  private final @Nullable Object[] results;
   private final SuperstepExecutor executor;
   private final Exchange exchange;
-  private final Results whole;
+  private final Results results;
   private final DriverFrame constants;
   private int supersteps;
   private final Messages.Readings reading = new Messages.Readings();
@@ -58,10 +57,9 @@ public final class Driver implements AutoCloseable {
     this.skeleton = layout.skeleton();
     this.layout = layout;
     this.places = Places.of(layout);
-    this.results = new Object[graph.size()];
-    this.exchange = new Exchange(graph, results, recipe, executor, this::nextSuperstep);
-    this.whole = new Results(graph, exchange, results);
-    this.constants = DriverFrame.ofConstants(graph, whole::get);
+    this.exchange = new Exchange(graph, recipe, executor, this::nextSuperstep);
+    this.results = new Results(graph, exchange);
+    this.constants = DriverFrame.ofConstants(graph, results::get);
   }
 
   public void run() {
@@ -71,7 +69,7 @@ public final class Driver implements AutoCloseable {
       List<Superstep.Task> tasks = tasks(pass, errands);
       Solving solving = new Solving(pass, errands::concern, tasks);
       if (!tasks.isEmpty()) {
-        SentPass sent = new SentPass(plan, index, errands, tasks, exchange, whole);
+        SentPass sent = new SentPass(plan, index, errands, tasks, exchange, results);
         solving.stage = sent.hasReceipts() ? sent : null;
         sent.send(executor, solving.mergeable, solving);
       }
@@ -160,6 +158,9 @@ public final class Driver implements AutoCloseable {
     private final Object[][] summaries;
     private final Object[][][] outcomes;
 
+    /** Of the sinks that it collects. Nothing else sees them until the pass ends. */
+    private final Object[] partials;
+
     /** Null unless its tasks return receipts. */
     @Nullable SentPass stage;
 
@@ -171,9 +172,7 @@ public final class Driver implements AutoCloseable {
       summaries = new Object[pass.summarized().length][skeleton.size()];
       outcomes = pass.guesses().newOutcomes(skeleton);
       small = new SmallOutputs(tasks.size());
-      for (int id : pass.collected()) {
-        results[id] = graph.sink(id).start();
-      }
+      partials = IntStream.of(pass.collected()).mapToObj(id -> graph.sink(id).start()).toArray();
     }
 
     @Override
@@ -212,8 +211,8 @@ public final class Driver implements AutoCloseable {
         }
         pass.guesses().read(in, outcomes, piece);
       }
-      for (int id : pass.collected()) {
-        results[id] = graph.sink(id).absorb(requireNonNull(results[id]), in);
+      for (int at = 0; at < partials.length; at++) {
+        partials[at] = graph.sink(pass.collected()[at]).absorb(partials[at], in);
       }
       reading.add(in);
       if (stage != null) {
@@ -226,7 +225,9 @@ public final class Driver implements AutoCloseable {
         throw new IllegalStateException("task " + received.nextClearBit(0) + " has no result");
       }
       small.forEach(this::readOutput);
-      IntStream.of(pass.collected()).forEach(exchange::finish);
+      for (int at = 0; at < partials.length; at++) {
+        exchange.finish(pass.collected()[at], partials[at]);
+      }
       for (int at = 0; at < summaries.length; at++) {
         Homomorphism<Object, ?> scan = graph.scan(pass.summarized()[at]);
         for (int piece = 0; piece < skeleton.size(); piece++) {
@@ -244,7 +245,7 @@ public final class Driver implements AutoCloseable {
         findRanges(id, summaries[at]);
       }
       if (chunks.length == 0) {
-        pass.guesses().sinks().forEach(id -> results[id] = graph.sink(id).start());
+        pass.guesses().sinks().forEach(id -> exchange.finish(id, graph.sink(id).start()));
         return;
       }
       for (int piece = 0; !pass.guesses().isEmpty() && piece < skeleton.size(); piece++) {
@@ -252,7 +253,7 @@ public final class Driver implements AutoCloseable {
           pass.guesses().addIdle(skeleton, outcomes, piece, _ -> true);
         }
       }
-      pass.guesses().storeResults(skeleton, outcomes, results);
+      pass.guesses().storeResults(skeleton, outcomes, exchange::finish);
     }
   }
 }

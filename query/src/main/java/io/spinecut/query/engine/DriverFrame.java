@@ -3,13 +3,14 @@ package io.spinecut.query.engine;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Sink;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 
 /** A frame whose rows are groups, all of a sink's or one partition's, or a constant's one row. */
 final class DriverFrame extends TilelessFrame {
   private final IntFunction<Object> results;
-  private final long firstGroup;
+  private final LongSupplier firstGroup;
 
-  private DriverFrame(Graph graph, IntFunction<Object> results, int rows, long firstGroup) {
+  private DriverFrame(Graph graph, IntFunction<Object> results, int rows, LongSupplier firstGroup) {
     super(graph, rows);
     this.results = results;
     this.firstGroup = firstGroup;
@@ -17,11 +18,11 @@ final class DriverFrame extends TilelessFrame {
 
   /** The frame of one row. */
   static DriverFrame ofConstants(Graph graph, IntFunction<Object> results) {
-    return new DriverFrame(graph, results, 1, 0);
+    return new DriverFrame(graph, results, 1, () -> 0);
   }
 
   /** What a sink that doesn't read the document makes of other sinks' results. */
-  static Object collect(Graph graph, int id, IntFunction<Object> results, long firstGroup) {
+  static Object collect(Graph graph, int id, IntFunction<Object> results, LongSupplier firstGroup) {
     Sink<Object> sink = graph.sink(id);
     int rows = 1;
     if (sink.scope() == Operator.Scope.GROUPS) {
@@ -41,6 +42,6 @@ final class DriverFrame extends TilelessFrame {
 
   @Override
   public long firstGroup() {
-    return firstGroup;
+    return firstGroup.getAsLong();
   }
 }

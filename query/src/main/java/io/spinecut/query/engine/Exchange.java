@@ -65,7 +65,10 @@ final class Exchange implements AutoCloseable {
   }
 
   private final Graph graph;
-  private final @Nullable Object[] known;
+
+  /** The results that are finished. Of a sink that is spread, the groups that tasks returned. */
+  private final @Nullable Object[] finished;
+
   private final byte[] recipe;
   private final @Nullable ExchangeExecutor executor;
   private final IntSupplier nextSuperstep;
@@ -76,7 +79,7 @@ final class Exchange implements AutoCloseable {
   /** By sink. */
   private final Map<Integer, Spread> spreads = new HashMap<>();
 
-  /** Small tables that go along with spread ones. */
+  /** The driver's own tables that go along with spread ones, or are too large to send. */
   private final Map<Integer, Spread> unspread = new HashMap<>();
 
   private final Map<Integer, List<Spread>> answers = new HashMap<>();
@@ -85,32 +88,42 @@ final class Exchange implements AutoCloseable {
   private Duration patience = FIRST_PATIENCE;
   private boolean opened;
 
-  /** {@code known} is that of the {@link Results}. */
-  Exchange(
-      Graph graph,
-      @Nullable Object[] known,
-      byte[] recipe,
-      SuperstepExecutor executor,
-      IntSupplier nextSuperstep) {
+  Exchange(Graph graph, byte[] recipe, SuperstepExecutor executor, IntSupplier nextSuperstep) {
     this.graph = graph;
-    this.known = known;
+    this.finished = new Object[graph.size()];
     this.recipe = recipe;
     this.executor = executor instanceof ExchangeExecutor able ? able : null;
     this.nextSuperstep = nextSuperstep;
   }
 
-  boolean isUsed() {
-    return !all.isEmpty();
+  boolean isFinished(int sink) {
+    return finished[sink] != null;
+  }
+
+  /** What the driver has of a finished sink, which is all of it unless it is spread. */
+  Object returned(int sink) {
+    return requireNonNull(finished[sink]);
   }
 
   boolean isSpread(int sink) {
     return spreads.containsKey(sink);
   }
 
+  /** Of a finished sink, wherever its groups are. */
   boolean isTooLargeToSend(int sink) {
-    return spreads.get(sink) instanceof Spread spread
-        && !graph.sink(sink).isSmall()
-        && spread.footprint() > executor().settings().broadcastBytes();
+    if (executor == null || !(graph.operator(sink) instanceof Partitioned kind) || kind.isSmall()) {
+      return false;
+    }
+    long footprint =
+        spreads.get(sink) instanceof Spread spread
+            ? spread.footprint()
+            : ((GroupTable) returned(sink)).footprint();
+    return footprint > executor.settings().broadcastBytes();
+  }
+
+  /** Tasks are about to ask for a sink's keys. */
+  void expectQuestions(int sink) {
+    var _ = spreadOf(sink);
   }
 
   /** Whether tasks that collect these sinks may keep groups. */
@@ -167,10 +180,14 @@ final class Exchange implements AutoCloseable {
     }
   }
 
-  /** All the tasks that collect a sink have counted. */
-  void finish(int sink) {
+  /** All the tasks that collect a sink have counted, and together have returned this. */
+  void finish(int sink, Object result) {
+    if (isFinished(sink)) {
+      throw new IllegalStateException(graph.operator(sink).name() + " is collected twice");
+    }
+    finished[sink] = result;
     if (spreads.get(sink) instanceof Spread spread) {
-      spread.addRest((GroupTable) requireNonNull(known[sink]));
+      spread.addRest((GroupTable) result);
     }
   }
 
@@ -199,7 +216,7 @@ final class Exchange implements AutoCloseable {
     return partitionsBySource.computeIfAbsent(source, _ -> partitions(spreadsOf(parted)));
   }
 
-  /** Collects some sinks over a source's groups. Each is then known, or spread. */
+  /** Collects some sinks over a source's groups. Each is then finished. */
   void reduce(
       List<Integer> parted,
       int partitions,
@@ -208,8 +225,7 @@ final class Exchange implements AutoCloseable {
       Questioning questioning) {
     Object[] results = collect(parted, partitions, targets, work, questioning);
     for (int at = 0; at < results.length; at++) {
-      known[targets.get(at)] = results[at];
-      finish(targets.get(at));
+      finish(targets.get(at), results[at]);
     }
   }
 
@@ -320,7 +336,7 @@ final class Exchange implements AutoCloseable {
         sink,
         _ -> {
           Spread spread = spread(sink(sink), Spread.Stage.NONE);
-          spread.addRest((GroupTable) requireNonNull(known[sink]));
+          spread.addRest((GroupTable) returned(sink));
           return spread;
         });
   }
@@ -398,7 +414,7 @@ final class Exchange implements AutoCloseable {
   @Override
   public void close() {
     if (opened) {
-      executor().release(id, isUsed());
+      executor().release(id, !all.isEmpty());
     }
   }
 }

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -385,11 +386,11 @@ final class Guesses {
   }
 
   /** Stores the sinks' results for the whole document, by operator. */
-  void storeResults(Skeleton skeleton, Object[][][] parts, @Nullable Object[] results) {
+  void storeResults(Skeleton skeleton, Object[][][] parts, BiConsumer<Integer, Object> results) {
     Object[] totals =
         resolve(skeleton, parts, 0, new Object[scans.length][skeleton.size()], _ -> {});
     for (int at = 0; at < sinks.length; at++) {
-      results[sinks[at]] = totals[at] == NOTHING ? graph.sink(sinks[at]).start() : totals[at];
+      results.accept(sinks[at], totals[at] == NOTHING ? graph.sink(sinks[at]).start() : totals[at]);
     }
   }
 

@@ -122,9 +122,10 @@ public final class Plan {
   private void listPage(List<Output.Part> run, boolean alone) {
     Output.Part part = run.getFirst();
     long end = page.offset() + Math.min(page.limit(), Long.MAX_VALUE - page.offset());
-    if (!part.rows().scope().isSpread()) {
+    Operator.Scope scope = part.rows().scope();
+    if (scope == Operator.Scope.CONSTANT) {
       list(run, Math.clamp(end, 0, Integer.MAX_VALUE));
-    } else if (alone && part.order().isEmpty()) {
+    } else if (scope.isSpread() && alone && part.order().isEmpty()) {
       Operator<long[]> window = Scans.window(part.rows(), page.offset(), end);
       Listing listing = new Listing(onlyOn(window, part), page.limit());
       parts.add(new Listed(listing, Totals.count(part.rows()), page.offset()));
@@ -135,7 +136,7 @@ public final class Plan {
           "PAGE_TOO_FAR",
           "only the first "
               + Listing.MAX_ROWS
-              + " rows of a sorted or concatenated result can be"
+              + " rows of a sorted, grouped or concatenated result can be"
               + " listed; filter on the sort key to see later ones");
     }
   }

@@ -9,7 +9,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,30 +19,31 @@ import org.jspecify.annotations.Nullable;
  * it is first asked for: here, or by the workers if its groups are there.
  */
 final class Results {
+  /** Whether groups are numbered within their whole table, or within each partition. */
+  private enum Numbering {
+    WHOLE,
+    PARTITION
+  }
+
   private final Graph graph;
   private final Exchange exchange;
-
-  /** Of a sink that is spread, only the groups that tasks returned. */
-  private final @Nullable Object[] known;
-
   private final Map<Integer, Object> gathered = new HashMap<>();
   private final Map<Integer, Object> standIns = new HashMap<>();
 
-  /** By source. A group's number depends on this, so it is decided once. */
-  private final Map<Integer, Boolean> byPartition = new HashMap<>();
+  /** By source. Results know groups by their numbers, so the first to use them decides for all. */
+  private final Map<Integer, Numbering> numberings = new HashMap<>();
 
   private @Nullable GroupSources sources;
 
-  Results(Graph graph, Exchange exchange, @Nullable Object[] known) {
+  Results(Graph graph, Exchange exchange) {
     this.graph = graph;
     this.exchange = exchange;
-    this.known = known;
   }
 
   /** The whole result, or a stand-in for a table that is too large, and so is only looked in. */
   Object get(int id) {
     compute(id);
-    return exchange.isTooLargeToSend(id)
+    return exchange.isSpread(id) && exchange.isTooLargeToSend(id)
         ? standIns.computeIfAbsent(id, exchange::standIn)
         : whole(id);
   }
@@ -50,7 +52,9 @@ final class Results {
   List<Integer> remote(IntStream sinks) {
     List<Integer> all = sinks.boxed().toList();
     all.forEach(this::compute);
-    return all.stream().filter(exchange::isTooLargeToSend).toList();
+    List<Integer> remote = all.stream().filter(exchange::isTooLargeToSend).toList();
+    remote.forEach(exchange::expectQuestions);
+    return remote;
   }
 
   /** Tells so many tasks a result, or where their answers about it are. */
@@ -67,7 +71,7 @@ final class Results {
   private Object whole(int id) {
     compute(id);
     if (!exchange.isSpread(id)) {
-      return requireNonNull(known[id]);
+      return exchange.returned(id);
     }
     if (!gathered.containsKey(id)) {
       gathered.put(id, exchange.gather(id));
@@ -75,38 +79,59 @@ final class Results {
     return gathered.get(id);
   }
 
-  /** Afterwards the result is known, or spread. */
+  /** Afterwards the sink is finished. */
   private void compute(int id) {
-    if (known[id] != null) {
+    if (exchange.isFinished(id)) {
       return;
     }
     if (graph.isDocumentSink(id)) {
       throw new IllegalStateException(graph.operator(id).name() + " is read before its pass");
     }
-    GroupSources.Needs needs = exchange.isUsed() ? sources().of(id) : null;
-    if (needs != null && goesByPartition(needs)) {
+    if (GroupSources.sourceOf(graph, id) < 0) {
+      exchange.finish(id, DriverFrame.collect(graph, id, this::get, () -> 0));
+      return;
+    }
+    GroupSources.Needs needs = requireNonNull(sources().of(id));
+    // These may number the same groups, and may take this sink along.
+    needs.parted().stream().forEach(this::compute);
+    needs.whole().stream().forEach(this::compute);
+    if (exchange.isFinished(id)) {
+      return;
+    }
+    if (goesByPartition(needs)) {
+      numberBy(needs.source(), Numbering.PARTITION);
       reduce(id, needs.source());
     } else {
-      IntPredicate rows = needs == null ? _ -> false : needs.parted()::get;
-      known[id] = DriverFrame.collect(graph, id, it -> rows.test(it) ? whole(it) : get(it), 0);
+      collectHere(id, needs);
     }
   }
 
   private boolean goesByPartition(GroupSources.Needs needs) {
-    needs.parted().stream().forEach(this::compute);
-    return byPartition.computeIfAbsent(
-        needs.source(),
-        _ ->
-            needs.parted().stream()
-                .anyMatch(id -> exchange.isSpread(id) && !gathered.containsKey(id)));
+    return numberings.get(needs.source()) instanceof Numbering fixed
+        ? fixed == Numbering.PARTITION
+        : needs.parted().stream()
+            .anyMatch(id -> exchange.isSpread(id) && !gathered.containsKey(id));
+  }
+
+  /** A sink that asks for no group's number leaves later ones free to go by partition. */
+  private void collectHere(int id, GroupSources.Needs needs) {
+    LongSupplier firstGroup =
+        () -> {
+          numberBy(needs.source(), Numbering.WHOLE);
+          return 0;
+        };
+    IntFunction<Object> inputs = input -> needs.parted().get(input) ? whole(input) : get(input);
+    exchange.finish(id, DriverFrame.collect(graph, id, inputs, firstGroup));
+  }
+
+  private void numberBy(int source, Numbering numbering) {
+    if (numberings.computeIfAbsent(source, _ -> numbering) != numbering) {
+      throw new IllegalStateException("the same groups are numbered in two ways");
+    }
   }
 
   /** A round fetches every partition, so it takes along all sinks over them that it can. */
   private void reduce(int asked, int source) {
-    requireNonNull(sources().of(asked)).whole().stream().forEach(this::compute);
-    if (known[asked] != null) {
-      return;
-    }
     List<Integer> targets =
         sources().over(source).filter(id -> id == asked || isReady(id)).boxed().toList();
     BitSet parted = new BitSet();
@@ -132,10 +157,10 @@ final class Results {
 
   /** Whether a sink is still to be computed, and waits for no pass and for no other round. */
   private boolean isReady(int id) {
-    return known[id] == null
+    return !exchange.isFinished(id)
         && sources().sinksBelow(id).stream()
             .noneMatch(below ->
-                known[below] == null
+                !exchange.isFinished(below)
                     && (graph.isDocumentSink(below) || sources().of(below) != null));
   }
 

@@ -31,10 +31,14 @@ public final class Outboxes {
   /** The first groups, up to one in so many of those that may go, aren't worth hashing. */
   private static final int UNHASHED = 8;
 
+  /** Groups that take more than this each count as several of those that may go. */
+  private static final int USUAL_GROUP_BYTES = 200;
+
   /** What the tasks have made of one sink so far. */
   private static final class Seen {
     final KeySketch sketch = new KeySketch();
     final AtomicLong groups = new AtomicLong();
+    final AtomicLong footprint = new AtomicLong();
     volatile boolean many;
 
     /** How many groups the tasks have kept, and whether they are to make larger runs. */
@@ -120,7 +124,9 @@ public final class Outboxes {
       }
       Seen all = seen(id);
       boolean stays = ticket.again() || all.many || table.footprint() > 2 * ticket.runBytes();
-      if (!stays && all.groups.addAndGet(table.size()) <= ticket.inlineGroups() / UNHASHED) {
+      long made = all.groups.addAndGet(table.size());
+      long footprint = all.footprint.addAndGet(table.footprint());
+      if (!stays && weight(made, footprint) <= ticket.inlineGroups() / UNHASHED) {
         return partial;
       }
       GroupHashes hashes = groups.hashes(table, ticket.exchange());
@@ -129,7 +135,10 @@ public final class Outboxes {
         own.add(hashes);
         synchronized (all) {
           all.sketch.add(own);
-          stays = all.sketch.estimate() > ticket.inlineGroups();
+          long distinct = all.sketch.estimate();
+          stays =
+              weight(distinct, groups.mergedFootprint(footprint, made, distinct))
+                  > ticket.inlineGroups();
         }
       }
       if (!stays) {
@@ -171,6 +180,10 @@ public final class Outboxes {
         Receipt.writeAll(receipts.values(), out);
       }
     }
+  }
+
+  private static long weight(long groups, long footprint) {
+    return Math.max(groups, footprint / USUAL_GROUP_BYTES);
   }
 
   private Seen seen(int id) {

@@ -132,7 +132,7 @@ public final class Spread {
 
   /** About what they would take in one table. */
   public long footprint() {
-    return groups == 0 || kind.grows() ? footprint : estimate() * Math.ceilDiv(footprint, groups);
+    return kind.mergedFootprint(footprint, groups, estimate());
   }
 
   /** How many reducers its runs would keep busy. */

@@ -14,4 +14,9 @@ public interface TableKind {
   default boolean grows() {
     return false;
   }
+
+  /** About what tables take once they are merged, given all their bytes and groups. */
+  default long mergedFootprint(long footprint, long groups, long distinctGroups) {
+    return groups == 0 || grows() ? footprint : distinctGroups * Math.ceilDiv(footprint, groups);
+  }
 }

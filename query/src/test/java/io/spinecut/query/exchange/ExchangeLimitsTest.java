@@ -34,6 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ExchangeLimitsTest {
   private static final int KEYS = 30_000;
   private static final int KEY_BYTES = 12;
+  private static final int LONG_KEYS_BYTES = 2_000_000;
   private static final String DISTINCT = "count(distinct-values(/r/a/@k))";
   private static final long ANY = Long.MAX_VALUE / 4;
 
@@ -139,14 +140,59 @@ class ExchangeLimitsTest {
           """)
   void groupsThatLookKeysUpStayOnTheWorkers(String query, String answer) {
     var settings = new ExchangeSettings(100, 1 << 20, 400_000, 1_000, ANY, ANY);
-    AtomicLong received = new AtomicLong();
-    var executor = new LocalExecutor(DOCUMENT.chunks(), settings, Site.alone(100_000));
-    assertThat(scalar(query, new Metered(executor, received))).isEqualTo(answer);
-    assertThat(received).as("bytes to the driver").hasValueLessThan(4 * KEYS);
+    var executor = new Metered(new LocalExecutor(DOCUMENT.chunks(), settings, Site.alone(100_000)));
+    assertThat(scalar(query, executor)).isEqualTo(answer);
+    assertThat(executor.bytes).as("bytes to the driver").hasValueLessThan(4 * KEYS);
   }
 
-  /** Adds up the sizes of the outputs of tasks. */
-  private record Metered(LocalExecutor tasks, AtomicLong bytes) implements ExchangeExecutor {
+  @Test
+  void aLatePageOfGroupsIsLeftToAStoredResult() {
+    Query query = Query.parse("for $a in /r/a group by $k := $a/@k return $k");
+    var refusal =
+        catchThrowableOfType(
+            SpinecutException.class,
+            () -> query.run(DOCUMENT.manifest(), new Page(99_991, 10), limited(ANY, ANY)));
+    assertThat(refusal.code()).isEqualTo("PAGE_TOO_FAR");
+  }
+
+  @Test
+  void aFewLongKeysAreNotSentWhole() {
+    Metered executor = joinOnLongKeys(Integer.MAX_VALUE);
+    assertThat(executor.bytes).as("bytes to the driver").hasValueGreaterThan(LONG_KEYS_BYTES);
+    assertThat(executor.mostShared).hasValueLessThan(LONG_KEYS_BYTES / 10);
+  }
+
+  @Test
+  void aFewLongKeysStayOnTheWorkers() {
+    assertThat(joinOnLongKeys(1_000).bytes).hasValueLessThan(LONG_KEYS_BYTES / 4);
+  }
+
+  /** No task has many keys or a large table. */
+  private static Metered joinOnLongKeys(int inlineGroups) {
+    LocalDocument document =
+        LocalIngest.inMemory(
+            IntStream.range(0, LONG_KEYS_BYTES / 4_000)
+                .mapToObj(at -> "<x id='%04000d' ref='%04000d'/>".formatted(at, 2 * at))
+                .map(record -> record.replace("='", "='k"))
+                .collect(Collectors.joining("", "<r>", "</r>")),
+            IngestOptions.of(Format.XML).withChunkBytes(64 << 10));
+    var settings = new ExchangeSettings(inlineGroups, 1 << 20, 400_000, 1 << 20, ANY, ANY);
+    var executor = new Metered(new LocalExecutor(document.chunks(), settings, Site.alone(1 << 20)));
+    Query join = Query.parse("count(//x[@ref = //x/@id])");
+    Answer answer = join.run(document.manifest(), Page.FIRST, executor).answer();
+    assertThat(((Answer.Scalar) answer).value().text()).isEqualTo("250");
+    return executor;
+  }
+
+  /**
+   * Adds up the sizes of the outputs of tasks, and notes the most that a pass sends to them all.
+   */
+  private record Metered(LocalExecutor tasks, AtomicLong bytes, AtomicLong mostShared)
+      implements ExchangeExecutor {
+    Metered(LocalExecutor tasks) {
+      this(tasks, new AtomicLong(), new AtomicLong());
+    }
+
     private Receiver counting(Receiver receiver) {
       return (task, output) -> {
         bytes.addAndGet(output.length);
@@ -156,6 +202,7 @@ class ExchangeLimitsTest {
 
     @Override
     public void stream(Superstep superstep, Receiver receiver) {
+      mostShared.accumulateAndGet(superstep.shared().length, Math::max);
       tasks.stream(superstep, counting(receiver));
     }
 

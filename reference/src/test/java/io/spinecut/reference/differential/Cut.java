@@ -7,6 +7,7 @@ import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.Query;
 import io.spinecut.query.SerialExecutor;
 import io.spinecut.query.TaskRunner;
+import io.spinecut.query.exchange.ExchangeSettings;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
@@ -19,6 +20,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -98,6 +101,10 @@ final class Cut {
 
   FlakyWorkers flakyWorkers(long seed) {
     return new FlakyWorkers(document.chunks(), seed);
+  }
+
+  FlakyWorkers flakyWorkers(long seed, Function<RandomGenerator, ExchangeSettings> settings) {
+    return new FlakyWorkers(document.chunks(), seed, settings);
   }
 
   Outcome run(Query query, Page page, SuperstepExecutor executor) {

@@ -8,7 +8,6 @@ import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.synthetic.Notation;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,32 +15,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Every use of groups, on workers that lose them, against the evaluator. */
 final class ExchangeTest {
   private static final int SEEDS = 8;
-  private static final String FORUM = forum();
-  private static final Trial TRIAL = Trial.of(FORUM, Notation.XML, IntStream.of(700));
+  private static final Trial TRIAL = Trial.of(Forum.XML, Notation.XML, IntStream.of(700));
   private static final Cut CUT =
-      Cut.of(FORUM.getBytes(StandardCharsets.UTF_8), Notation.XML, 1_500);
-
-  private static String forum() {
-    SplittableRandom random = new SplittableRandom(7);
-    StringBuilder xml = new StringBuilder("<f>");
-    for (int thread = 0, id = 0; thread < 14; thread++) {
-      xml.append("<t id='t").append(thread).append("'>");
-      for (int post = random.nextInt(24); post >= 0; post--) {
-        int author = (int) (60 * Math.pow(random.nextDouble(), 2));
-        xml.append(
-            "<p id='%d' re='%d' by='%s' day='2024-01-0%d' n='%d' x='%s'/>"
-                .formatted(
-                    random.nextInt(20) == 0 ? id : ++id,
-                    random.nextInt(300),
-                    author % 3 == 0 ? "a long name, née " + author : "u" + author,
-                    1 + random.nextInt(6),
-                    random.nextInt(-3, 9),
-                    "1.00" + random.nextLong(Long.MAX_VALUE) + "1"));
-      }
-      xml.append("</t>");
-    }
-    return xml.append("</f>").toString();
-  }
+      Cut.of(Forum.XML.getBytes(StandardCharsets.UTF_8), Notation.XML, 1_500);
 
   @ParameterizedTest
   @ValueSource(
@@ -82,6 +58,12 @@ final class ExchangeTest {
             + " return [$n, median($x), quantile($x, 0.2)]",
         "for $p in //p group by $a := $p/@by let $x := sum($p/@x), $n := count($p) group by $n"
             + " return [$n, count($x[. > avg($x)])]",
+        "for $p in //p group by $a := $p/@by where count($p) > 1"
+            + " return [$a, $p[1]/@day, max($p/xs:date(@day))]",
+        "(for $p in //p group by $a := $p/@by order by $p[1]/@day"
+            + " return [$a, count($p[@n = max($p/@n)])])[position() <= 10]",
+        "for $p in //p group by $a := $p/@by order by count($p[@n = max($p/@n)]) descending"
+            + " return string($p[1]/@day)[. < '2024-01-03']",
         "for $p in //p group by $a := $p/@by return 6 idiv (count($p) - 2) + xs:integer($a)",
       })
   void givesTheEvaluatorsAnswer(String text) {

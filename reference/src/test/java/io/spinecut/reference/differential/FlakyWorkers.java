@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 
 /**
  * Three workers on the calling thread that exchange groups in tiny portions. They run some tasks
@@ -38,16 +39,14 @@ final class FlakyWorkers implements ExchangeExecutor {
   int partitionTasks;
 
   FlakyWorkers(List<? extends Chunk> chunks, long seed) {
+    this(chunks, seed, FlakyWorkers::tiny);
+  }
+
+  FlakyWorkers(
+      List<? extends Chunk> chunks, long seed, Function<RandomGenerator, ExchangeSettings> draw) {
     this.chunks = chunks;
     this.random = new SplittableRandom(seed);
-    this.settings =
-        new ExchangeSettings(
-            random.nextInt(4),
-            random.nextBoolean() ? 64 : 1 << 20,
-            16L << random.nextInt(5),
-            random.nextBoolean() ? 0 : 1 << 20,
-            ExchangeSettings.MAX_GROUPS,
-            ExchangeSettings.MAX_KEY_BYTES);
+    this.settings = draw.apply(random);
     Path folder = Path.of(System.getProperty("java.io.tmpdir"));
     long memoryBytes = random.nextInt(8) == 0 ? 200 : 1 << 20;
     for (int worker = 0; worker < WORKERS; worker++) {
@@ -56,6 +55,28 @@ final class FlakyWorkers implements ExchangeExecutor {
           new TaskRunner(
               NoShelf.OPENER, new Site(String.valueOf(worker), stores.getLast(), this::fetch)));
     }
+  }
+
+  /** Nearly every table stays on the workers. */
+  static ExchangeSettings tiny(RandomGenerator random) {
+    return new ExchangeSettings(
+        random.nextInt(4),
+        random.nextBoolean() ? 64 : 1 << 20,
+        16L << random.nextInt(5),
+        random.nextBoolean() ? 0 : 1 << 20,
+        ExchangeSettings.MAX_GROUPS,
+        ExchangeSettings.MAX_KEY_BYTES);
+  }
+
+  /** Of one query's tables, some stay on the workers and some go to the driver. */
+  static ExchangeSettings mixed(RandomGenerator random) {
+    return new ExchangeSettings(
+        4 << random.nextInt(7),
+        128L << random.nextInt(6),
+        256L << random.nextInt(4),
+        16L << 2 * random.nextInt(7),
+        ExchangeSettings.MAX_GROUPS,
+        ExchangeSettings.MAX_KEY_BYTES);
   }
 
   private CompletableFuture<byte[]> fetch(String holder, byte[] request, Duration patience) {
