@@ -95,6 +95,16 @@ public final class Request {
     return this;
   }
 
+  /** The same method, target, headers and bytes, to which more can be added. */
+  Request copy() {
+    Request copy = new Request(method);
+    copy.target.replace(0, copy.target.length(), target());
+    copy.separator = separator;
+    copy.headers.putAll(headers);
+    copy.bytes = bytes;
+    return copy;
+  }
+
   String target() {
     return target.toString();
   }

@@ -184,9 +184,17 @@ public final class SpinecutClient {
     return new ResumingStream(() -> download(request));
   }
 
-  /** Removes every version. It isn't repeated, since that could remove one stored meanwhile. */
+  /** Removes every version. It never removes one that is stored after it has returned or thrown. */
   public void remove(String document) {
-    transport.call(new Request("DELETE", "documents", document).once());
+    change(new Request("DELETE", "documents", document));
+  }
+
+  /**
+   * Sends a request that takes a ticket: a removal, a retention, a drain or a revocation. It takes
+   * effect once however often it is sent, and a late copy undoes nothing that came after it.
+   */
+  public JsonObject change(Request request) {
+    return new TicketedCall(transport, request, patience).run();
   }
 
   public ClusterStatus status() {

@@ -74,20 +74,6 @@ class TransportTest {
   }
 
   @Test
-  void sendsARemovalOnceThoughItsReplyIsLost() throws IOException {
-    try (var server =
-        new FakeCoordinator((_, _) -> {
-          throw new InterruptedException("closes the connection");
-        })) {
-      var client = new SpinecutClient(ClientSettings.of(List.of(server.url()), "token"));
-      assertThatExceptionOfType(ApiException.class)
-          .isThrownBy(() -> client.remove("d"))
-          .matches(e -> e.code().equals("UNREACHABLE"));
-      assertThat(server.requests).hasSize(1);
-    }
-  }
-
-  @Test
   void reportsARefusedTokenOnARemoval() throws IOException {
     try (var server = new FakeCoordinator((_, _) -> error(401, "TOKEN_INVALID", false))) {
       var client = new SpinecutClient(ClientSettings.of(List.of(server.url()), "token"));

@@ -31,7 +31,7 @@ final class DrainCommand extends ClientCommand {
   protected void run() throws IOException, InterruptedException {
     SpinecutClient client = client();
     Request request = new Request(undo ? "DELETE" : "PUT", "admin", "workers", worker, "drain");
-    String state = client.call(undo ? request : request.json(Map.of())).text("state");
+    String state = client.change(undo ? request : request.json(Map.of())).text("state");
     while (wait && !undo && !state.equals("drained")) {
       Thread.sleep(1_000);
       state =

@@ -19,6 +19,6 @@ final class ForgetCommand extends ClientCommand {
 
   @Override
   protected void run() throws IOException {
-    client().call(new Request("DELETE", "admin", "nodes", node));
+    client().change(new Request("DELETE", "admin", "nodes", node));
   }
 }

@@ -24,6 +24,6 @@ final class KeepCommand extends ClientCommand {
   @Override
   protected void run() throws IOException {
     Request request = new Request("PUT", "documents", document, "retention");
-    client().call(request.json(Map.of("keepVersions", versions)));
+    client().change(request.json(Map.of("keepVersions", versions)));
   }
 }

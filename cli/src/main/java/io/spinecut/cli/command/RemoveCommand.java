@@ -25,7 +25,7 @@ final class RemoveCommand extends ClientCommand {
     if (version == null) {
       client().remove(document);
     } else {
-      client().call(new Request("DELETE", "documents", document).parameter("version", version));
+      client().change(new Request("DELETE", "documents", document).parameter("version", version));
     }
   }
 }

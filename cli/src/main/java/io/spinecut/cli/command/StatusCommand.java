@@ -33,11 +33,14 @@ final class StatusCommand extends ClientCommand {
     JsonObject chunks = status.json().object("chunks");
     terminal.println(status.summary());
     terminal.println(
-        "catalog: %d of %d voters up, leader %s"
+        "catalog: %d of %d voters up, leader %s%s"
             .formatted(
                 catalog.count("votersUp"),
                 catalog.count("voters"),
-                status.leader().orElse("none")));
+                status.leader().orElse("none"),
+                catalog.has("upgraded") && !catalog.flag("upgraded")
+                    ? "; it keeps an earlier format until every voter runs this release"
+                    : ""));
     terminal.println(
         "%s in %s: %d short of copies, %d out of reach%s%s\n"
             .formatted(

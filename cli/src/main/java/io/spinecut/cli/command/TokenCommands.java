@@ -69,7 +69,7 @@ final class TokenCommands extends Documented {
 
     @Override
     protected void run() throws IOException {
-      client().call(new Request("DELETE", "admin", "tokens", id));
+      client().change(new Request("DELETE", "admin", "tokens", id));
     }
   }
 }

@@ -11,16 +11,15 @@ import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.state.MemberStates;
+import io.spinecut.cluster.catalog.state.Refusals;
+import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.security.Tokens;
-import io.spinecut.cluster.storage.Health;
 import io.spinecut.tree.error.SpinecutException;
-import io.spinecut.tree.error.SpinecutException.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
@@ -31,13 +30,16 @@ public final class AdminRoutes {
   private final Catalog catalog;
   private final CatalogView view;
   private final CatalogAdmin voters;
+  private final Tickets tickets;
   private final Path scratch;
 
   /** A backup passes through {@code scratch}, so that a broken one is never sent. */
-  public AdminRoutes(Catalog catalog, CatalogView view, CatalogAdmin voters, Path scratch) {
+  public AdminRoutes(
+      Catalog catalog, CatalogView view, CatalogAdmin voters, Tickets tickets, Path scratch) {
     this.catalog = catalog;
     this.view = view;
     this.voters = voters;
+    this.tickets = tickets;
     this.scratch = scratch;
   }
 
@@ -65,7 +67,9 @@ public final class AdminRoutes {
     String user = Requests.name("a user's name", Requests.text(body, "user"));
     Role role = Role.parse(Requests.text(body, "role"));
     String secret = Tokens.generate();
-    Token token = catalog.addToken(user, Token.Role.valueOf(role.name()), Tokens.hash(secret));
+    Token token =
+        tickets.carryOut(
+            context, it -> it.addToken(user, Token.Role.valueOf(role.name()), Tokens.hash(secret)));
     Guard.audit(context, "token", describe(token));
     Json.reply(context, 201, describe(token).put("token", secret));
   }
@@ -81,15 +85,10 @@ public final class AdminRoutes {
 
   private void revokeToken(Context context) {
     String id = id(context);
-    List<Token> admins =
-        catalog.tokens().stream()
-            .filter(token -> !token.getRevoked() && token.getRole() == Token.Role.ADMIN)
-            .toList();
-    if (admins.size() == 1 && admins.getFirst().getId().equals(id)) {
-      throw new SpinecutException(
-          Kind.CONFLICT, "LAST_ADMIN_TOKEN", "this is the last admin token; create another first");
+    if (!view.isGuarded()) {
+      TokenTable.checkNotLastAdmin(catalog.tokens(), id);
     }
-    catalog.revokeToken(id);
+    tickets.run(context, it -> it.revokeToken(id));
     view.refresh();
     Json.reply(context, 200, Json.object().put("id", id).put("revoked", true));
   }
@@ -99,8 +98,11 @@ public final class AdminRoutes {
     if (worker.getRole() != Member.Role.WORKER) {
       throw SpinecutException.invalid("NOT_A_WORKER", "only a worker can be drained");
     }
-    Member.State state = draining ? Member.State.DRAINING : Member.State.ACTIVE;
-    catalog.setMemberState(worker.getId(), worker.getDiskId(), state);
+    tickets.run(
+        context,
+        draining
+            ? it -> it.setMemberState(worker.getId(), worker.getDiskId(), Member.State.DRAINING)
+            : it -> it.undoDrain(worker.getId(), worker.getDiskId()));
     view.refresh();
     Json.reply(
         context,
@@ -109,16 +111,13 @@ public final class AdminRoutes {
   }
 
   private void forget(Context context) {
-    Member member = member(context);
-    boolean retired = MemberStates.isDraining(member) || MemberStates.isDead(member);
-    if (member.getRole() == Member.Role.WORKER
-        && (!retired || Health.of(view, _ -> true).disksInUse().contains(member.getDiskId()))) {
-      throw new SpinecutException(
-          Kind.CONFLICT, "WORKER_IN_USE", "drain the worker first, and wait until it is drained");
+    String id = id(context);
+    if (!view.isGuarded()) {
+      MemberStates.checkRetired(member(context), view.placements());
     }
-    catalog.removeMember(member.getId());
+    tickets.run(context, it -> it.removeMember(id));
     view.refresh();
-    Json.reply(context, 200, Json.object().put("id", member.getId()).put("removed", true));
+    Json.reply(context, 200, Json.object().put("id", id).put("removed", true));
   }
 
   private void replaceVoter(Context context) throws IOException {
@@ -146,9 +145,7 @@ public final class AdminRoutes {
   private Member member(Context context) {
     String id = id(context);
     view.refresh();
-    return view.member(id)
-        .orElseThrow(
-            () -> new SpinecutException(Kind.NOT_FOUND, "NO_SUCH_MEMBER", "no node '" + id + "'"));
+    return view.member(id).orElseThrow(() -> Refusals.noSuchMember(id));
   }
 
   private static String id(Context context) {

@@ -24,10 +24,12 @@ public final class DocumentRoutes {
 
   private final Catalog catalog;
   private final Manifests manifests;
+  private final Tickets tickets;
 
-  public DocumentRoutes(Catalog catalog, Manifests manifests) {
+  public DocumentRoutes(Catalog catalog, Manifests manifests, Tickets tickets) {
     this.catalog = catalog;
     this.manifests = manifests;
+    this.tickets = tickets;
   }
 
   public void addTo(Routes routes) {
@@ -85,15 +87,17 @@ public final class DocumentRoutes {
   }
 
   private void remove(Context context) {
-    Requests.allowOnly(context, "version");
+    Requests.allowOnly(context, "version", Tickets.PARAMETER);
     OptionalLong version = Requests.version(context);
     ObjectNode body = Json.object().put("document", name(context)).put("removed", true);
     ArrayNode versions = body.putArray("versions");
     if (version.isPresent()) {
-      catalog.removeVersion(name(context), version.getAsLong());
+      tickets.run(context, it -> it.removeVersion(name(context), version.getAsLong()));
       versions.add(version.getAsLong());
     } else {
-      catalog.removeDocument(name(context)).forEach(each -> versions.add(each.getNumber()));
+      tickets
+          .carryOut(context, it -> it.removeDocument(name(context)))
+          .forEach(each -> versions.add(each.getNumber()));
     }
     Guard.audit(context, "versions", versions);
     Json.reply(context, 200, body);
@@ -104,7 +108,7 @@ public final class DocumentRoutes {
         Requests.number(Requests.body(context, "keepVersions"), "keepVersions", 0, 1_000_000)
             .orElseThrow(
                 () -> SpinecutException.invalid("BAD_REQUEST", "'keepVersions' is missing"));
-    catalog.setRetention(name(context), (int) keep);
+    tickets.run(context, it -> it.setRetention(name(context), (int) keep));
     Guard.audit(context, "keepVersions", keep);
     Json.reply(
         context, 200, Json.object().put("document", name(context)).put("keepVersions", keep));

@@ -2,6 +2,8 @@ package io.spinecut.cluster.api;
 
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
+import io.spinecut.cluster.catalog.state.Refusals;
+import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.security.AuditLog;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.tree.error.SpinecutException;
@@ -10,20 +12,46 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a route's handler if the caller's token and role allow it, and audits the request. */
 public final class Guard {
   private static final String AUDIT_FIELDS = "spinecut.audit";
   private static final String BEARER = "Bearer ";
 
+  /** These are wanted most when the catalog is away, and neither show nor change a document. */
+  private static final Set<String> SERVED_OUT_OF_TOUCH =
+      Set.of("/v1/status", "/metrics", "/v1/explain");
+
   private final Function<String, Optional<Caller>> callers;
+  private final Function<String, Optional<Caller>> lastKnownCallers;
   private final AuditLog log;
 
   /** {@code callers} gives the holder of a live token. */
   public Guard(Function<String, Optional<Caller>> callers, AuditLog log) {
+    this(callers, callers, log);
+  }
+
+  /** {@code lastKnownCallers} does so without the catalog, and so may miss a revocation. */
+  public Guard(
+      Function<String, Optional<Caller>> callers,
+      Function<String, Optional<Caller>> lastKnownCallers,
+      AuditLog log) {
     this.callers = callers;
+    this.lastKnownCallers = lastKnownCallers;
     this.log = log;
+  }
+
+  static String tokenId(Context context) {
+    return TokenTable.id(TokenTable.hash(secret(context)));
+  }
+
+  /** When the request's first byte was read. */
+  static long arrivedNanos(Context context) {
+    return ServletContextRequest.getServletContextRequest(context.req()).getBeginNanoTime();
   }
 
   /** Adds a field to the request's line in the audit log. */
@@ -35,11 +63,11 @@ public final class Guard {
   }
 
   void serve(Routes.Route route, Context context) {
-    Caller caller = authenticate(context);
-    Map<String, Object> fields = new LinkedHashMap<>();
-    fields.put("user", caller.user());
-    fields.put("from", context.req().getRemoteAddr());
-    fields.put("request", route.method().name() + " " + context.path());
+    Caller caller =
+        (SERVED_OUT_OF_TOUCH.contains(route.path()) ? lastKnownCallers : callers)
+            .apply(secret(context))
+            .orElseThrow(Refusals::tokenInvalid);
+    Map<String, Object> fields = describe(context, caller);
     int plainFields = fields.size();
     context.attribute(AUDIT_FIELDS, fields);
     String refusal = null;
@@ -56,24 +84,47 @@ public final class Guard {
     boolean changes = !route.method().equals(HandlerType.GET);
     boolean takesData = route.path().endsWith("/content") || route.path().endsWith("/backup");
     if (changes || takesData || fields.size() > plainFields) {
-      fields.put("status", context.statusCode());
-      if (refusal != null) {
-        fields.put("error", refusal);
-      }
-      log.record(fields);
+      record(fields, context, refusal);
     }
   }
 
-  private Caller authenticate(Context context) {
+  /** Refuses a request that matches no route, which is audited like any other of its method. */
+  void refuse(Exception failure, Context context) {
+    String refusal = ErrorReplies.send(failure, context).code();
+    if (context.method().equals(HandlerType.GET)) {
+      return;
+    }
+    try {
+      lastKnownCallers
+          .apply(secret(context))
+          .ifPresent(caller -> record(describe(context, caller), context, refusal));
+    } catch (SpinecutException noKnownToken) {
+      // Strangers are left out of the log.
+    }
+  }
+
+  private static Map<String, Object> describe(Context context, Caller caller) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("user", caller.user());
+    fields.put("from", context.req().getRemoteAddr());
+    fields.put("request", context.method().name() + " " + context.path());
+    return fields;
+  }
+
+  private void record(Map<String, Object> fields, Context context, @Nullable String refusal) {
+    fields.put("status", context.statusCode());
+    if (refusal != null) {
+      fields.put("error", refusal);
+    }
+    log.record(fields);
+  }
+
+  private static String secret(Context context) {
     String header = context.header("Authorization");
     if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
       throw new SpinecutException(
           Kind.UNAUTHENTICATED, "TOKEN_MISSING", "send 'Authorization: Bearer TOKEN'");
     }
-    return callers
-        .apply(header.substring(BEARER.length()).strip())
-        .orElseThrow(() ->
-            new SpinecutException(
-                Kind.UNAUTHENTICATED, "TOKEN_INVALID", "the token is unknown or revoked"));
+    return header.substring(BEARER.length()).strip();
   }
 }

@@ -63,7 +63,7 @@ public final class QueryRoutes {
 
   public void addTo(Routes routes) {
     routes.add(HandlerType.PUT, "/v1/queries/{id}", Role.READ, this::submit);
-    routes.add(HandlerType.GET, "/v1/queries/{id}", Role.READ, this::get);
+    routes.add(HandlerType.GET, "/v1/queries/{id}", Role.READ, auditingErrors(catalog, this::get));
     routes.add(HandlerType.DELETE, "/v1/queries/{id}", Role.READ, this::cancel);
     routes.add(HandlerType.GET, "/v1/queries", Role.READ, this::history);
     routes.add(HandlerType.POST, "/v1/explain", Role.READ, (context, _) -> explain(context));
@@ -152,10 +152,29 @@ public final class QueryRoutes {
   private static void reply(Context context, QueryState state) {
     boolean done = state instanceof QueryState.Done;
     if (done) {
-      Guard.audit(context, "document", state.entry().getDocument());
-      Guard.audit(context, "version", state.entry().getVersion().getNumber());
+      audit(context, state.entry());
     }
     Json.reply(context, done ? 200 : 202, QueryJson.of(state));
+  }
+
+  static void audit(Context context, QueryEntry fetched) {
+    Guard.audit(context, "document", fetched.getDocument());
+    Guard.audit(context, "version", fetched.getVersion().getNumber());
+  }
+
+  /** An error that the data causes is an answer too, and may quote the document. */
+  static Routes.Handler auditingErrors(Catalog catalog, Routes.Handler fetch) {
+    return (context, caller) -> {
+      String id = id(context);
+      try {
+        fetch.handle(context, caller);
+      } catch (SpinecutException e) {
+        if (e.kind() == SpinecutException.Kind.INVALID) {
+          catalog.query(caller.user(), id).ifPresent(entry -> audit(context, entry));
+        }
+        throw e;
+      }
+    };
   }
 
   /** The ledger keeps UTF-8, and an adopting coordinator must run the very same text. */

@@ -73,10 +73,10 @@ final class Requests {
   }
 
   /** For a request that would do harm if a misspelt parameter were taken for an absent one. */
-  static void allowOnly(Context context, String parameter) {
+  static void allowOnly(Context context, String... allowed) {
     for (String name : parameters(context).getNames()) {
-      if (!name.equals(parameter)) {
-        throw bad("unknown parameter '" + name + "'; expected " + parameter);
+      if (!List.of(allowed).contains(name)) {
+        throw bad("unknown parameter '" + name + "'; expected " + String.join(", ", allowed));
       }
     }
   }

@@ -42,9 +42,17 @@ public final class ResultRoutes {
   }
 
   public void addTo(Routes routes) {
-    routes.add(HandlerType.GET, "/v1/queries/{id}/result", Role.READ, this::describe);
+    routes.add(
+        HandlerType.GET,
+        "/v1/queries/{id}/result",
+        Role.READ,
+        QueryRoutes.auditingErrors(catalog, this::describe));
     routes.add(HandlerType.DELETE, "/v1/queries/{id}/result", Role.READ, this::release);
-    routes.add(HandlerType.GET, "/v1/queries/{id}/rows", Role.READ, this::download);
+    routes.add(
+        HandlerType.GET,
+        "/v1/queries/{id}/rows",
+        Role.READ,
+        QueryRoutes.auditingErrors(catalog, this::download));
   }
 
   private void describe(Context context, Caller caller) {
@@ -90,8 +98,7 @@ public final class ResultRoutes {
     StoredResult result = rows.result();
     QueryEntry entry = rows.state().entry();
     long left = Math.max(0, result.table().rows() - offset);
-    Guard.audit(context, "document", entry.getDocument());
-    Guard.audit(context, "version", entry.getVersion().getNumber());
+    QueryRoutes.audit(context, entry);
     TableFormat format = formatting.apply(result.table());
     context
         .header("Content-Disposition", "attachment")

@@ -75,7 +75,8 @@ public final class StatusRoutes {
     body.putObject("catalog")
         .put("leader", status.leader())
         .put("voters", status.voters().size())
-        .put("votersUp", status.votersUp());
+        .put("votersUp", status.votersUp())
+        .put("upgraded", view.isGuarded());
     body.putObject("chunks")
         .put("total", status.storage().chunks())
         .put("underReplicated", status.storage().underReplicated())

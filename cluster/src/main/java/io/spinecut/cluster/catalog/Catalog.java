@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Changes;
 import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.GroupChange;
+import io.spinecut.cluster.catalog.proto.Mandate;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Proposal;
@@ -29,13 +30,28 @@ import java.util.OptionalLong;
  */
 public interface Catalog extends AutoCloseable {
   /**
+   * This catalog for the changes that one request of a user asks for: removals, retention, drains
+   * and tokens. From format 3 each is refused if the token is revoked by then ({@code
+   * TOKEN_INVALID}), or if its document, version or member has changed since the mandate's revision
+   * ({@code REQUEST_OVERTAKEN}). Only a retired worker is forgotten ({@code WORKER_IN_USE}). The
+   * same change under the same ticket gets the first one's result, on any coordinator.
+   */
+  Catalog under(Mandate mandate);
+
+  /**
    * Adds or updates a member. It becomes active, except that a draining one stays draining. With a
    * new disk id, the copies on its former disk stop counting.
    */
   Member register(Member member);
 
-  /** Sets a member's state, unless it has come back with another disk ({@code DISK_CHANGED}). */
+  /**
+   * Sets a member's state, unless it has come back with another disk ({@code DISK_CHANGED}). From
+   * format 3 a draining one stays draining, and any other state sets its health.
+   */
   Member setMemberState(String id, long diskId, Member.State state);
+
+  /** Lets a draining member take copies again. Refuses as {@link #setMemberState} does. */
+  Member undoDrain(String id, long diskId);
 
   /** Forgets a member. Copies on its disk stop counting. */
   void removeMember(String id);
@@ -53,7 +69,7 @@ public interface Catalog extends AutoCloseable {
    *
    * <p>If this user has used the key for this document, the result is that upload instead: an open
    * one with its attempt raised, or one that has committed, with its version. A key whose upload
-   * was aborted starts afresh.
+   * was aborted starts afresh, and one whose version a user removed gets {@code UPLOAD_CLOSED}.
    *
    * @param key the idempotency key, or empty
    * @param ifMatch the number that the latest version must have, now and at the commit ({@code
@@ -90,9 +106,9 @@ public interface Catalog extends AutoCloseable {
    * Makes an open upload the document's next version; repeating it returns the same version.
    *
    * <p>Every group must name the present disks of live workers on {@link Conventions#COPIES}
-   * machines ({@code PLACEMENT_STALE}, retryable; the upload stays open). An upload cannot commit
-   * after its lease, an abort or the document's removal ({@code UPLOAD_CLOSED}), nor from an
-   * earlier attempt ({@code UPLOAD_SUPERSEDED}).
+   * machines, none of them draining ({@code PLACEMENT_STALE}, retryable; the upload stays open). An
+   * upload cannot commit after its lease, an abort or the document's removal ({@code
+   * UPLOAD_CLOSED}), nor from an earlier attempt ({@code UPLOAD_SUPERSEDED}).
    *
    * @param info an opaque description of up to 64 KiB, returned with the version
    */
@@ -196,7 +212,7 @@ public interface Catalog extends AutoCloseable {
    */
   Token addToken(String user, Token.Role role, String hash);
 
-  /** Revokes for good. Refuses with {@code NO_SUCH_TOKEN}. */
+  /** Revokes for good. Refuses with {@code NO_SUCH_TOKEN} or {@code LAST_ADMIN_TOKEN}. */
   Token revokeToken(String tokenId);
 
   List<Token> tokens();

@@ -5,6 +5,7 @@ import io.spinecut.cluster.catalog.proto.Changes;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.GroupChange;
+import io.spinecut.cluster.catalog.proto.Mandate;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Proposal;
@@ -17,6 +18,7 @@ import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.Limits;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
+import io.spinecut.cluster.security.Tokens;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Turns each call of {@link Catalog} into a command, and its result back into a value. */
 final class CatalogClient implements Catalog {
@@ -40,10 +43,21 @@ final class CatalogClient implements Catalog {
 
   private final Transport transport;
   private final RandomGenerator random;
+  private final @Nullable Mandate mandate;
 
   CatalogClient(Transport transport, RandomGenerator random) {
+    this(transport, random, null);
+  }
+
+  private CatalogClient(Transport transport, RandomGenerator random, @Nullable Mandate mandate) {
     this.transport = transport;
     this.random = random;
+    this.mandate = mandate;
+  }
+
+  @Override
+  public Catalog under(Mandate mandate) {
+    return new CatalogClient(transport, random, mandate);
   }
 
   @Override
@@ -54,7 +68,13 @@ final class CatalogClient implements Catalog {
   @Override
   public Member setMemberState(String id, long diskId, Member.State state) {
     var change = Command.SetMemberState.newBuilder().setId(id).setDiskId(diskId).setState(state);
-    return send(once().setSetMemberState(change)).getMembers(0);
+    return send(once().setSetMemberState(change.setObserved(true))).getMembers(0);
+  }
+
+  @Override
+  public Member undoDrain(String id, long diskId) {
+    var change = Command.SetMemberState.newBuilder().setId(id).setDiskId(diskId);
+    return send(once().setSetMemberState(change.setState(Member.State.ACTIVE))).getMembers(0);
   }
 
   @Override
@@ -310,16 +330,27 @@ final class CatalogClient implements Catalog {
     return Command.newBuilder().setRequestId(newId());
   }
 
-  private synchronized String newId() {
+  private String newId() {
     byte[] bytes = new byte[16];
-    random.nextBytes(bytes);
+    synchronized (random) {
+      random.nextBytes(bytes);
+    }
     return HexFormat.of().formatHex(bytes);
   }
 
   private Result send(Command.Builder builder) {
+    if (mandate != null) {
+      builder.setMandate(mandate).clearRequestId();
+      builder.setRequestId(mandate.getTicket().isEmpty() ? newId() : digest(builder.build()));
+    }
     Command command = builder.build();
     Limits.check(command);
     return Refusals.orThrow(transport.send(command));
+  }
+
+  /** A ticket that is used again for another change must not get the first one's result. */
+  private static String digest(Command command) {
+    return Tokens.hash(HexFormat.of().formatHex(command.toByteArray()));
   }
 
   private static Command.Progress.Builder attempt(String uploadId, int attempt) {

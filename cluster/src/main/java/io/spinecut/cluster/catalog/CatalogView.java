@@ -5,8 +5,10 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +21,12 @@ import java.util.concurrent.locks.ReentrantLock;
  * costs no round trip and takes no lock. It owns no thread.
  */
 public final class CatalogView {
+  /** A point in the catalog's history. */
+  public record Position(long epoch, long revision) {}
+
+  /** A copy that is older than this may lack a revocation that every other coordinator has. */
+  private static final Duration STALE_AFTER = Duration.ofMillis(600);
+
   private record Copy(
       long epoch,
       long revision,
@@ -60,6 +68,10 @@ public final class CatalogView {
   private final FreshTokens freshTokens;
   private final ReentrantLock refreshing = new ReentrantLock();
   private volatile Copy copy = Copy.EMPTY;
+  private volatile int format;
+
+  /** When the last {@link #follow} began that succeeded. */
+  private volatile long followedNanos = System.nanoTime() - STALE_AFTER.toNanos();
 
   public CatalogView(Catalog catalog) {
     this.catalog = catalog;
@@ -82,10 +94,38 @@ public final class CatalogView {
         }
       } while (changes.getMore());
       copy = next;
+      format = changes.getFormat();
       return next.epoch != before.epoch || next.revision != before.revision;
     } finally {
       refreshing.unlock();
     }
+  }
+
+  /**
+   * Refreshes, for the one caller that keeps the view current. After a gap it first goes through
+   * the log, since the leader that it last knew may have been deposed meanwhile and not know it.
+   */
+  public void follow() {
+    long begun = System.nanoTime();
+    if (isStale()) {
+      var _ = freshTokens.read();
+    }
+    refresh();
+    followedNanos = begun;
+  }
+
+  private boolean isStale() {
+    return System.nanoTime() - followedNanos >= STALE_AFTER.toNanos();
+  }
+
+  /** Whether the catalog has reached {@link Conventions#GUARDED_FORMAT}. */
+  public boolean isGuarded() {
+    return format >= Conventions.GUARDED_FORMAT;
+  }
+
+  public Position position() {
+    Copy now = copy;
+    return new Position(now.epoch, now.revision);
   }
 
   /** Rises whenever anything in the view changes. */
@@ -146,7 +186,19 @@ public final class CatalogView {
       refresh();
     }
     return Optional.ofNullable(copy.tokens.get(id))
-        .or(() -> freshTokens.read().stream().filter(token -> token.getId().equals(id)).findAny())
+        .or(() -> lookUp(id))
         .filter(token -> TokenTable.admits(token, secret));
+  }
+
+  /** The same, but a view that has not been {@linkplain #follow followed} of late asks the log. */
+  public Optional<Token> authenticateCurrently(String secret) {
+    return isStale()
+        ? lookUp(TokenTable.id(TokenTable.hash(secret)))
+            .filter(token -> TokenTable.admits(token, secret))
+        : authenticate(secret);
+  }
+
+  private Optional<Token> lookUp(String id) {
+    return freshTokens.read().stream().filter(token -> token.getId().equals(id)).findAny();
   }
 }

@@ -3,6 +3,7 @@ package io.spinecut.cluster.node;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.api.AdminRoutes;
 import io.spinecut.cluster.api.ApiServer;
+import io.spinecut.cluster.api.Arrivals;
 import io.spinecut.cluster.api.DocumentRoutes;
 import io.spinecut.cluster.api.Guard;
 import io.spinecut.cluster.api.Metrics;
@@ -11,10 +12,12 @@ import io.spinecut.cluster.api.ResultRoutes;
 import io.spinecut.cluster.api.Routes;
 import io.spinecut.cluster.api.StatusRoutes;
 import io.spinecut.cluster.api.SubtreeRoute;
+import io.spinecut.cluster.api.Tickets;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.exchange.Exchanger;
 import io.spinecut.cluster.queries.Evaluator;
@@ -112,9 +115,13 @@ final class Coordinator {
     new QueryRoutes(queries, results, catalog, storage.manifests(), leads).addTo(routes);
     // So far, the only PUT is that of a query.
     routes.wrap(HandlerType.PUT, storage::aheadOfUploads);
-    new DocumentRoutes(catalog, storage.manifests()).addTo(routes);
+    Arrivals arrivals = new Arrivals(view::position, System::nanoTime);
+    parts.add(new Chore("arrivals", Arrivals.TICK, Arrivals.TICK, arrivals::tick));
+    Tickets tickets = new Tickets(catalog, view, arrivals);
+    tickets.addTo(routes);
+    new DocumentRoutes(catalog, storage.manifests(), tickets).addTo(routes);
     new StatusRoutes(view, voters, monitor::heartbeat, queries, metrics).addTo(routes);
-    new AdminRoutes(catalog, view, voters, config.dir()).addTo(routes);
+    new AdminRoutes(catalog, view, voters, tickets, config.dir()).addTo(routes);
     storage.addRoutes(routes);
     new SubtreeRoute(storage.exports(), queries, stored).addTo(routes);
 
@@ -126,7 +133,10 @@ final class Coordinator {
           parts.add(
               new ApiServer(
                   new ApiServer.Listener(config.apiHost(), config.apiPort(), key),
-                  new Guard(this::caller, audit),
+                  new Guard(
+                      secret -> caller(view.authenticateCurrently(secret)),
+                      secret -> caller(view.authenticate(secret)),
+                      audit),
                   routes,
                   () -> System.nanoTime() - refreshedNanos < OUT_OF_TOUCH.toNanos()));
     } finally {
@@ -150,18 +160,15 @@ final class Coordinator {
   }
 
   private void refresh() {
-    view.refresh();
+    view.follow();
     refreshedNanos = System.nanoTime();
   }
 
-  private Optional<Caller> caller(String secret) {
-    Optional<Caller> caller =
-        view.authenticate(secret)
-            .map(token -> new Caller(token.getUser(), Role.valueOf(token.getRole().name())));
-    if (caller.isEmpty() && !view.hasTokens()) {
+  private Optional<Caller> caller(Optional<Token> live) {
+    if (live.isEmpty() && !view.hasTokens()) {
       throw SpinecutException.unavailable("NOT_READY", "the catalog has no token yet");
     }
-    return caller;
+    return live.map(token -> new Caller(token.getUser(), Role.valueOf(token.getRole().name())));
   }
 
   private String address(String worker) {

@@ -7,6 +7,7 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.VoterAddresses;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.scheduler.Dispatcher;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
@@ -118,15 +119,15 @@ final class Monitor {
    */
   void review() {
     List<Member> workers = workers();
-    if (workers.stream().allMatch(worker -> worker.getState() == stateOf(worker))
+    if (workers.stream().allMatch(worker -> MemberStates.health(worker) == healthOf(worker))
         || workers.stream().allMatch(worker -> heartbeat(worker).isEmpty())
         || !catalog.acquireLease("worker-states", node, LEASE)) {
       return;
     }
     view.refresh();
     for (Member worker : workers()) {
-      Member.State state = stateOf(worker);
-      if (state != worker.getState()) {
+      Member.State state = healthOf(worker);
+      if (state != MemberStates.health(worker)) {
         catalog.setMemberState(worker.getId(), worker.getDiskId(), state);
         LOG.atInfo()
             .addKeyValue("worker", worker.getId())
@@ -140,16 +141,19 @@ final class Monitor {
     return view.members().stream().filter(each -> each.getRole() == Member.Role.WORKER).toList();
   }
 
-  private Member.State stateOf(Member worker) {
+  private Member.State healthOf(Member worker) {
     Watch watch = watches.get(worker.getId());
-    if (watch == null || !watch.isOf(worker) || worker.getState() == Member.State.DRAINING) {
-      return worker.getState();
+    Member.State recorded = MemberStates.health(worker);
+    // A catalog of an earlier format would put the health in place of the drain.
+    boolean unrecordable = MemberStates.isDraining(worker) && !view.isGuarded();
+    if (watch == null || !watch.isOf(worker) || unrecordable) {
+      return recorded;
     }
     Heartbeat last = watch.last;
     if (last != null) {
       return last.getFreeBytes() > 0 ? Member.State.ACTIVE : Member.State.FULL;
     }
-    return watch.failingNanos > DEAD_AFTER.toNanos() ? Member.State.DEAD : worker.getState();
+    return watch.failingNanos > DEAD_AFTER.toNanos() ? Member.State.DEAD : recorded;
   }
 
   /** One member at one address with one disk. */

@@ -148,7 +148,7 @@ final class Evaluation {
   }
 
   private QueryOutcome evaluate(Evaluator.Opened opened) {
-    QueryOutcome.Builder built = QueryOutcome.newBuilder();
+    QueryOutcome.Builder built = QueryOutcome.newBuilder().setEngine(Outcomes.ENGINE);
     try {
       Query.Result result =
           method.get(page, each -> opened.run(query, each, new OwnPin()), outcome::isDone);

@@ -2,6 +2,7 @@ package io.spinecut.cluster.queries;
 
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
@@ -65,14 +66,17 @@ final class Leases implements AutoCloseable {
   }
 
   private void renew(Execution execution) {
+    Version reading = execution.entry.getVersion();
     try {
       if (execution.key.laterPage() != null) {
-        catalog.hold(execution.entry.getVersion(), LEASE);
+        catalog.hold(reading, LEASE);
         return;
       }
       QueryEntry entry = catalog.pin(execution.entry, PIN_LEASE);
       if (entry.getState() != QueryEntry.State.RUNNING) {
         executions.end(execution, () -> Outcomes.shown(entry));
+      } else if (!entry.getVersion().getUploadId().equals(reading.getUploadId())) {
+        holdOldFiles(reading);
       }
     } catch (SpinecutException e) {
       if (!e.retryable()) {
@@ -80,6 +84,17 @@ final class Leases implements AutoCloseable {
       }
     } finally {
       execution.renewedNanos = System.nanoTime();
+    }
+  }
+
+  /** The pin has moved on to converted files, and an attempt that loses these runs again there. */
+  private void holdOldFiles(Version reading) {
+    try {
+      catalog.hold(reading, LEASE);
+    } catch (SpinecutException e) {
+      if (e.kind() != SpinecutException.Kind.NOT_FOUND) {
+        throw e;
+      }
     }
   }
 

@@ -16,6 +16,9 @@ import io.spinecut.tree.error.SpinecutException.Kind;
 
 /** Writes and reads the parts of a ledger entry that the catalog treats as opaque. */
 final class Outcomes {
+  /** Raise this in any release in which a query can have another answer, even by a fix. */
+  static final int ENGINE = 1;
+
   private Outcomes() {}
 
   static ByteString options(int limit, Parameters parameters) {
@@ -28,6 +31,18 @@ final class Outcomes {
 
   static boolean isTable(QueryOutcome outcome) {
     return outcome.getType().equals("table");
+  }
+
+  /** Refuses to compute more rows of a table that this engine may not agree with. */
+  static void checkSameEngine(QueryState.Done done) {
+    if (done.outcome().getEngine() != ENGINE) {
+      throw new SpinecutException(
+          Kind.EXPIRED,
+          "QUERY_EXPIRED",
+          "query '%s' was answered by another release, whose other rows were not stored;"
+                  .formatted(done.entry().getId())
+              + " ask again under a new ID");
+    }
   }
 
   static Page firstPage(QueryEntry entry) {

@@ -66,19 +66,27 @@ public final class ResultService {
     if (found != null) {
       return new Rows(done, found);
     }
+    if (done.outcome().getEngine() != Outcomes.ENGINE && results.hopeFor(name)) {
+      throw outOfReach("another release made it");
+    }
+    Outcomes.checkSameEngine(done);
     QueryState state;
     try {
       state = queries.store(entry, storing(whole), wait);
     } catch (SpinecutException e) {
       if (e.kind() == SpinecutException.Kind.NOT_FOUND && results.hopeFor(name)) {
-        throw SpinecutException.unavailable(
-            "RESULT_UNAVAILABLE", "a part of the result is out of reach, and its version is gone");
+        throw outOfReach("its version is gone");
       }
       throw e;
     }
     return state instanceof QueryState.Done
         ? new Rows(state, results.find(name).orElseThrow(StoredResults::deletedMeanwhile))
         : new Rows(state, null);
+  }
+
+  private static SpinecutException outOfReach(String whyNotComputed) {
+    return SpinecutException.unavailable(
+        "RESULT_UNAVAILABLE", "a part of the result is out of reach, and " + whyNotComputed);
   }
 
   /**
@@ -92,6 +100,9 @@ public final class ResultService {
         || !Outcomes.isTable(done.outcome())
         || page.equals(Outcomes.firstPage(entry))) {
       return state;
+    }
+    if (done.outcome().getEngine() != Outcomes.ENGINE) {
+      return storedPage(done, page, wait);
     }
     ResultName name = ResultName.of(entry, page.whole());
     Paging paging = pagings.get(name, _ -> new Paging());

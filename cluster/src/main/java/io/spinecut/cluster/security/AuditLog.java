@@ -1,12 +1,15 @@
 package io.spinecut.cluster.security;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.LocalDate;
@@ -14,29 +17,63 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Who did what on this coordinator: one JSON object a line, and one file a day (UTC). */
+/**
+ * Who did what on this coordinator: one JSON object a line, and one file a day (UTC). One thread
+ * has the file, so a disk that hangs holds up no request for long.
+ */
 public final class AuditLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
+  /** How long a request waits for its line, which is therefore written before the reply. */
+  private static final Duration PATIENCE = Duration.ofMillis(500);
+
+  /** The lines that can wait for a slow disk. */
+  private static final int BACKLOG_BYTES = 8 << 20;
+
   private final Path dir;
   private final InstantSource clock;
+  private final ExecutorService writer =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("audit").factory());
+  private final Semaphore room = new Semaphore(BACKLOG_BYTES);
+  private final AtomicLong failures = new AtomicLong();
+
+  /** Set from a wait in vain until the writer gets on. Meanwhile nobody waits. */
+  private volatile boolean stalled;
+
   private @Nullable LocalDate day;
   private @Nullable OutputStream out;
-  private long failures;
 
   public AuditLog(Path dir, InstantSource clock) {
     this.dir = dir;
     this.clock = clock;
   }
 
-  /** A line that can't be written is counted and logged; it doesn't fail the request. */
-  public synchronized void record(Map<String, Object> fields) {
+  /** A line that can't be written, or finds no room to wait, is counted. It fails no request. */
+  public void record(Map<String, Object> fields) {
     Instant now = clock.instant();
+    byte[] line = line(now, fields);
+    if (!room.tryAcquire(line.length) || !perform(() -> write(now, line))) {
+      failures.incrementAndGet();
+    }
+  }
+
+  public long failures() {
+    return failures.get();
+  }
+
+  private static byte[] line(Instant now, Map<String, Object> fields) {
     Map<String, Object> event = new LinkedHashMap<>();
     event.put("time", now.toString());
     event.putAll(fields);
@@ -44,20 +81,46 @@ public final class AuditLog implements AutoCloseable {
       byte[] json = MAPPER.writeValueAsBytes(event);
       byte[] line = Arrays.copyOf(json, json.length + 1);
       line[json.length] = '\n';
-      file(LocalDate.ofInstant(now, ZoneOffset.UTC)).write(line);
-    } catch (IOException e) {
-      failures++;
-      LOG.error("cannot write the audit log in {}: {}", dir, e.toString());
+      return line;
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
-  public synchronized long failures() {
-    return failures;
+  /** Gives the writer some work, and waits a while for it. Returns false if the log is closed. */
+  private boolean perform(Runnable work) {
+    CountDownLatch done = new CountDownLatch(1);
+    try {
+      writer.execute(() -> {
+        work.run();
+        stalled = false;
+        done.countDown();
+      });
+      if (!stalled && !done.await(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
+        stalled = true;
+      }
+    } catch (RejectedExecutionException closed) {
+      return false;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return true;
+  }
+
+  private void write(Instant time, byte[] line) {
+    try {
+      file(LocalDate.ofInstant(time, ZoneOffset.UTC)).write(line);
+    } catch (IOException e) {
+      failures.incrementAndGet();
+      LOG.error("cannot write the audit log in {}: {}", dir, e.toString());
+    } finally {
+      room.release(line.length);
+    }
   }
 
   private OutputStream file(LocalDate today) throws IOException {
     if (out == null || !today.equals(day)) {
-      close();
+      closeFile();
       Files.createDirectories(
           dir, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
       out = new FileOutputStream(dir.resolve(today + ".jsonl").toFile(), true);
@@ -66,8 +129,7 @@ public final class AuditLog implements AutoCloseable {
     return out;
   }
 
-  @Override
-  public synchronized void close() {
+  private void closeFile() {
     try {
       if (out != null) {
         out.close();
@@ -76,5 +138,11 @@ public final class AuditLog implements AutoCloseable {
       LOG.error("cannot close the audit log in {}: {}", dir, e.toString());
     }
     out = null;
+  }
+
+  @Override
+  public void close() {
+    var _ = perform(this::closeFile);
+    writer.shutdown();
   }
 }

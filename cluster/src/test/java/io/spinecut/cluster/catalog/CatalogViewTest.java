@@ -81,6 +81,19 @@ class CatalogViewTest {
   }
 
   @Test
+  void aViewThatHasNotBeenFollowedTrustsNoTokenThatItKnows() {
+    String secret = Tokens.generate();
+    Token token = catalog.addToken(USER, Token.Role.READ, Tokens.hash(secret));
+    CatalogView lagging = new CatalogView(withStaleFeed(new AtomicInteger()));
+    lagging.refresh();
+    assertThat(lagging.authenticateCurrently(secret)).contains(token);
+    catalog.revokeToken(token.getId());
+    lagging.refresh();
+    assertThat(lagging.authenticate(secret)).contains(token);
+    assertThat(lagging.authenticateCurrently(secret)).isEmpty();
+  }
+
+  @Test
   void unknownSecretsShareTheirLogEntries() {
     AtomicInteger entries = new AtomicInteger();
     CatalogView lagging = new CatalogView(withStaleFeed(entries));

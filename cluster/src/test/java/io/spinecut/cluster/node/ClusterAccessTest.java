@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.spinecut.cluster.api.Routes;
 import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.RemoteCatalog;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.security.ClusterSecrets;
@@ -192,6 +194,10 @@ class ClusterAccessTest {
     eve.query("seen", "audited", text).expect(200);
     eve.get("/v1/documents/audited/content");
     eve.get("/v1/admin/tokens").expect(403);
+    admin.ingest("words", "<r w='confidential'/>");
+    eve.query("failed", "words", "sum(//@w)").expect(400);
+    eve.get("/v1/queries/failed").expect(400);
+    eve.get("/v1/queries/failed/rows").expect(400);
     eve.delete("/v1/documents/audited").expect(200);
 
     List<JsonNode> events = new ArrayList<>();
@@ -210,6 +216,9 @@ class ClusterAccessTest {
             "PUT /v1/queries/seen 200",
             "GET /v1/documents/audited/content 200",
             "GET /v1/admin/tokens 403",
+            "PUT /v1/queries/failed 400",
+            "GET /v1/queries/failed 400",
+            "GET /v1/queries/failed/rows 400",
             "DELETE /v1/documents/audited 200");
     assertThat(events.get(1).path("query").asText()).isEqualTo(text);
     try (Stream<Path> files = Files.walk(cluster.dir.resolve("c1"))) {
@@ -339,6 +348,44 @@ class ClusterAccessTest {
     admin.delete("/v1/admin/nodes/w5").expect(200);
     assertThat(cluster.state("c1", "w5")).isEmpty();
     assertThat(admin.get("/v1/admin/backup").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aDrainedWorkerThatIsStoppedIsTakenForDead() {
+    cluster.start("w6", Map.of());
+    await(() -> cluster.state("c1", "w6").equals("up"));
+    admin.put("/v1/admin/workers/w6/drain", Map.of()).expect(200);
+    await(() -> cluster.state("c1", "w6").equals("drained"));
+    cluster.stop("w6");
+    NodeConfig c1 = cluster.config("c1", Map.of());
+    try (Channels channels = new Channels(NodeIdentity.load(c1.secrets()));
+        Catalog catalog = RemoteCatalog.connect(channels, c1.catalogAddresses())) {
+      var view = new CatalogView(catalog);
+      await(() -> view.refresh() && MemberStates.isDead(view.member("w6").orElseThrow()));
+    }
+    assertThat(cluster.state("c1", "w6")).isEqualTo("drained");
+    admin.delete("/v1/admin/nodes/w6").expect(200);
+  }
+
+  @Test
+  void aChangeUnderATicketIsMadeOnceAndNotAfterALaterOne() {
+    ApiUser elsewhere = cluster.admin("q1");
+    admin.ingest("ticketed", "<r/>");
+    String givenUp = "/v1/documents/ticketed?ticket=" + ticket();
+    admin.ingest("ticketed", "<r/>");
+    assertThat(elsewhere.delete(givenUp).refusal(409)).isEqualTo("REQUEST_OVERTAKEN");
+
+    String repeated = "/v1/documents/ticketed?ticket=" + ticket();
+    JsonNode first = admin.delete(repeated).expect(200);
+    admin.ingest("ticketed", "<r/>");
+    assertThat(elsewhere.delete(repeated).expect(200)).isEqualTo(first);
+    assertThat(admin.delete("/v1/documents/ticketed?ticket=7").refusal(400))
+        .isEqualTo("BAD_REQUEST");
+    assertThat(admin.get("/v1/documents/ticketed").expect(200).path("versions")).hasToString("[3]");
+  }
+
+  private String ticket() {
+    return admin.get("/v1/ticket").expect(200).path("ticket").asText();
   }
 
   @Test

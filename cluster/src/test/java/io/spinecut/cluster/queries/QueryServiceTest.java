@@ -27,6 +27,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -127,6 +128,56 @@ class QueryServiceTest {
     meanwhile = this::convertAndPause;
 
     assertRetryable(() -> queries.page(recorded(), new Page(5, 5), WAIT));
+  }
+
+  @Test
+  void aRetryLeavesFilesThatARestoredCatalogOnlyThinksAreThere() {
+    pinElsewhere(TEXT);
+    Version converted = catalog.convert(version.getUploadId(), placement(), ByteString.EMPTY);
+    pinElsewhere(TEXT);
+
+    assertThat(recorded().getVersion()).isEqualTo(converted);
+    assertThat(catalog.placement(version.getUploadId())).as("an attempt may read them").isPresent();
+    pause(Duration.ofMinutes(1));
+    assertThat(catalog.placement(version.getUploadId())).isEmpty();
+  }
+
+  @Test
+  void anAttemptThatRunsOnHoldsTheOldFilesItself() {
+    meanwhile =
+        () -> {
+          catalog.convert(version.getUploadId(), placement(), ByteString.EMPTY);
+          // The first renewal has ended when the second pins.
+          for (int pins = recorded().getPins() + 2; recorded().getPins() < pins; ) {
+            LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+          }
+          pause(Leases.LEASE.minusSeconds(1));
+          if (catalog.placement(version.getUploadId()).isPresent()) {
+            answerElsewhere();
+          }
+        };
+
+    assertAnswered(submit(TEXT));
+  }
+
+  @Test
+  void noMoreRowsAreComputedForATableThatAnotherEngineBegan() {
+    pinElsewhere(TEXT);
+    QueryOutcome older = QueryOutcome.newBuilder().setType("table").setRows(30).build();
+    catalog.record(USER, "q", Outcomes.encode(older), Leases.KEEP_ANSWER);
+    var stored =
+        new StoredResults(
+            catalog,
+            new CatalogView(catalog),
+            address -> {
+              throw new AssertionError("nothing is stored at " + address);
+            });
+    var results = new ResultService(queries, stored);
+
+    assertThat(results.page(USER, "q", new Page(0, 10), WAIT))
+        .isEqualTo(new QueryState.Done(recorded(), older));
+    assertRefused("QUERY_EXPIRED", () -> results.page(USER, "q", new Page(10, 10), WAIT));
+    assertRefused("QUERY_EXPIRED", () -> results.rows(USER, "q", true, WAIT));
   }
 
   @Test

@@ -232,16 +232,18 @@ final class Replica implements AutoCloseable {
   }
 
   /**
-   * On the leader: moves the catalog to this release's format, once every voter has said that it
-   * reads it. Until then the voters may be upgraded one by one, or go back.
+   * On the leader: moves the catalog to the newest format that every voter has said that it reads.
+   * Until then the voters may be upgraded one by one, or go back.
    */
   void raiseFormat() {
-    if (applier.ask(CatalogState::format).orElse(CatalogState.FORMAT) < CatalogState.FORMAT
-        && applier.rollback().isEmpty()
-        && division.getRaftConf().getAllPeers().stream()
+    int common =
+        division.getRaftConf().getAllPeers().stream()
             .map(peer -> peer.getId().toString())
-            .allMatch(id -> id.equals(gate.id()) || formatOf(id) >= CatalogState.FORMAT)) {
-      submit(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT).build()).join();
+            .filter(id -> !id.equals(gate.id()))
+            .mapToInt(this::formatOf)
+            .reduce(CatalogState.FORMAT, Math::min);
+    if (applier.ask(CatalogState::format).orElse(common) < common && applier.rollback().isEmpty()) {
+      submit(Command.newBuilder().setRaiseFormat(common).build()).join();
     }
   }
 

@@ -22,9 +22,10 @@ import java.util.Optional;
 public final class CatalogState {
   /**
    * The newest format that this release reads. Format 2 adds the {@link History}, and answers that
-   * come with their pin.
+   * come with their pin. Format 3 adds {@link Mandates}, and the other rules that ask {@link
+   * Timeline#isGuarded}.
    */
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   /** How long a request's result is kept for its repeats. Clients give up far sooner. */
   private static final long REQUEST_MILLIS = 3_600_000;
@@ -41,6 +42,7 @@ public final class CatalogState {
   private final Uploads uploads;
   private final Ledger ledger;
   private final TokenTable tokens;
+  private final Mandates mandates;
   private final Table<Result> requests;
 
   public CatalogState(Store store) {
@@ -54,6 +56,7 @@ public final class CatalogState {
     uploads = new Uploads(store, timeline, placements, documents, uploadRecords);
     ledger = new Ledger(store, timeline, documents);
     tokens = new TokenTable(store, timeline, feed);
+    mandates = new Mandates(timeline, members, placements, documents, tokens);
     requests = new Table<>(store, "request", Result.parser());
   }
 
@@ -205,6 +208,9 @@ public final class CatalogState {
 
   private Result attempt(Command command) {
     try {
+      if (timeline.isGuarded()) {
+        mandates.check(command);
+      }
       Result.Builder result = Result.newBuilder();
       execute(command, result);
       return result.build();
@@ -267,6 +273,9 @@ public final class CatalogState {
   private Changes changes(Command.Since since) {
     Changes.Builder page =
         Changes.newBuilder().setEpoch(timeline.epoch()).setRevision(timeline.revision());
+    if (timeline.isGuarded()) {
+      page.setFormat(timeline.format());
+    }
     int[] bytes = {0};
     feed.after(
         since.getEpoch() == timeline.epoch() ? since.getRevision() : 0,

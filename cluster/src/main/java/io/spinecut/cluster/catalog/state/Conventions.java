@@ -18,6 +18,9 @@ public final class Conventions {
   /** The document of the uploads that own the files of results. No user can give this name. */
   public static final String RESULTS = "(results)";
 
+  /** The catalog's format from which it checks mandates, and a draining worker can be dead. */
+  public static final int GUARDED_FORMAT = 3;
+
   private Conventions() {}
 
   /** The upload ID under which an upload's files are stored once they are converted. */

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Command;
@@ -11,7 +12,6 @@ import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Documents and their versions. A version is the later life of an upload: {@code COMMITTED}, then
@@ -25,6 +25,9 @@ final class Documents {
   /** Queries that started before their pin may be reading the files that a conversion retires. */
   private static final long RETIRED_MILLIS = 10_000;
 
+  /** Time for an attempt that still reads a converted version's old files to hold them itself. */
+  private static final long HANDOVER_MILLIS = 30_000;
+
   private final Timeline timeline;
   private final Placements placements;
   private final Table<Upload> uploads;
@@ -32,6 +35,9 @@ final class Documents {
 
   /** The upload ID of each version that is not removed, by document and number. */
   private final Table<StringValue> versions;
+
+  /** The versions that a user removed, as retention's are not, by document and number. */
+  private final Table<Empty> withdrawn;
 
   /** When each hold ends, by upload ID and holder. */
   private final Table<Int64Value> holds;
@@ -42,6 +48,7 @@ final class Documents {
     this.uploads = uploads;
     documents = new Table<>(store, "document", Document.parser());
     versions = new Table<>(store, "version", StringValue.parser());
+    withdrawn = new Table<>(store, "withdrawn", Empty.parser());
     holds = new Table<>(store, "hold", Int64Value.parser());
   }
 
@@ -55,6 +62,16 @@ final class Documents {
   /** The number of the latest version, or 0. */
   long latestNumber(String name) {
     return document(name).getLatest().getNumber();
+  }
+
+  long changedRevision(String name) {
+    return document(name).getChangedRevision();
+  }
+
+  /** Whether it is gone for another reason than that retention has put later ones in its place. */
+  boolean isWithdrawn(Version version) {
+    return latestNumber(version.getDocument()) < version.getNumber()
+        || withdrawn.get(version.getDocument(), Table.ordered(version.getNumber())).isPresent();
   }
 
   List<Version> versions(String name) {
@@ -91,9 +108,15 @@ final class Documents {
 
   /** Makes an upload the next version of its document. */
   Version add(Upload upload, Placement placement, ByteString info) {
-    Document document = document(upload.getDocument());
+    Document.Builder document = changed(document(upload.getDocument()));
+    if (timeline.isGuarded() && !document.hasLatest()) {
+      // A retention ends with its document, however the last version went.
+      document.clearKeepVersions();
+    }
     // Numbers given after a backup are unknown to its restore, which therefore starts far above.
-    long number = Math.max(document.getLastNumber(), timeline.epoch() / 1000) + 1;
+    // A document can get more than a version a second, but not one a millisecond.
+    long floor = timeline.isGuarded() ? timeline.epoch() : timeline.epoch() / 1000;
+    long number = Math.max(document.getLastNumber(), floor) + 1;
     Version version =
         Version.newBuilder()
             .setDocument(upload.getDocument())
@@ -102,13 +125,14 @@ final class Documents {
             .setInfo(info)
             .setUser(upload.getUser())
             .setCommittedAt(timeline.wallMillis())
+            .setCommittedRevision(document.getChangedRevision())
             .build();
     placements.put(placement);
     uploads.put(
         upload.toBuilder().setState(Upload.State.COMMITTED).setVersion(version).build(),
         upload.getId());
     versions.put(StringValue.of(upload.getId()), upload.getDocument(), Table.ordered(number));
-    trim(document.toBuilder().setLastNumber(number));
+    trim(document.setLastNumber(number));
     return current(version);
   }
 
@@ -141,25 +165,36 @@ final class Documents {
     return current(version);
   }
 
-  /** The version with the files that it had or, if those are deleted, with its converted ones. */
+  /**
+   * The version with its converted files if it has any, or else with those that it had. After a
+   * restore the old ones may be gone, whatever their upload's state says.
+   */
   Optional<Version> withFiles(Version version) {
-    return Stream.of(version.getUploadId(), Conventions.converted(version.getUploadId()))
-        .filter(this::hasFiles)
-        .findFirst()
-        .map(id -> version(StringValue.of(id)));
+    List<String> oldestFirst =
+        List.of(version.getUploadId(), Conventions.converted(version.getUploadId()));
+    return (timeline.isGuarded() ? oldestFirst.reversed() : oldestFirst)
+        .stream().filter(this::hasFiles).findFirst().map(id -> version(StringValue.of(id)));
+  }
+
+  /** Ends a hold on files that their holder has left for converted ones. */
+  void handOver(String uploadId, String holder) {
+    if (holds.get(uploadId, holder).isPresent()) {
+      hold(uploadId, ANYONE, HANDOVER_MILLIS);
+      release(uploadId, holder);
+    }
   }
 
   /** Removes every version, and the retention setting with them. */
   List<Version> removeAll(String name) {
     List<Version> removed = versions.values(name).stream().map(this::version).toList();
-    removed.forEach(this::unlist);
-    trim(document(name).toBuilder().clearKeepVersions());
+    removed.forEach(this::withdraw);
+    trim(changed(document(name)).clearKeepVersions());
     return removed;
   }
 
   Version remove(String name, long number) {
     Version version = resolve(name, number);
-    unlist(version);
+    withdraw(version);
     trim(document(name).toBuilder());
     return version;
   }
@@ -168,8 +203,7 @@ final class Documents {
     if (retention.getKeepVersions() < 0) {
       throw SpinecutException.invalid("BAD_RETENTION", "Keep 1 or more versions, or 0 for all.");
     }
-    trim(
-        existing(retention.getDocument()).toBuilder().setKeepVersions(retention.getKeepVersions()));
+    trim(changed(existing(retention.getDocument())).setKeepVersions(retention.getKeepVersions()));
   }
 
   private boolean hasFiles(String uploadId) {
@@ -213,6 +247,20 @@ final class Documents {
       document.setLatest(version(live.getLast()));
     }
     documents.put(document.build(), document.getName());
+  }
+
+  /** Notes a change that overtakes every request made before it. */
+  private Document.Builder changed(Document document) {
+    Document.Builder next = document.toBuilder();
+    return timeline.isGuarded() ? next.setChangedRevision(timeline.nextRevision()) : next;
+  }
+
+  private void withdraw(Version version) {
+    if (timeline.isGuarded()) {
+      withdrawn.put(
+          Empty.getDefaultInstance(), version.getDocument(), Table.ordered(version.getNumber()));
+    }
+    unlist(version);
   }
 
   private void unlist(Version version) {

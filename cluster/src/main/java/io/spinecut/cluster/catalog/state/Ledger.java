@@ -74,6 +74,9 @@ final class Ledger {
     if (version.isEmpty()) {
       return expire(entry);
     }
+    if (!version.get().getUploadId().equals(entry.getVersion().getUploadId())) {
+      documents.handOver(entry.getVersion().getUploadId(), holder(entry));
+    }
     documents.hold(version.get().getUploadId(), holder(entry), pin.getLeaseMillis());
     return save(
         withExpiry(entry, UNANSWERED_MILLIS + pin.getLeaseMillis())

@@ -1,6 +1,8 @@
 package io.spinecut.cluster.catalog.state;
 
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import java.util.List;
 
 /**
  * Tells apart the two things that a member's record says: the operator's wish that it be drained,
@@ -20,5 +22,18 @@ public final class MemberStates {
   /** Whether it is active, full or dead, be it draining or not. */
   public static Member.State health(Member member) {
     return isDraining(member) ? member.getHealthWhileDraining() : member.getState();
+  }
+
+  /** Refuses with {@code WORKER_IN_USE} a worker that takes copies, or holds one of these. */
+  public static void checkRetired(Member member, List<Placement> placements) {
+    boolean holdsCopies =
+        placements.stream()
+            .flatMap(placement -> placement.getGroupsList().stream())
+            .anyMatch(group -> group.getDisksList().contains(member.getDiskId()));
+    if (member.getRole() == Member.Role.WORKER
+        && (holdsCopies || !(isDraining(member) || isDead(member)))) {
+      throw Refusals.conflict(
+          "WORKER_IN_USE", "drain the worker first, and wait until it is drained");
+    }
   }
 }

@@ -29,6 +29,10 @@ final class Members {
     return members.get(id);
   }
 
+  Member existing(String id) {
+    return get(id).orElseThrow(() -> Refusals.noSuchMember(id));
+  }
+
   List<Member> list() {
     return members.values();
   }
@@ -48,20 +52,45 @@ final class Members {
     if (member.getRole() == Member.Role.WORKER) {
       diskOwners.put(StringValue.of(member.getId()), Long.toHexString(member.getDiskId()));
     }
-    boolean draining = former.isPresent() && former.get().getState() == Member.State.DRAINING;
-    return save(member, draining ? Member.State.DRAINING : Member.State.ACTIVE);
+    boolean draining = former.filter(MemberStates::isDraining).isPresent();
+    Member.Builder next =
+        member.toBuilder().setState(draining ? Member.State.DRAINING : Member.State.ACTIVE);
+    if (timeline.isGuarded()) {
+      next.setOrderedRevision(
+          former.map(Member::getOrderedRevision).orElseGet(timeline::nextRevision));
+    }
+    return save(next);
   }
 
   Member setState(Command.SetMemberState change) {
     String id = change.getId();
-    Member member =
-        get(id)
-            .orElseThrow(
-                () -> Refusals.notFound("NO_SUCH_MEMBER", "There is no node named '" + id + "'."));
+    Member member = existing(id);
     if (member.getDiskId() != change.getDiskId()) {
       throw Refusals.conflict("DISK_CHANGED", "Node '" + id + "' has another disk now.");
     }
-    return member.getState() == change.getState() ? member : save(member, change.getState());
+    Member.Builder next =
+        timeline.isGuarded()
+            ? changed(member, change)
+            : member.toBuilder().setState(change.getState());
+    return next.build().equals(member) ? member : save(next);
+  }
+
+  /** An order leaves the member's health as it is, and an observation leaves its drain. */
+  private Member.Builder changed(Member member, Command.SetMemberState change) {
+    Member.State state = change.getState();
+    boolean ordered =
+        state == Member.State.DRAINING || (state == Member.State.ACTIVE && !change.getObserved());
+    boolean draining = ordered ? state == Member.State.DRAINING : MemberStates.isDraining(member);
+    // Coordinators of earlier releases don't say that they only observed a worker to be back.
+    boolean keepsHealth = ordered && (draining || MemberStates.isDraining(member));
+    Member.State health = keepsHealth ? MemberStates.health(member) : state;
+    Member.Builder next = member.toBuilder();
+    if (ordered) {
+      next.setOrderedRevision(timeline.nextRevision());
+    }
+    return draining
+        ? next.setState(Member.State.DRAINING).setHealthWhileDraining(health)
+        : next.setState(health).clearHealthWhileDraining();
   }
 
   void remove(String id) {
@@ -112,9 +141,8 @@ final class Members {
     }
   }
 
-  private Member save(Member member, Member.State state) {
+  private Member save(Member.Builder member) {
     long revision = feed.note(ChangeFeed.Subject.MEMBER, member.getId());
-    return members.put(
-        member.toBuilder().setState(state).setRevision(revision).build(), member.getId());
+    return members.put(member.setRevision(revision).build(), member.getId());
   }
 }

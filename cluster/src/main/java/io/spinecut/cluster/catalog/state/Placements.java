@@ -27,6 +27,10 @@ final class Placements {
     return placements.get(uploadId);
   }
 
+  List<Placement> list() {
+    return placements.values();
+  }
+
   long revision(String uploadId) {
     return feed.revision(ChangeFeed.Subject.PLACEMENT, uploadId);
   }
@@ -48,6 +52,17 @@ final class Placements {
             "Placement group %s has live copies on %s machines, and needs %s."
                 .formatted(group, machines, Conventions.COPIES));
       }
+    }
+  }
+
+  /** Refuses a placement on a draining worker, which may have been called drained already. */
+  void checkNoneDrains(Placement placement) {
+    if (placement.getGroupsList().stream()
+        .flatMap(group -> group.getDisksList().stream())
+        .distinct()
+        .flatMap(disk -> members.liveHolder(disk).stream())
+        .anyMatch(MemberStates::isDraining)) {
+      throw SpinecutException.unavailable("PLACEMENT_STALE", "A copy is on a draining worker.");
     }
   }
 

@@ -6,7 +6,19 @@ import io.spinecut.tree.error.SpinecutException.Kind;
 
 /** The catalog's refusals, and how they cross the wire. */
 public final class Refusals {
+  /** The code for a change whose subject has changed since its mandate's revision. */
+  public static final String OVERTAKEN = "REQUEST_OVERTAKEN";
+
   private Refusals() {}
+
+  public static SpinecutException tokenInvalid() {
+    return new SpinecutException(
+        Kind.UNAUTHENTICATED, "TOKEN_INVALID", "the token is unknown or revoked");
+  }
+
+  public static SpinecutException noSuchMember(String id) {
+    return notFound("NO_SUCH_MEMBER", "There is no node named '" + id + "'.");
+  }
 
   public static SpinecutException notFound(String code, String message) {
     return new SpinecutException(Kind.NOT_FOUND, code, message);

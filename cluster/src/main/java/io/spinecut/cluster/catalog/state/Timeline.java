@@ -70,6 +70,11 @@ final class Timeline {
     return counters.getFormat();
   }
 
+  /** Entries from before format 3 must replay as they first did, so its rules ask this. */
+  boolean isGuarded() {
+    return format() >= Conventions.GUARDED_FORMAT;
+  }
+
   void raiseFormat(int format) {
     if (format > CatalogState.FORMAT) {
       throw new IllegalStateException(

@@ -35,6 +35,19 @@ public final class TokenTable {
         && MessageDigest.isEqual(token.getHash().toByteArray(), hash(secret).toByteArray());
   }
 
+  /** Refuses with {@code LAST_ADMIN_TOKEN} if no other of these tokens is a live admin's. */
+  public static void checkNotLastAdmin(List<Token> tokens, String id) {
+    List<String> admins =
+        tokens.stream()
+            .filter(token -> !token.getRevoked() && token.getRole() == Token.Role.ADMIN)
+            .map(Token::getId)
+            .toList();
+    if (admins.equals(List.of(id))) {
+      throw Refusals.conflict(
+          "LAST_ADMIN_TOKEN", "this is the last admin token; create another first");
+    }
+  }
+
   Optional<Token> get(String id) {
     return tokens.get(id);
   }

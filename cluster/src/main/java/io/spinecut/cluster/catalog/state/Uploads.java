@@ -66,6 +66,7 @@ final class Uploads {
     String[] key = {wanted.getUser(), wanted.getDocument(), request.getKey()};
     Optional<Upload> former = keys.get(key).flatMap(id -> get(id.getValue()));
     if (former.isPresent() && former.get().hasVersion()) {
+      checkNotWithdrawn(former.get().getVersion());
       return former.get();
     }
     if (former.isPresent() && isOpen(former.get())) {
@@ -114,6 +115,9 @@ final class Uploads {
     Upload upload = openAttempt(known.getId(), commit.getAttempt());
     checkMatch(upload);
     placements.checkDurable(commit.getPlacement());
+    if (timeline.isGuarded()) {
+      placements.checkNoneDrains(commit.getPlacement());
+    }
     Upload closed = close(upload, Upload.State.COMMITTED);
     return documents.add(closed, commit.getPlacement(), commit.getInfo());
   }
@@ -191,6 +195,16 @@ final class Uploads {
       throw Refusals.conflict("UPLOAD_SUPERSEDED", "A later attempt has taken this upload over.");
     }
     return upload;
+  }
+
+  /** To be given its version again would tell the uploader that the source is stored. */
+  private void checkNotWithdrawn(Version version) {
+    if (timeline.isGuarded() && documents.isWithdrawn(version)) {
+      throw Refusals.conflict(
+          "UPLOAD_CLOSED",
+          "This ID made version %s of '%s', which has been removed. To store it again, use a new ID."
+              .formatted(version.getNumber(), version.getDocument()));
+    }
   }
 
   private void checkMatch(Upload upload) {

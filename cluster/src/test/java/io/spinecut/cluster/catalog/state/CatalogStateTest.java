@@ -101,6 +101,28 @@ class CatalogStateTest {
   }
 
   @Test
+  void aSecondRestoreNumbersAboveADocumentThatGotManyVersionsASecond() {
+    apply(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT));
+    MemoryStore backup = new MemoryStore();
+    pages(store).stream()
+        .flatMap(page -> page.getEntriesList().stream())
+        .forEach(entry -> backup.put(entry.getKey(), entry.getValue()));
+    state.markRestored();
+    long last = 0;
+    for (int version = 0; version < 100; version++) {
+      apply(open("u" + version, "doc", "", 1_000));
+      last = apply(commitOf("u" + version)).getVersions(0).getNumber();
+    }
+
+    CatalogState again = new CatalogState(backup);
+    again.markRestored();
+    Command.Stamp aSecondLater = stamp(2, 0, WALL + 1_000);
+    again.apply(open("a", "doc", "", 1_000).setStamp(aSecondLater).build());
+    assertThat(again.apply(commitOf("a").setStamp(aSecondLater).build()).getVersions(0).getNumber())
+        .isGreaterThan(last);
+  }
+
+  @Test
   void aVoterThatRestartsFromSnapshotsStaysEqualToOneThatNeverDoes(@TempDir Path dir)
       throws IOException {
     RocksStore.loadLibrary(dir.resolve("lib"));

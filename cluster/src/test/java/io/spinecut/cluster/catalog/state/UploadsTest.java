@@ -50,9 +50,40 @@ class UploadsTest {
     Version version = commit(catalog, second);
     assertThat(commit(catalog, second)).isEqualTo(version);
     assertThat(catalog.progress(second.getId())).isEmpty();
-    catalog.removeDocument("doc");
     assertThat(begin(catalog, "doc", "key").getVersion().getNumber()).isEqualTo(1);
+    catalog.removeDocument("doc");
+    assertRefused("UPLOAD_CLOSED", () -> begin(catalog, "doc", "key"));
     assertThat(catalog.documents()).isEmpty();
+  }
+
+  @Test
+  void aKeyIsRefusedIfAUserRemovedItsVersionButNotIfRetentionDid() {
+    commit(catalog, begin(catalog, "doc", "aged"));
+    commit(catalog, begin(catalog, "doc", "removed"));
+    ingest(catalog, "doc");
+    catalog.removeVersion("doc", 2);
+    catalog.setRetention("doc", 1);
+    assertRefused("UPLOAD_CLOSED", () -> begin(catalog, "doc", "removed"));
+    assertThat(begin(catalog, "doc", "aged").getVersion().getNumber()).isEqualTo(1);
+    catalog.removeDocument("doc");
+    assertRefused("UPLOAD_CLOSED", () -> begin(catalog, "doc", "aged"));
+  }
+
+  @Test
+  void aRetentionEndsWithTheLastVersion() {
+    ingest(catalog, "doc");
+    catalog.setRetention("doc", 1);
+    catalog.removeVersion("doc", 1);
+    ingest(catalog, "doc");
+    ingest(catalog, "doc");
+    assertThat(catalog.versions("doc")).extracting(Version::getNumber).containsExactly(2L, 3L);
+  }
+
+  @Test
+  void aLateCommitPutsNoCopyOnAWorkerThatWasDrainedMeanwhile() {
+    Upload upload = begin(catalog, "doc", "");
+    catalog.setMemberState("w3", 3, Member.State.DRAINING);
+    assertRefused("PLACEMENT_STALE", () -> commit(catalog, upload));
   }
 
   @Test

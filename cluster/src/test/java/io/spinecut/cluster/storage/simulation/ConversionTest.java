@@ -112,8 +112,11 @@ final class ConversionTest {
     site.convert();
     site.healAfter(MINUTE.dividedBy(2));
     assertThat(catalog.pin(QUERY, MINUTE).getVersion().getUploadId())
-        .isEqualTo(site.old.getUploadId());
+        .isEqualTo(Conventions.converted(site.old.getUploadId()));
+    site.healAfter(MINUTE.dividedBy(4));
+    site.invariants.exact(site.old, OLD.sample());
     catalog.cancel(QUERY.getUser(), QUERY.getId());
+    site.healAfter(MINUTE.dividedBy(4));
     assertThat(state(site.old)).isEqualTo(Upload.State.DELETED);
 
     try (Site other = new Site()) {

@@ -47,7 +47,7 @@ final class OlderKeyTest {
     assertThat(cluster.catalog.versions(OldVersion.DOCUMENT)).hasSize(1);
 
     cluster.catalog.removeVersion(OldVersion.DOCUMENT, number);
-    assertThat(put.apply(source)).isEqualTo(CHANGED);
+    assertThat(put.apply(source)).isEqualTo("UPLOAD_CLOSED");
   }
 
   private static String put(Uploads uploads, Uploads.Request request, String text) {

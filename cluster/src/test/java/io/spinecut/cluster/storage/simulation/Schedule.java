@@ -200,7 +200,7 @@ final class Schedule {
         worker.disk.full = false;
         worker.disk.failing = false;
         worker.start();
-        worker.setState(draining.contains(worker) ? Member.State.DRAINING : Member.State.ACTIVE);
+        worker.setState(Member.State.ACTIVE);
       }
     }
     for (Coordinator coordinator : cluster.coordinators) {

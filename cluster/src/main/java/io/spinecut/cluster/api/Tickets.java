@@ -1,0 +1,101 @@
+package io.spinecut.cluster.api;
+
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.CatalogView.Position;
+import io.spinecut.cluster.catalog.proto.Mandate;
+import io.spinecut.cluster.catalog.state.Refusals;
+import io.spinecut.cluster.security.Role;
+import io.spinecut.tree.error.SpinecutException;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Keeps a change that arrives late, or twice, from undoing what came after it.
+ *
+ * <p>A ticket names a request and a position in the catalog's history. A client takes one, and may
+ * then send its request to any number of coordinators. The catalog carries it out once, and not at
+ * all if its subject has changed since that position. For a request without a ticket, {@link
+ * Arrivals} supplies the position.
+ */
+public final class Tickets {
+  static final String PARAMETER = "ticket";
+
+  private static final Pattern TICKET = Pattern.compile("(\\d{1,18})-(\\d{1,18})-[0-9a-f-]{36}");
+
+  private final Catalog catalog;
+  private final CatalogView view;
+  private final Arrivals arrivals;
+
+  public Tickets(Catalog catalog, CatalogView view, Arrivals arrivals) {
+    this.catalog = catalog;
+    this.view = view;
+    this.arrivals = arrivals;
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(HandlerType.GET, "/v1/ticket", Role.READ, (context, _) -> issue(context));
+  }
+
+  private void issue(Context context) {
+    view.refresh();
+    Position now = view.position();
+    String ticket = now.epoch() + "-" + now.revision() + "-" + UUID.randomUUID();
+    Json.reply(context, 200, Json.object().put(PARAMETER, ticket));
+  }
+
+  /** Makes the one change that a request asks for, in the catalog that {@code change} is given. */
+  <T> T carryOut(Context context, Function<Catalog, T> change) {
+    Mandate.Builder mandate = Mandate.newBuilder().setTokenId(Guard.tokenId(context));
+    Optional<String> ticket = Requests.parameter(context, PARAMETER);
+    if (ticket.isPresent()) {
+      return change.apply(under(mandate.setTicket(ticket.get()), positionIn(ticket.get())));
+    }
+    Arrivals.Moment before = arrivals.before(Guard.arrivedNanos(context));
+    // While its client is surely still waiting, the request may just as well have been made now.
+    Position position = before.position();
+    while (true) {
+      view.refresh();
+      Position now = view.position();
+      position = arrivals.isRecent(before) ? now : position;
+      try {
+        return change.apply(under(mandate, position));
+      } catch (SpinecutException e) {
+        if (!e.code().equals(Refusals.OVERTAKEN)) {
+          throw e;
+        }
+        if (!arrivals.isRecent(before)) {
+          throw SpinecutException.unavailable(e.code(), String.valueOf(e.getMessage()));
+        }
+      }
+    }
+  }
+
+  void run(Context context, Consumer<Catalog> change) {
+    carryOut(
+        context,
+        mandated -> {
+          change.accept(mandated);
+          return true;
+        });
+  }
+
+  private Catalog under(Mandate.Builder mandate, Position position) {
+    return catalog.under(
+        mandate.setEpoch(position.epoch()).setRevision(position.revision()).build());
+  }
+
+  private static Position positionIn(String ticket) {
+    Matcher parts = TICKET.matcher(ticket);
+    if (!parts.matches()) {
+      throw SpinecutException.invalid("BAD_REQUEST", "'ticket' must come from GET /v1/ticket");
+    }
+    return new Position(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)));
+  }
+}

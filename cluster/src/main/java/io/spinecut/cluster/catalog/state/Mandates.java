@@ -1,0 +1,78 @@
+package io.spinecut.cluster.catalog.state;
+
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Mandate;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Token;
+
+/**
+ * Checks that a user's change is still in order when its command is applied. That can be any time
+ * after a coordinator checked it, and after its client has given up and gone on to other things.
+ */
+final class Mandates {
+  private final Timeline timeline;
+  private final Members members;
+  private final Placements placements;
+  private final Documents documents;
+  private final TokenTable tokens;
+
+  Mandates(
+      Timeline timeline,
+      Members members,
+      Placements placements,
+      Documents documents,
+      TokenTable tokens) {
+    this.timeline = timeline;
+    this.members = members;
+    this.placements = placements;
+    this.documents = documents;
+    this.tokens = tokens;
+  }
+
+  void check(Command command) {
+    if (command.hasRevokeToken()) {
+      TokenTable.checkNotLastAdmin(tokens.list(), command.getRevokeToken());
+    }
+    if (!command.hasMandate()) {
+      return;
+    }
+    Mandate mandate = command.getMandate();
+    if (tokens.get(mandate.getTokenId()).map(Token::getRevoked).orElse(true)) {
+      throw Refusals.tokenInvalid();
+    }
+    switch (command.getActionCase()) {
+      case REMOVE ->
+          checkDocument(
+              mandate, command.getRemove().getDocument(), command.getRemove().getNumber());
+      case SET_RETENTION -> checkDocument(mandate, command.getSetRetention().getDocument(), 0);
+      case SET_MEMBER_STATE -> unchangedMember(mandate, command.getSetMemberState().getId());
+      case REMOVE_MEMBER ->
+          MemberStates.checkRetired(
+              unchangedMember(mandate, command.getRemoveMember()), placements.list());
+      default -> {}
+    }
+  }
+
+  /** The number is 0 for the whole document. */
+  private void checkDocument(Mandate mandate, String name, long number) {
+    long changed =
+        number == 0
+            ? documents.changedRevision(name)
+            : documents.resolve(name, number).getCommittedRevision();
+    checkUnchanged(mandate, name, changed);
+  }
+
+  private Member unchangedMember(Mandate mandate, String id) {
+    Member member = members.existing(id);
+    checkUnchanged(mandate, id, member.getOrderedRevision());
+    return member;
+  }
+
+  private void checkUnchanged(Mandate mandate, String name, long changedRevision) {
+    if (mandate.getEpoch() != timeline.epoch() || changedRevision > mandate.getRevision()) {
+      throw Refusals.conflict(
+          Refusals.OVERTAKEN,
+          "'" + name + "' has changed since this request was made, so it was not carried out.");
+    }
+  }
+}

@@ -1,0 +1,22 @@
+# clients/01: a `keep` that had exited 0 ran again, and deleted later versions
+
+**Found by** a model testing the clients.
+
+**How it showed.** `keep doc 1` went to a paused coordinator, and another carried it out. After `keep doc 0` and three ingests the first woke, and left only the newest version.
+
+**Cause.** The client hedged the request as harmless to repeat. The catalog's request IDs were drawn by each coordinator, so two copies of one request were two commands. `drain --undo` was hedged in the same way.
+
+**Fix.** Tickets. A client first takes one (`GET /v1/ticket`), which holds the catalog's epoch and revision and a random part. The command's request ID is a digest of the ticket and the change, so
+every copy gets the first result. Documents and members record the revision of their last change, and `Mandates` refuses a command whose ticket is older. A client that is still there then takes a new ticket.
+
+Rejected on the way:
+- *A remembered ID alone* lapses after an hour, and does nothing if no copy got through (seen/01).
+- *A time in the ID* rests on clocks.
+- *The latest version as the condition* misses `keep 1`, `keep 0`, late `keep 1`.
+- *A header* would be ignored by a coordinator of the earlier release, which would then repeat an `rm`. That release refuses an unknown parameter on `rm`, so the ticket is a parameter.
+
+A stale revision in a ticket only causes a refusal, so taking one needs no log entry.
+
+**Cost.** One more round trip for each such command. Under steady ingest, `rm` and `keep` begin again if a commit falls in the milliseconds between ticket and command. The remembered result works in any format. The condition needs format 3.
+
+**Test.** `MandatesTest.aLateCopyOfARetention…` and `aLateUndo…`, `TicketedCallTest`, `ClusterAccessTest.aChangeUnderATicket…`.
