@@ -4,6 +4,7 @@ import io.spinecut.tree.Limb;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.bits.Characters;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
@@ -80,6 +81,15 @@ public final class ClockForm {
 
   int length() {
     return length;
+  }
+
+  /** Only the suffix can have characters of several bytes. */
+  int codePoints() {
+    int count = length;
+    for (int at = 0; at < length - suffixStart; at++) {
+      count -= Characters.isContinuation((byte) (suffix >>> Byte.SIZE * at)) ? 1 : 0;
+    }
+    return count;
   }
 
   /** How many seconds a whole tick has. */

@@ -202,7 +202,7 @@ final class ColumnStrings {
         into[word << 6 | Long.numberOfTrailingZeros(left)] =
             isPlain
                 ? lengths[slot]
-                : isSpelled(slot) ? spelled.length(slot) : lengths[indexOf(slot)];
+                : isSpelled(slot) ? spelled.length(slot, codePoints) : lengths[indexOf(slot)];
       }
       before += Long.bitCount(present);
     }

@@ -100,9 +100,9 @@ final class SpelledNumbers {
     }
   }
 
-  int length(int slot) {
+  int length(int slot, boolean codePoints) {
     if (clock != null) {
-      return clock.length();
+      return codePoints ? clock.codePoints() : clock.length();
     }
     if (!isShort(slot)) {
       return spellLong(slot).length();
