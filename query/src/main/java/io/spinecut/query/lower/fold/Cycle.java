@@ -7,11 +7,13 @@ import io.spinecut.query.logical.FunctionDeclaration;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Link;
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.PositionRange;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.NodeSets;
 import io.spinecut.query.lower.value.Selection;
+import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Translation;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Nodes;
@@ -40,7 +42,11 @@ final class Cycle {
 
     /** On some nodes that lie a fixed number of levels below the rows in hand. */
     Site on(Nodes nodes) {
-      return new Site(context.enter(nodes), deferred, place.below(nodes.route().moves().size()));
+      return in(context.enter(nodes)).below(nodes.route().moves().size());
+    }
+
+    Site below(int levels) {
+      return new Site(context, deferred, place.below(levels));
     }
 
     Site with(String name, Value value) {
@@ -58,6 +64,16 @@ final class Cycle {
     T where(Mask rows, T value);
 
     T overChildren(Mask children, T value);
+  }
+
+  /** The same for any number of items, which may come in several runs. */
+  interface Total<T> extends Gathering<T> {
+    T nothing();
+
+    T join(T left, T right);
+
+    /** Whether taking an item twice changes the total. */
+    boolean counts();
   }
 
   private final Translation translator;
@@ -197,24 +213,47 @@ final class Cycle {
                 + " handed down, use an aggregate over ancestors, as in count($n/ancestor::*)");
       }
     }
-    return nodes(site, call.arguments().getFirst());
+    return single(site, call.arguments().getFirst());
   }
 
+  /** At most one node, failing the query where there are more, or one comes twice. */
+  Nodes single(Site site, Expr expr) {
+    Value value = translate(site, expr);
+    Nodes node = NodeSets.nodes(site.context, value);
+    Singles.requireAtMostOne(site.context, value);
+    return node;
+  }
+
+  /** For a use in which order and repeats don't matter. */
   Nodes nodes(Site site, Expr expr) {
     return NodeSets.nodes(site.context, translate(site, expr));
   }
 
   /** Gathers a value of each of some nodes, which lie a fixed number of levels below the row. */
   <T> T over(Site site, Nodes nodes, Gathering<T> gathering, Function<Site, T> each) {
+    requireBelow(nodes);
+    Site inner = site.on(nodes);
+    var place = Selection.place(nodes.route(), false);
+    T value = each.apply(inner.in(inner.context.withItem(nodes.each(), place)));
+    return along(nodes.route(), gathering, value);
+  }
+
+  static void requireBelow(Nodes nodes) {
     Route route = nodes.route();
     if (!route.isEmpty() && (nodes.attribute() != null || !route.isDownByLevels())) {
-      throw refusal(
-          "a recursive call has to be about the node's children, or nodes a fixed number of child"
-              + " steps below it, as in $n/*/local:f(.) or $n/replies/_/local:f(.)");
+      throw notBelow();
     }
-    Site inner = site.on(nodes);
-    T value =
-        each.apply(inner.in(inner.context.withItem(nodes.each(), Selection.place(route, false))));
+  }
+
+  static Refusal notBelow() {
+    return refusal(
+        "a recursive call has to be about the node's children, or nodes a fixed number of child"
+            + " steps below it, as in $n/*/local:f(.) or $n/replies/_/local:f(.)");
+  }
+
+  /** Gathers a value on the targets of a route that goes down by levels. */
+  static <T> T along(Route route, Gathering<T> gathering, T each) {
+    T value = each;
     if (route.isEmpty()) {
       return gathering.where(Mask.NONE, value);
     }
@@ -231,7 +270,7 @@ final class Cycle {
   }
 
   /** Reads the clauses of a FLWOR expression, and gathers its result. */
-  <T> T flwor(Site site, List<Clause> clauses, Gathering<T> gathering, Function<Site, T> result) {
+  <T> T flwor(Site site, List<Clause> clauses, Total<T> gathering, Function<Site, T> result) {
     if (clauses.isEmpty()) {
       return result.apply(site);
     }
@@ -239,13 +278,16 @@ final class Cycle {
         inner -> flwor(inner, clauses.subList(1, clauses.size()), gathering, result);
     return switch (clauses.getFirst()) {
       case Clause.For(_, String name, String counter, Expr source) ->
-          bind(
+          Loop.over(
               site,
-              name,
-              source,
+              translate(site, source),
+              counter != null,
               gathering,
-              inner ->
-                  rest.apply(counter == null ? inner : inner.with(counter, place(site, source))));
+              (inner, item, place) -> {
+                Site bound = inner.with(name, item);
+                return rest.apply(
+                    counter == null ? bound : bound.with(counter, Numeric.of(place.apply(false))));
+              });
       case Clause.Let(_, String name, Expr value) when recurses(site, value) -> {
         Map<String, Deferred> more = new HashMap<>(site.deferred);
         more.put(name, new Deferred(site, value));
@@ -262,14 +304,9 @@ final class Cycle {
     };
   }
 
-  /** The position of each of some nodes among them, on its own row. */
-  private Value place(Site site, Expr source) {
-    return Numeric.of(Selection.place(nodes(site, source).route(), false).apply(false));
-  }
-
-  /** Binds a variable to each node in turn. Unlike a path, that leaves the context item alone. */
-  <T> T bind(Site site, String name, Expr source, Gathering<T> gathering, Function<Site, T> body) {
-    Nodes nodes = nodes(site, source);
-    return over(site, nodes, gathering, _ -> body.apply(site.on(nodes).with(name, nodes.each())));
+  /** Whether an expression may ask for its context item's position. */
+  static boolean asksForPosition(Expr expr) {
+    return Exprs.contains(
+        expr, it -> PositionRange.isCall(it, "position") || PositionRange.isCall(it, "last"));
   }
 }

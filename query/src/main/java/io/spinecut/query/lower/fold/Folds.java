@@ -53,7 +53,7 @@ public final class Folds {
     if (node.attribute() != null) {
       context.compilation().requireExpandedView();
     }
-    Singles.requireAtMostOne(context, node);
+    Singles.requireAtMostOne(context, arguments.getFirst());
     Folds folds = new Folds(new Cycle(translator, functions, constants), context.compilation());
     return folds.call(context, functions.indexOf(function), node);
   }
@@ -73,7 +73,7 @@ public final class Folds {
     Context missing = context.where(node.route().exists().not());
     Atom otherwise =
         givesBooleans
-            ? truth(formulas().ofNoNode(missing, function))
+            ? formulas().truth(formulas().ofNoNode(missing, function))
             : number(List.of(), new Terms(cycle).ofNoNode(missing, function));
     return new Atom.Remote(node, there, otherwise);
   }
@@ -83,9 +83,11 @@ public final class Folds {
     if (!givesBooleans) {
       return number(bodies(rows, new Terms(cycle)::body), new Term.Call(function));
     }
-    List<Formula> calls = functions().<Formula>mapToObj(Formula.Call::new).toList();
-    solved = Automaton.solve(compilation, bodies(rows, formulas()::body)::get, calls);
-    return Atom.Truth.of(solved.get(function));
+    List<Formula> formulas = Verdict.formulas(bodies(rows, formulas()::body));
+    List<Formula> calls =
+        IntStream.range(0, formulas.size()).<Formula>mapToObj(Formula.Call::new).toList();
+    solved = Automaton.solve(compilation, formulas::get, calls);
+    return formulas().truth(Verdict.call(function));
   }
 
   /** Reads each body again, for its errors on the nodes that the recursion reaches. */
@@ -123,11 +125,6 @@ public final class Folds {
 
   private <T> List<T> bodies(Context rows, BiFunction<Context, Integer, T> reader) {
     return functions().mapToObj(index -> reader.apply(rows, index)).toList();
-  }
-
-  private Atom truth(Formula formula) {
-    return Atom.Truth.of(
-        Automaton.solve(compilation, List.<Formula>of()::get, List.of(formula)).getFirst());
   }
 
   private Atom number(List<Term> functions, Term term) {

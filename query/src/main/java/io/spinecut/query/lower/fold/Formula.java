@@ -1,9 +1,14 @@
 package io.spinecut.query.lower.fold;
 
+import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.logical.Effort;
 import io.spinecut.query.lower.path.Mask;
+import java.util.function.IntFunction;
 
 /** A truth value for each row that may depend on recursive calls. */
 sealed interface Formula {
+  Formula FALSE = new Known(Mask.NONE);
+
   record Known(Mask rows) implements Formula {}
 
   /** A function of the cycle, on the same row. */
@@ -15,6 +20,26 @@ sealed interface Formula {
 
   /** Whether the body holds on one of the row's children in a mask. */
   record Some(Mask children, Formula body) implements Formula {}
+
+  static Formula some(Mask children, Formula body) {
+    if (!(body instanceof Known(Mask rows))) {
+      return new Some(children, body);
+    }
+    return rows.isNone() ? FALSE : new Known(children.and(rows).scan(Axis.CHILD));
+  }
+
+  /** The same with something else in place of each call. */
+  static Formula substitute(Formula formula, IntFunction<Formula> calls) {
+    Effort.spend(1);
+    return switch (formula) {
+      case Known _ -> formula;
+      case Call(int function) -> calls.apply(function);
+      case Not(Formula operand) -> not(substitute(operand, calls));
+      case And(Formula left, Formula right) ->
+          and(substitute(left, calls), substitute(right, calls));
+      case Some(Mask children, Formula body) -> some(children, substitute(body, calls));
+    };
+  }
 
   static Formula not(Formula operand) {
     return switch (operand) {

@@ -8,31 +8,18 @@ import io.spinecut.query.lower.fold.Cycle.Site;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Context;
-import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Value.Nodes;
 import java.util.List;
 import java.util.function.Function;
 
 /** Reads the bodies of recursive functions that give Booleans. */
 final class Formulas {
-  private static final Formula FALSE = new Formula.Known(Mask.NONE);
-
-  private static final Cycle.Gathering<Formula> ANY =
-      new Cycle.Gathering<>() {
-        @Override
-        public Formula where(Mask rows, Formula value) {
-          return Formula.and(new Formula.Known(rows), value);
-        }
-
-        @Override
-        public Formula overChildren(Mask children, Formula value) {
-          return new Formula.Some(children, value);
-        }
-      };
-
   private final Cycle cycle;
 
-  /** The rows on which each function is true, once that is known, and until then nothing. */
+  /**
+   * The rows on which each of the cycle's formulas holds, once that is known, and until then
+   * nothing.
+   */
   private final List<Mask> solved;
 
   Formulas(Cycle cycle, List<Mask> solved) {
@@ -51,24 +38,29 @@ final class Formulas {
     };
   }
 
-  Formula body(Context rows, int function) {
+  Verdict body(Context rows, int function) {
     return cycle.body(rows, function, this::result);
   }
 
-  Formula ofNoNode(Context rows, int function) {
-    return cycle.ofNoNode(rows, function, this::result, FALSE);
+  Verdict ofNoNode(Context rows, int function) {
+    return cycle.ofNoNode(rows, function, this::result, Verdict.FALSE);
   }
 
-  /** An expression that has to be exactly one Boolean. */
-  private Formula result(Site site, Expr expr) {
+  /** Once the cycle is solved. */
+  Atom truth(Verdict verdict) {
+    return new Atom.Truth(rows(verdict.holds()), rows(verdict.empty()).not());
+  }
+
+  /** An expression that has to be at most one Boolean. */
+  private Verdict result(Site site, Expr expr) {
     return cycle.at(
         site,
         expr,
         () -> {
           if (!cycle.recurses(site, expr)) {
             if (cycle.translate(site, expr) instanceof Atom atom
-                && atom.here() instanceof Atom.Truth truth) {
-              return new Formula.Known(truth.value());
+                && atom.here() instanceof Atom.Truth(Mask value, Mask present)) {
+              return new Verdict(new Formula.Known(value), new Formula.Known(present.not()));
             }
             throw Cycle.refusal(
                 "functions that call one another have to give all numbers or all Booleans, and a"
@@ -82,18 +74,40 @@ final class Formulas {
   /** An expression's effective Boolean value. */
   private Formula truth(Site site, Expr expr) {
     return cycle.recurses(site, expr)
-        ? cycle.at(site, expr, () -> recursive(site, expr, false))
+        ? cycle.at(site, expr, () -> recursive(site, expr, false)).holds()
         : new Formula.Known(cycle.test(site, expr));
   }
 
-  private Formula read(Site site, Expr expr, boolean exact) {
-    return exact ? result(site, expr) : truth(site, expr);
+  private Verdict read(Site site, Expr expr, boolean exact) {
+    return exact ? result(site, expr) : Verdict.of(truth(site, expr));
   }
 
-  private Formula recursive(Site site, Expr expr, boolean exact) {
+  private Verdict recursive(Site site, Expr expr, boolean exact) {
     return switch (expr) {
       case Expr.Variable(_, String name) ->
           cycle.recall(site, name, (there, value) -> read(there, value, exact));
+      case Expr.If(_, Expr test, Expr then, Expr otherwise) -> {
+        Formula condition = truth(site, test);
+        Verdict chosen = read(given(site, condition), then, exact);
+        Verdict others = read(given(site, Formula.not(condition)), otherwise, exact);
+        yield new Verdict(
+            Formula.choice(condition, chosen.holds(), others.holds()),
+            Formula.choice(condition, chosen.empty(), others.empty()));
+      }
+      case Expr.Comparison comparison
+          when comparison.relation() == Expr.Relation.EQUAL
+              || comparison.relation() == Expr.Relation.NOT_EQUAL ->
+          compare(site, comparison);
+      case Expr.Call call when cycle.indexOf(call) >= 0 -> call(site, call);
+      case Expr.Flwor(_, List<Clause> clauses, Expr result)
+          when clauses.stream().allMatch(Clause.Let.class::isInstance) ->
+          cycle.flwor(site, clauses, Verdict.ANY, inner -> read(inner, result, exact));
+      default -> Verdict.of(neverEmpty(site, expr, exact));
+    };
+  }
+
+  private Formula neverEmpty(Site site, Expr expr, boolean exact) {
+    return switch (expr) {
       case Expr.And(_, Expr left, Expr right) -> {
         Formula first = truth(site, left);
         yield Formula.and(first, truth(given(site, first), right));
@@ -102,47 +116,54 @@ final class Formulas {
         Formula first = truth(site, left);
         yield Formula.or(first, truth(given(site, Formula.not(first)), right));
       }
-      case Expr.If(_, Expr test, Expr then, Expr otherwise) -> {
-        Formula condition = truth(site, test);
-        yield Formula.choice(
-            condition,
-            read(given(site, condition), then, exact),
-            read(given(site, Formula.not(condition)), otherwise, exact));
+      case Expr.Quantified(_, boolean every, String name, Expr source, Expr condition) -> {
+        Verdict witnessed =
+            Loop.over(
+                site,
+                cycle.translate(site, source),
+                false,
+                Verdict.ANY,
+                (inner, item, _) ->
+                    Verdict.of(flip(every, truth(inner.with(name, item), condition))));
+        yield flip(every, witnessed.holds());
       }
-      case Expr.Quantified(_, boolean every, String name, Expr source, Expr condition) ->
-          flip(
-              every,
-              cycle.bind(site, name, source, ANY, inner -> flip(every, truth(inner, condition))));
-      case Expr.Comparison(_, Expr.Relation relation, _, Expr left, Expr right)
-          when relation == Expr.Relation.EQUAL || relation == Expr.Relation.NOT_EQUAL -> {
-        Formula second = result(site, right);
-        yield flip(
-            relation == Expr.Relation.NOT_EQUAL,
-            Formula.choice(result(site, left), second, Formula.not(second)));
-      }
-      case Expr.Call call when cycle.indexOf(call) >= 0 -> call(site, call);
       case Expr.Call(_, String name, List<Expr> arguments)
           when arguments.size() == 1 && name.matches("not|boolean") ->
           flip(name.equals("not"), truth(site, arguments.getFirst()));
       case Expr.Call(_, String name, List<Expr> arguments)
           when arguments.size() == 1 && name.matches("exists|empty") ->
           flip(name.equals("empty"), exists(site, arguments.getFirst()));
-      case Expr.Flwor(_, List<Clause> clauses, Expr result)
-          when clauses.stream().allMatch(Clause.Let.class::isInstance) ->
-          cycle.flwor(site, clauses, ANY, inner -> read(inner, result, exact));
       case Expr.Path(_, Expr left, Expr right) when !exact && !(right instanceof Expr.Step) ->
-          only(site, cycle.nodes(site, left), inner -> result(inner, right));
+          any(site, cycle.single(site, left), inner -> result(inner, right)).holds();
       default -> exact ? refuse() : exists(site, expr);
     };
   }
 
+  /** With an empty side, a general comparison is false and a value comparison is empty. */
+  private Verdict compare(Site site, Expr.Comparison comparison) {
+    Verdict right = result(site, comparison.right());
+    Verdict left = result(site, comparison.left());
+    Formula equal = Formula.choice(left.holds(), right.holds(), Formula.not(right.holds()));
+    Formula empty = Formula.or(left.empty(), right.empty());
+    return new Verdict(
+        Formula.and(Formula.not(empty), flip(comparison.relation() != Expr.Relation.EQUAL, equal)),
+        comparison.general() ? Formula.FALSE : empty);
+  }
+
   /** Whether a path whose last predicate recurses has a node, as in {@code $n/*[local:f(.)]}. */
   private Formula exists(Site site, Expr expr) {
-    if (expr instanceof Expr.Path
-        && Exprs.withoutLastPredicate(expr) instanceof Exprs.Filtered(Expr base, Expr predicate)) {
-      return cycle.over(site, cycle.nodes(site, base), ANY, inner -> result(inner, predicate));
+    if (!(Exprs.withoutLastPredicate(expr)
+            instanceof Exprs.Filtered(Expr.Path base, Expr predicate))
+        || !(expr instanceof Expr.Path)) {
+      return refuse();
     }
-    return refuse();
+    Function<Site, Verdict> test = inner -> result(inner, predicate);
+    if (!Cycle.asksForPosition(predicate)) {
+      return any(site, cycle.nodes(site, base), test).holds();
+    }
+    // Positions count in the last step alone.
+    Nodes parents = cycle.nodes(site, base.left());
+    return any(site, parents, inner -> any(inner, cycle.nodes(inner, base.right()), test)).holds();
   }
 
   private static Formula refuse() {
@@ -172,17 +193,16 @@ final class Formulas {
     return negate ? Formula.not(formula) : formula;
   }
 
-  private Formula call(Site site, Expr.Call call) {
+  private Verdict call(Site site, Expr.Call call) {
     int function = cycle.indexOf(call);
     Nodes node = cycle.argument(site, call);
     Mask missing = node.route().exists().not();
-    return Formula.or(
-        only(site, node, inner -> cycle.called(inner, function, Formula.Call::new)),
-        ANY.where(missing, ofNoNode(site.context().where(missing), function)));
+    return Verdict.ANY.join(
+        any(site, node, inner -> cycle.called(inner, function, Verdict::call)),
+        Verdict.ANY.where(missing, ofNoNode(site.context().where(missing), function)));
   }
 
-  private Formula only(Site site, Nodes node, Function<Site, Formula> body) {
-    Singles.requireAtMostOne(site.context(), node);
-    return cycle.over(site, node, ANY, body);
+  private Verdict any(Site site, Nodes nodes, Function<Site, Verdict> body) {
+    return cycle.over(site, nodes, Verdict.ANY, body);
   }
 }

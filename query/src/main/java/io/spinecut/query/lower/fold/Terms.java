@@ -75,12 +75,12 @@ final class Terms {
           when arguments.size() == 1 && name.matches("sum|max|min") ->
           items(site, arguments.getFirst(), Kind.valueOf(name.toUpperCase(Locale.ROOT)));
       case Expr.Path(_, Expr left, Expr right) ->
-          only(site, cycle.nodes(site, left), inner -> number(inner, right));
+          only(site, cycle.single(site, left), inner -> number(inner, right));
       case Expr.SimpleMap(_, Expr left, Expr right) ->
-          only(site, cycle.nodes(site, left), inner -> number(inner, right));
+          only(site, cycle.single(site, left), inner -> number(inner, right));
       case Expr.Flwor(_, List<Clause> clauses, Expr result)
           when clauses.stream().noneMatch(Clause.For.class::isInstance) ->
-          cycle.flwor(site, clauses, gathering(Kind.MAX), inner -> number(inner, result));
+          cycle.flwor(site, clauses, total(Kind.MAX), inner -> number(inner, result));
       default ->
           throw Cycle.refusal(
               "inside its own recursion a recursive number can only go through +, -, sum, max, min,"
@@ -114,7 +114,7 @@ final class Terms {
   }
 
   private Term only(Site site, Nodes node, Function<Site, Term> body) {
-    Singles.requireAtMostOne(site.context(), node);
+
     return cycle.over(
         site,
         node,
@@ -155,18 +155,22 @@ final class Terms {
               case Expr.Path(_, Expr left, Expr right) -> each(site, left, right, kind);
               case Expr.SimpleMap(_, Expr left, Expr right) -> each(site, left, right, kind);
               case Expr.Flwor(_, List<Clause> clauses, Expr result) ->
-                  cycle.flwor(site, clauses, gathering(kind), inner -> items(inner, result, kind));
+                  cycle.flwor(site, clauses, total(kind), inner -> items(inner, result, kind));
               default -> new Term.Combined(kind, recursive(site, expr), kind.nothing());
             });
   }
 
-  private Term each(Site site, Expr nodes, Expr body, Kind kind) {
-    return cycle.over(
-        site, cycle.nodes(site, nodes), gathering(kind), inner -> items(inner, body, kind));
+  private Term each(Site site, Expr source, Expr body, Kind kind) {
+    return Loop.over(
+        site,
+        cycle.translate(site, source),
+        Cycle.asksForPosition(body),
+        total(kind),
+        (inner, item, place) -> items(inner.in(inner.context().withItem(item, place)), body, kind));
   }
 
-  private static Cycle.Gathering<Term> gathering(Kind kind) {
-    return new Cycle.Gathering<>() {
+  private static Cycle.Total<Term> total(Kind kind) {
+    return new Cycle.Total<>() {
       @Override
       public Term where(Mask rows, Term value) {
         return choice(rows, value, kind.nothing());
@@ -175,6 +179,21 @@ final class Terms {
       @Override
       public Term overChildren(Mask children, Term value) {
         return new Term.Over(kind, children, value);
+      }
+
+      @Override
+      public Term nothing() {
+        return kind.nothing();
+      }
+
+      @Override
+      public Term join(Term left, Term right) {
+        return new Term.Combined(kind, left, right);
+      }
+
+      @Override
+      public boolean counts() {
+        return kind == Kind.SUM;
       }
     };
   }

@@ -96,6 +96,19 @@ public final class Mapping {
       }
       case Arranged distinct when distinct.kind() == Arranged.Kind.DISTINCT ->
           map(context, DistinctValues.eachDistinct(context, distinct.items()), mapper, alone);
+      case Arranged(Each each, var kind, List<SortKey> keys)
+          when Singles.isAtMostOne(each.body()) ->
+          new Arranged(
+              new Each(
+                  each.over(),
+                  mapAfter(
+                      context.enter(each.over()),
+                      each.body(),
+                      mapper,
+                      alone,
+                      fromLast -> OwnOrder.itemsBefore(context, each, keys, fromLast))),
+              kind,
+              keys);
       case Arranged sorted -> sorted.with(map(context, sorted.items(), mapper, false));
       case Words words -> map(context, words.onRows(context), mapper, alone);
     };

@@ -10,6 +10,7 @@ import io.spinecut.query.lower.value.Value.Arranged;
 import io.spinecut.query.lower.value.Value.Each;
 import io.spinecut.query.lower.value.Value.Members;
 import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.query.operator.order.ItemSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -78,6 +79,30 @@ public final class OwnOrder {
 
   private static boolean isOneItem(Value value) {
     return Singles.isAtMostOne(value) && (value instanceof Nodes || ItemTypes.isAtoms(value));
+  }
+
+  /**
+   * On the rows of a node's sorted sequence, each of which gives at most one item, how many items
+   * come before it or after it.
+   */
+  static Amounts itemsBefore(Context context, Each each, List<SortKey> keys, boolean fromLast) {
+    Route route = each.over().route();
+    if (!context.isInDocument() || !context.focus().leadsBack(route)) {
+      throw Positions.refusal();
+    }
+    Context rows = context.enter(each.over());
+    List<SortKey> order = fromLast ? SortKey.reversed(keys) : keys;
+    ItemSets own =
+        ItemSets.singletons(
+            rows.where(Sequences.exists(rows, each.body())),
+            new ItemSet.Union(SortKey.ordering(order), order.size(), 0),
+            order.stream().map(SortKey::value).toList());
+    ItemSets all =
+        own.along(route)
+            .checked(
+                context, "numbering a sorted sequence", "take a range, as in [position() <= 10]")
+            .along(context.focus().back(context.wanted(), route));
+    return Amounts.of(ItemSet.countBefore(own.cells(), all.cells())).orZero();
   }
 
   /** The items of a node's sorted sequence in a range of positions. */

@@ -1,6 +1,8 @@
 package io.spinecut.query.operator.order;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.NumberMath;
+import io.spinecut.query.column.Numbers;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Datum;
@@ -8,6 +10,7 @@ import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Support;
 import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
@@ -181,6 +184,28 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
         own,
         sets,
         (one, set) -> set.startsRun(one.items.first(), values));
+  }
+
+  /** How many items of each row's set come before its own one. */
+  public static Operator<Numbers> countBefore(
+      Operator<Cells<ItemSet>> own, Operator<Cells<ItemSet>> sets) {
+    return Operator.local(
+        "items before",
+        List.of(),
+        List.of(own, sets),
+        Support.within(0, 1),
+        frame -> {
+          Cells<ItemSet> one = frame.get(own);
+          Cells<ItemSet> all = frame.get(sets);
+          return NumberMath.counts(
+              frame.scratch(),
+              frame.scratch().and(one.valid(), all.valid()),
+              row -> all.values().apply(row).countBefore(one.values().apply(row)));
+        });
+  }
+
+  private int countBefore(ItemSet one) {
+    return one.tooLarge ? 0 : items.headSet(one.items.first()).size();
   }
 
   private boolean startsRun(List<Datum> item, int values) {
