@@ -51,7 +51,7 @@ for $r in /json/_ let $ok := $r/ok where $ok return 1 (: => error TYPE_ERROR :)
 /json/_/(if (ok) then 1 else 0) (: => error TYPE_ERROR :)
 count(//_[exists(ok)]), count(//_[empty(ok)]), count(//_[id != 2][ok]) (: => 3; 3; 2 :)
 count(/json/_[*]), count(//flags[_]), count(//_[ok[. = false()]]), count(//*[self::ok]) (: => 3; 1; 1; 3 :)
-//_[data(ok)]/string(id), //_[data(n)]/string(id) (: => 1; 1 :)
+//_[data(ok)]/string(id), //_[boolean(data(n))]/string(id) (: => 1; 1 :)
 
 (: Null and blank values are missing, and other non-numbers are errors. :)
 count(//_[n != 0]), count(//_[n = 0]), count(//_[not(n > 100)][id]) (: => 1; 1; 3 :)

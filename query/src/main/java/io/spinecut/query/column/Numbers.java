@@ -1,6 +1,8 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.tree.Numeral;
+import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.util.function.Function;
@@ -83,6 +85,34 @@ public abstract sealed class Numbers permits Narrow, Limbs, Wide {
       into[row] = Bits.get(valid, row) ? (int) narrow.unscaled(row) + bound + 1 : 0;
     }
     return 2 * bound + 2;
+  }
+
+  /**
+   * A number as text that is going to be read again. It is as it prints, unless that is longer than
+   * a numeral may be. Then it has an exponent, and is no longer than any other way to write it.
+   */
+  public static String spell(BigDecimal number) {
+    String plain = print(number);
+    if (plain.length() <= Numeral.MAX_BYTES) {
+      return plain;
+    }
+    BigDecimal digits = number.stripTrailingZeros();
+    String whole = withExponent(digits, -digits.scale());
+    String pointed = withExponent(digits, digits.precision() - 1 - digits.scale());
+    return whole.length() < pointed.length() ? whole : pointed;
+  }
+
+  /** Changes a number as it prints into its {@linkplain #spell spelling}. */
+  public static void respell(Slice printed) {
+    if (printed.length() > Numeral.MAX_BYTES) {
+      Slice spelled = Slice.of(spell(new BigDecimal(printed.toString())));
+      printed.set(spelled.bytes(), spelled.start(), spelled.end());
+    }
+  }
+
+  private static String withExponent(BigDecimal number, int wanted) {
+    int exponent = Math.clamp(wanted, -Numeral.MAX_EXPONENT, Numeral.MAX_EXPONENT);
+    return print(number.scaleByPowerOfTen(-exponent)) + "e" + exponent;
   }
 
   /** Plain notation with no trailing zeros. */

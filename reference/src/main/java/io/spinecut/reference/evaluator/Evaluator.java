@@ -6,6 +6,7 @@ import io.spinecut.query.logical.Program;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.reference.evaluator.Values.Row;
 import io.spinecut.reference.evaluator.Values.Special;
+import io.spinecut.tree.JsonType;
 import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates a query strictly, from left to right, one item at a time. */
 public final class Evaluator {
@@ -200,13 +202,21 @@ public final class Evaluator {
     List<Object> kept = new ArrayList<>();
     for (int i = 0; i < items.size(); i++) {
       List<Object> verdict = value(predicate, scope.at(items, i));
-      if (verdict.size() == 1 && verdict.getFirst() instanceof BigDecimal position
+      if (position(verdict) instanceof BigDecimal position
           ? position.compareTo(BigDecimal.valueOf(i + 1L)) == 0
           : Conditions.truth(predicate, verdict)) {
         kept.add(items.get(i));
       }
     }
     return kept;
+  }
+
+  /** The position that a predicate's value asks for, or null. */
+  private static @Nullable Object position(List<Object> verdict) {
+    Object only = verdict.size() == 1 ? verdict.getFirst() : null;
+    return only instanceof Untyped value && value.type() == JsonType.NUMBER
+        ? value.asNumber().orElseThrow()
+        : only;
   }
 
   private List<Object> range(Expr.Range range, Scope scope) {

@@ -169,6 +169,7 @@ final class Functions {
       return name.equals("sum") ? zero : List.of();
     }
     if (atoms.contains(Special.NAN)) {
+      atoms.forEach(Values::operand);
       return List.of(Special.NAN);
     }
     return List.of(

@@ -69,9 +69,14 @@ record Untyped(String text, JsonType type, TreeNode node) {
     };
   }
 
-  /** The value that stands for all that equal it: a JSON number is spelled as it prints. */
+  /**
+   * The value that stands for all that equal it: a JSON number is spelled as it prints, unless that
+   * is too long to be a number.
+   */
   Untyped canonical() {
-    return new Untyped(typed().map(Values::string).orElse(""), type, node);
+    String printed = typed().map(Values::string).orElse("");
+    boolean tooLong = type == JsonType.NUMBER && Values.number(printed) instanceof Values.Special;
+    return tooLong ? this : new Untyped(printed, type, node);
   }
 
   SpinecutException fault(String code, String what) {

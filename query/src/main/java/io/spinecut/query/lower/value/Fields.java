@@ -1,6 +1,7 @@
 package io.spinecut.query.lower.value;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Numbers;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Numeric;
@@ -16,6 +17,7 @@ import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Output;
 import io.spinecut.results.rows.CellKind;
 import io.spinecut.tree.JsonType;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -91,7 +93,7 @@ public final class Fields {
       }
       case Textual text ->
           new Textual(
-              text.text().derived(Carrying.texts("result", values, Datum::text)),
+              text.text().derived(Carrying.texts("result", values, Fields::spelling)),
               present,
               text.untyped(),
               typesOfKeys(
@@ -101,6 +103,10 @@ public final class Fields {
           new Truth(
               Mask.of(Carrying.test("true", values, it -> it.text().equals("true"))), present);
     };
+  }
+
+  private static String spelling(Datum value) {
+    return value instanceof Datum.Decimal(BigDecimal number) ? Numbers.spell(number) : value.text();
   }
 
   static List<Output.Order> order(Context context, List<SortKey> keys) {

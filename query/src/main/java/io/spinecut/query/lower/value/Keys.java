@@ -37,14 +37,18 @@ public final class Keys {
     }
     // A group's key was checked on its members.
     if (possible.contains(NUMBER) && context.grouping() == null) {
-      // Failing on the row in hand takes no pass to learn which nodes it leads to.
-      context.check(
-          Atoms.truth(context, Atoms.apply(context, atom, Keys::isUnreadable)),
-          "NOT_A_NUMBER",
-          "a JSON number has more than %d characters or an exponent past %d: use string() on it"
-              .formatted(Numeral.MAX_BYTES, Numeral.MAX_EXPONENT));
+      refuseUnreadable(context, atom);
     }
     return atom;
+  }
+
+  /** Failing on the row in hand takes no pass to learn which nodes it leads to. */
+  private static void refuseUnreadable(Context context, Atom atom) {
+    context.check(
+        Atoms.truth(context, Atoms.apply(context, atom, Keys::isUnreadable)),
+        "NOT_A_NUMBER",
+        "a JSON number has more than %d characters or an exponent past %d: use string() on it"
+            .formatted(Numeral.MAX_BYTES, Numeral.MAX_EXPONENT));
   }
 
   private static Atom refuseContainers(Context context, Atom atom) {
@@ -74,12 +78,20 @@ public final class Keys {
       if (!(other instanceof Truth) && !Atoms.isNumber(other)) {
         return List.of(merged, other);
       }
-      JsonTypes type = JsonTypes.only(other instanceof Truth ? BOOLEAN : NUMBER);
-      merged =
-          Atoms.orElse(
-              merged, new Textual(Atoms.string(other).text(), other.present(), true, type));
+      merged = Atoms.orElse(merged, asJson(context, other));
     }
     return List.of(merged);
+  }
+
+  private static Textual asJson(Context context, Atom atom) {
+    Text printed = Atoms.string(atom).text();
+    if (!(atom instanceof Atom.Numeric number)) {
+      return new Textual(printed, atom.present(), true, JsonTypes.only(BOOLEAN));
+    }
+    Text spelled = Text.of(Strings.map("spelling", printed.whole(context), Numbers::respell));
+    Textual json = new Textual(spelled, atom.present(), true, JsonTypes.only(NUMBER));
+    refuseUnreadable(context.where(number.nan().not()), json);
+    return json;
   }
 
   /**
@@ -121,7 +133,7 @@ public final class Keys {
 
   private static void respell(Slice text) {
     if (PlainNumerals.precision(text) == 0 && Numeral.parse(text) instanceof BigDecimal number) {
-      Slice plain = Slice.of(Numbers.print(number));
+      Slice plain = Slice.of(Numbers.spell(number));
       text.set(plain.bytes(), plain.start(), plain.end());
     }
   }

@@ -1,8 +1,10 @@
 package io.spinecut.query.lower.value;
 
 import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Value.Items;
+import io.spinecut.tree.JsonType;
 import java.util.List;
 import java.util.function.BiFunction;
 
@@ -15,17 +17,42 @@ public final class Truths {
     return decide(context, value, Atoms::truth);
   }
 
-  /** A number in a predicate asks for that position. */
+  /** A number in a predicate asks for that position, and so does a JSON number. */
   public static Mask verdict(Context context, Value value) {
     return decide(
         context,
         value,
         (inner, atom) ->
-            atom.here() instanceof Atom.Numeric number && Atoms.isNumber(number)
-                ? Atoms.number(inner, Singles.single(inner, inner.position(false)))
-                    .amounts()
-                    .equalTo(number.amounts())
-                : Atoms.truth(inner, atom));
+            switch (atom.here()) {
+              case Atom.Numeric number when Atoms.isNumber(number) ->
+                  position(inner).equalTo(number.amounts());
+              case Atom.Textual text when text.types().mayBe(JsonType.NUMBER) ->
+                  ofJson(inner, text);
+              default -> Atoms.truth(inner, atom);
+            });
+  }
+
+  private static Amounts position(Context context) {
+    return Atoms.number(context, Singles.single(context, context.position(false))).amounts();
+  }
+
+  private static Mask ofJson(Context context, Atom.Textual value) {
+    Atom.Textual number = Coercions.ofType(value, JsonType.NUMBER);
+    Mask others = Atoms.truth(context, value.where(value.types().is(JsonType.NUMBER).not()));
+    Amounts position;
+    try {
+      position = position(context);
+    } catch (Refusal _) {
+      // Only the document tells whether the predicate asks for a position.
+      Atoms.refuseValue(
+          context,
+          number.text(),
+          number.present(),
+          "TYPE_ERROR",
+          "a number asks for a position, which here has to be a constant: to test it, write != 0");
+      return others;
+    }
+    return others.or(position.equalTo(Coercions.operand(context, number, "").amounts()));
   }
 
   private static Mask decide(Context context, Value value, BiFunction<Context, Atom, Mask> ofAtom) {

@@ -87,7 +87,7 @@ public final class Grouping extends Partitioned {
         "key is", List.of(key, type), (frame, groups) -> groups.keyIs(key, type, frame.scratch()));
   }
 
-  /** The key as it prints. */
+  /** The key as it prints, or for a number its {@linkplain Numbers#spell spelling}. */
   public Operator<Texts> keyText(int key) {
     return perGroup(
         "key text",
@@ -96,7 +96,11 @@ public final class Grouping extends Partitioned {
             new Texts(frame.scratch()) {
               @Override
               public void read(int row, Slice into) {
-                groups.values(key).text(groups.value(key, groups.sorted()[row]), into);
+                int id = groups.value(key, groups.sorted()[row]);
+                groups.values(key).text(id, into);
+                if (groups.values(key).type(id) == Answer.Type.NUMBER) {
+                  Numbers.respell(into);
+                }
               }
 
               @Override

@@ -1,0 +1,7 @@
+(: These numbers are within the limits as written, and past them as they print. :)
+for $p in //_ group by $k := $p/k order by $k descending return sum($p/i)  (: => 3; 2; 1 :)
+string-join(for $p in //_ group by $k := $p/k group by $k return string($k > 1), ' ')  (: => false false true :)
+count(distinct-values(for $p in //_ group by $k := $p/k return $k))  (: => 3 :)
+count(//_[k = distinct-values(//k)])  (: => 3 :)
+/json/(distinct-values(_/k) ! (. > 1))  (: => false; false; true :)
+for $p in //_ group by $k := ($p/k, 0)[1] return count($p[k = $k])  (: => 1; 1; 1 :)

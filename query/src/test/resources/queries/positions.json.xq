@@ -1,0 +1,5 @@
+(: A JSON number is a position, and a JSON string a condition. :)
+for $q in //q/_ let $i := data($q/right) return $q/choices/_[$i]/string()  (: => y; u; s :)
+for $q in //q/_ group by $i := $q/right return string-join(('a', 'b', 'c')[$i])  (: => ; a; b; abc :)
+count(//q/_[data(right)])  (: => 1 :)
+count(//choices/ancestor::_[data(right)])  (: => error TYPE_ERROR :)
