@@ -7,6 +7,7 @@ import io.spinecut.query.engine.Driver;
 import io.spinecut.query.engine.Explanation;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.WantedRows;
+import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Source;
 import io.spinecut.query.lower.DeepStack;
@@ -28,6 +29,7 @@ import io.spinecut.tree.Layout;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An accepted query, which can run on any document. It is immutable. */
@@ -52,9 +54,9 @@ public final class Query {
   private final Planner.Accepted accepted;
   private final SetPlan sets;
 
-  private Query(String text, Parameters parameters) {
-    this.source = new Source(text);
-    this.written = Parser.parse(text, parameters);
+  private Query(Source source, Program written) {
+    this.source = source;
+    this.written = written;
     this.isDeep = DeepStack.isNeededFor(written);
     this.form = DeepStack.run(isDeep, () -> Form.of(written, source));
     this.accepted = DeepStack.run(isDeep, () -> PLANNER.accept(form));
@@ -77,7 +79,12 @@ public final class Query {
 
   /** The same, with values for its external variables. */
   public static Query parse(String text, Parameters parameters) {
-    return new Query(text, parameters);
+    return new Query(new Source(text), Parser.parse(text, parameters));
+  }
+
+  /** A query about this one's items, whose errors still point at the text as written. */
+  Query within(UnaryOperator<Expr> around) {
+    return new Query(source, new Program(written.functions(), around.apply(written.body())));
   }
 
   /** The same query as it runs once a set has overflowed, or null if it has no other way to run. */

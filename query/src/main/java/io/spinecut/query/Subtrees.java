@@ -1,14 +1,15 @@
 package io.spinecut.query;
 
+import io.spinecut.query.logical.Expr;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.StoredCells;
 import io.spinecut.query.syntax.Parameters;
-import io.spinecut.query.syntax.Parser;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.PrimitiveIterator;
 import java.util.function.BiFunction;
@@ -43,20 +44,19 @@ public final class Subtrees implements PrimitiveIterator.OfLong {
       Parameters parameters,
       Shelf shelf,
       BiFunction<Query, Page, Query.Result> runner) {
-    if (Query.parse(text, parameters).givesScalar()) {
+    Query query = Query.parse(text, parameters);
+    if (query.givesScalar()) {
       throw notElements("a value");
     }
-    int body = Parser.bodyStart(text, parameters);
-    String prolog = text.substring(0, body);
-    String nodes = "(" + text.substring(body) + ")";
-    Query listing = Query.parse(prolog + nodes + "/.", parameters);
+    Query listing =
+        query.within(it -> new Expr.Path(it.position(), it, new Expr.ContextItem(it.position())));
     if (!(runner.apply(listing, new Page(0, 0).storingOn(shelf)).table()
         instanceof StoredTable table)) {
       throw notElements("a value");
     }
     var subtrees = new Subtrees(table, shelf);
     if (table.rows() > 1) {
-      var outermost = Query.parse(prolog + "count(outermost(" + nodes + "))", parameters);
+      Query outermost = query.within(it -> call("count", call("outermost", it)));
       var count = (Answer.Scalar) runner.apply(outermost, Page.FIRST).answer();
       long nested = table.rows() - Long.parseLong(count.value().text());
       if (nested > 0) {
@@ -67,6 +67,10 @@ public final class Subtrees implements PrimitiveIterator.OfLong {
       }
     }
     return subtrees;
+  }
+
+  private static Expr call(String function, Expr argument) {
+    return new Expr.Call(argument.position(), function, List.of(argument));
   }
 
   @Override

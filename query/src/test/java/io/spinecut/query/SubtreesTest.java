@@ -71,6 +71,29 @@ class SubtreesTest {
   }
 
   @Test
+  void exportsTheElementsThatGroupsPick() throws IOException {
+    List<String> lines =
+        List.of("{\"k\":2,\"v\":1}", "{\"k\":1}", "{\"k\":2,\"v\":[3]}", "{\"k\":3}");
+    LocalDocument document = ingest(String.join("\n", lines), Format.JSONL, 20);
+    String groups = "for $r in /json/_ group by $k := $r/k ";
+
+    assertThat(export(document, groups + "return $r[1]").lines())
+        .containsExactly(lines.get(0), lines.get(1), lines.get(3));
+    assertThat(export(document, groups + "where count($r) > 1 return $r").lines())
+        .containsExactly(lines.get(0), lines.get(2));
+    assertThatThrownBy(() -> export(document, groups + "return ($r, $r/v)"))
+        .hasMessageContaining("inside others");
+  }
+
+  @Test
+  void anErrorQuotesTheQueryAsWritten() {
+    LocalDocument document = ingest("{\"k\":0}", Format.JSONL, 20);
+
+    assertThatThrownBy(() -> export(document, "//_[1 div k = 1]"))
+        .hasMessageContaining("column 7:\n  //_[1 div k = 1]\n");
+  }
+
+  @Test
   void serializeHasALimitAndRefusesNodesThatNest() {
     // The longest recording for its text, at the limit and one byte over.
     String digits = "[" + "1,".repeat((1 << 17) - 2) + "22";

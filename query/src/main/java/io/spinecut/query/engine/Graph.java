@@ -62,6 +62,7 @@ final class Graph {
     arguments = Arguments.NONE;
     roots.forEach(root -> add(root, 0));
     byId = operators.toArray(Operator<?>[]::new);
+    Scopes.check(this);
     for (int id = 0; id < size(); id++) {
       alone.add(isScan(id) ? new Boundary<>(scan(id).hole(), scan(id).empty()) : null);
     }

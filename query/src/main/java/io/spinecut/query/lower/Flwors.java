@@ -255,12 +255,13 @@ final class Flwors {
     Value sequence = context.focus().isSingle() ? tuples : new Value.Table(context, order, tuples);
     Flat flat = Tables.onePart(context, sequence, "sorting or grouping");
     order = flat.order();
-    return innermost.getFirst();
+    // The body may have been translated for more rows than the sequence has.
+    return innermost.getFirst().where(flat.rows().wanted());
   }
 
   private Context reorder(Context tuples, Clause clause) {
     if (clause instanceof Clause.GroupBy(_, List<String> names)) {
-      return group(tuples, names);
+      return group(tuples.onRows(), names);
     }
     order = SortKey.then(keys(tuples, (Clause.OrderBy) clause), order);
     return tuples;

@@ -61,7 +61,6 @@ public final class Parser {
   private final Tokens tokens;
   private final Externals externals;
   private int nesting;
-  private int bodyStart;
 
   private Parser(Source source, Parameters parameters) {
     this.externals = new Externals(source, parameters);
@@ -82,13 +81,6 @@ public final class Parser {
   /** The same, with values for its external variables. They become literals. */
   public static Program parse(String text, Parameters parameters) {
     return of(text, parameters).program();
-  }
-
-  /** Where the expression starts that follows a query's declarations. */
-  public static int bodyStart(String text, Parameters parameters) {
-    Parser parser = of(text, parameters);
-    var _ = parser.program();
-    return parser.bodyStart;
   }
 
   private static Parser of(String text, Parameters parameters) {
@@ -123,7 +115,7 @@ public final class Parser {
       functions.add(function);
     }
     externals.requireAllDeclared();
-    bodyStart = tokens.position();
+
     Expr body = expression();
     if (tokens.peek().kind() != Token.Kind.END) {
       throw tokens.expected("an operator or the end of the query");

@@ -24,6 +24,7 @@ import io.spinecut.query.lower.value.Tables;
 import io.spinecut.query.lower.value.Truths;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.operator.scalar.Arithmetic;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The aggregates, and the other functions of whole sequences. */
@@ -118,8 +119,30 @@ final class SequenceFunctions {
         sum.unit());
   }
 
+  /** Items of different types can't be compared, which matters only where both occur. */
   private static Value extreme(Context context, Value value, boolean greatest) {
     Value atoms = Sequences.atomize(context, value);
+    List<Value> kinds = ItemTypes.byOrder(atoms);
+    if (kinds.size() <= 1) {
+      return extremeOfOneType(context, atoms, greatest);
+    }
+    List<Value> extremes = new ArrayList<>();
+    Mask found = Mask.NONE;
+    for (Value kind : kinds) {
+      Value extreme = extremeOfOneType(context, kind, greatest);
+      Mask present = Sequences.exists(context, extreme);
+      context.check(
+          found.and(present),
+          "TYPE_ERROR",
+          "min and max can't compare items of different types, and take a node's value as a"
+              + " number: convert them all with number(), string(), xs:date() or xs:dateTime()");
+      extremes.add(extreme.where(found.not()));
+      found = found.or(present);
+    }
+    return new Value.Items(List.copyOf(extremes), true);
+  }
+
+  private static Value extremeOfOneType(Context context, Value atoms, boolean greatest) {
     Atom sample = ItemTypes.sample(atoms);
     if (sample instanceof Truth || (sample instanceof Textual text && !text.untyped())) {
       return Singles.isAtMostOne(atoms) ? atoms : Extremes.extremeOfAll(context, atoms, greatest);

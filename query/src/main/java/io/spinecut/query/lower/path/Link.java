@@ -70,6 +70,12 @@ public sealed interface Link {
     }
 
     Mask targets(Mask starts) {
+      if (RouteCases.startsOutside(among)) {
+        return RouteCases.of(List.of(among)).stream()
+            .map(it ->
+                new Ranked(it.routes().getFirst(), ranks, keys).targets(it.entry().forward(starts)))
+            .reduce(Mask.NONE, Mask::or);
+      }
       var own = own(Carrying.<BigDecimal>none());
       var fronts = among.backward(new Carried<>(ranks.fronts(NumberCombiner.MAX)), own);
       return candidates()

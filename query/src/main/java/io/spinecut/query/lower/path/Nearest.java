@@ -15,6 +15,7 @@ import io.spinecut.query.operator.scan.Picking;
 import io.spinecut.query.operator.scan.Scans;
 import io.spinecut.query.operator.scan.Totals;
 import io.spinecut.query.physical.Operator;
+import java.util.List;
 
 /** Carries one node's string or number to other rows, by gathering nodes in document order. */
 public abstract class Nearest implements Gather<Operator<Picks>> {
@@ -26,6 +27,20 @@ public abstract class Nearest implements Gather<Operator<Picks>> {
 
   /** The string on the target of a route that has at most one. */
   public static Operator<Texts> text(Route route, Operator<Texts> text) {
+    if (route.links().stream().noneMatch(Link.Fork.class::isInstance)
+        || !RouteCases.startsOutside(route)) {
+      return carry(route, text);
+    }
+    // Branches meet on the rows where they start, and only a node's row can stand in for a target.
+    Operator<Texts> found = Strings.EMPTY;
+    for (RouteCases.Case each : RouteCases.of(List.of(route))) {
+      Route branch = each.entry().then(each.routes().getFirst());
+      found = Strings.choose(each.entry().exists().operator(), carry(branch, text), found);
+    }
+    return found;
+  }
+
+  private static Operator<Texts> carry(Route route, Operator<Texts> text) {
     return Picking.text(
         route.backward(
             new OnlyText(route.isFunctional()), candidates(Mask.ALL, text, Arithmetic.NONE)));

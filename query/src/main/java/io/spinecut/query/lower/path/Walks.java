@@ -16,21 +16,38 @@ public final class Walks {
   /** A route with the same targets, one way to each and no picks but at its start, or null. */
   public static @Nullable Route once(Route route) {
     int start = route.functionalPrefix();
-    Route walk = of(course(route.from(start)), false);
+    Route walk = of(route.from(start), false);
     return walk == null ? null : route.upTo(start).then(walk);
   }
 
   /** The same route without picks, or null. */
   public static @Nullable Route unpicked(Route route) {
-    return route.hasPicks() ? of(course(route), route.isFunctional()) : route;
+    return route.hasPicks() ? of(route, route.isFunctional()) : route;
   }
 
   /** A set operation of two routes from the same row, or null. */
   static @Nullable Route combine(SetOperator operator, Route left, Route right) {
+    if (left.absolute() != null && right.absolute() != null) {
+      return SetOperations.combine(operator, left, right);
+    }
+    if (RouteCases.startsOutside(left) || RouteCases.startsOutside(right)) {
+      return RouteCases.combine(
+          List.of(left, right), both -> combine(operator, both.getFirst(), both.getLast()));
+    }
     boolean single =
         operator != SetOperator.UNION
             && (left.isFunctional() || (operator == SetOperator.INTERSECT && right.isFunctional()));
     return of(combined(operator, course(left), course(right)), single);
+  }
+
+  /**
+   * An automaton goes over the document's rows, so it can neither start on others nor test them.
+   */
+  private static @Nullable Route of(Route route, boolean single) {
+    if (RouteCases.startsOutside(route)) {
+      return RouteCases.combine(List.of(route), only -> of(only.getFirst(), single));
+    }
+    return route.absolute() != null ? route : of(course(route), single);
   }
 
   /** Null if there is no course, or if its automaton is too large. */

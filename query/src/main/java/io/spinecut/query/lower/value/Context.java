@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param live the rows for which it is really evaluated, and so those on which it can fail
  * @param wanted the rows for which values are computed. It is the live ones, except that a
- *     document-wide sequence doesn't wait to learn whether anything asks for it
+ *     document-wide sequence, and the members of groups, don't wait to learn whether anything asks
+ *     for them. So {@code enter} serves to compute values, and {@code reach} where the wanted rows
+ *     stand for a sequence's items
  * @param grouping the groups, if they are the rows in hand
  * @param item the context item, which a function's body lacks
  */
@@ -51,14 +53,25 @@ public record Context(
     Route route = nodes.route();
     Mask targets = route.forward(live);
     Mask computed;
-    if (!wanted.isConstant()
-        && !route.links().isEmpty()
-        && route.links().getLast() instanceof Link.Jump jump) {
+    if (jumpsAhead(route) && route.links().getLast() instanceof Link.Jump jump) {
       computed = jump.rows();
     } else {
       computed = wanted.equals(live) ? targets : route.forward(wanted);
     }
     return at(focus.enter(wanted, route), targets, computed, null);
+  }
+
+  /** The same, wanting only the rows to which the wanted ones lead. */
+  Context reach(Nodes nodes) {
+    Context inner = enter(nodes);
+    return jumpsAhead(nodes.route()) ? inner.where(nodes.route().forward(wanted)) : inner;
+  }
+
+  /** Whether the route ends in rows that are known without those where it starts. */
+  private boolean jumpsAhead(Route route) {
+    return !wanted.isConstant()
+        && !route.links().isEmpty()
+        && route.links().getLast() instanceof Link.Jump;
   }
 
   /** A context of one row, for what doesn't depend on the rows in hand. */
@@ -74,14 +87,32 @@ public record Context(
 
   /** The context for the rows of another, which doesn't depend on the rows in hand. */
   Context enter(Context rows) {
-    if (grouping != null && grouping.members().focus.equals(rows.focus)) {
+    if (groupsOf(rows) instanceof Groups groups) {
       return at(
-          focus.members(this, grouping),
-          rows.live.and(grouping.membersOf(this)),
+          focus.members(this, groups),
+          rows.live.and(groups.membersOf(live)),
           rows.wanted,
           rows.grouping);
     }
     return at(focus.jump(rows.focus), rows.live.and(live.any()), rows.wanted, rows.grouping);
+  }
+
+  /** The same, wanting only the rows to which the wanted ones lead. */
+  Context reach(Context rows) {
+    return enter(rows)
+        .where(groupsOf(rows) instanceof Groups groups ? groups.membersOf(wanted) : wanted.any());
+  }
+
+  /** The groups in hand, if the rows of another context are their members. */
+  private @Nullable Groups groupsOf(Context rows) {
+    return grouping != null && grouping.members().focus.equals(rows.focus) ? grouping : null;
+  }
+
+  /**
+   * The same tuples on rows that a sink can tell from others: a single one on the document node.
+   */
+  public Context onRows() {
+    return focus.isSingle() ? enter(new Nodes(Route.ROOT, null)) : this;
   }
 
   /** The context for the parts of the rows in hand. */

@@ -30,9 +30,8 @@ public final class DistinctValues {
   static List<Tables.Flat> distinctRows(Context context, Value atoms) {
     return switch (atoms) {
       case Atom atom -> List.of(new Tables.Flat(context.where(atom.present()), List.of(), atom));
-      case Each(Nodes over, Value body) ->
-          distinctRows(context.enter(over).where(over.route().forward(context.wanted())), body);
-      case Table(Context rows, _, Value body) -> distinctRows(context.enter(rows), body);
+      case Each(Nodes over, Value body) -> distinctRows(context.reach(over), body);
+      case Table(Context rows, _, Value body) -> distinctRows(context.reach(rows), body);
       case Items items ->
           items.items().stream().flatMap(item -> distinctRows(context, item).stream()).toList();
       case Arranged arranged -> distinctRows(context, arranged.items());

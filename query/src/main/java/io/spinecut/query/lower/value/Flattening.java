@@ -86,12 +86,12 @@ public final class Flattening {
             context, settled ? order : SortKey.then(order, context.naturalOrder()), each, backward);
       }
       case Table(Context rows, List<SortKey> keys, Value body) when single ->
-          add(context.enter(rows), backward ? Tables.reversed(rows, keys) : keys, body, backward);
+          add(context.reach(rows), backward ? Tables.reversed(rows, keys) : keys, body, backward);
       case Arranged(Value items, Arranged.Kind kind, _) when kind == Arranged.Kind.REVERSED ->
           add(context, order, items, !backward);
       case Arranged(Each each, Arranged.Kind kind, List<SortKey> keys)
           when kind == Arranged.Kind.SORTED && context.focus().leadsBack(each.over().route()) -> {
-        Context inner = context.enter(each.over());
+        Context inner = context.reach(each.over());
         List<SortKey> byRow =
             SortKey.adopted(inner, SortKey.then(order, context.naturalOrder()), context.focus());
         add(
@@ -164,7 +164,7 @@ public final class Flattening {
   }
 
   private void addEach(Context context, List<SortKey> order, Each each, boolean backward) {
-    Context inner = context.enter(each.over());
+    Context inner = context.reach(each.over());
     List<SortKey> keys = SortKey.adopted(inner, order, context.focus());
     boolean turns = backward && !each.over().route().moves().isEmpty();
     add(
@@ -176,14 +176,14 @@ public final class Flattening {
 
   private void addMembers(Context context, List<SortKey> order, Members members, boolean backward) {
     Groups groups = members.grouping();
-    Context inner = members.enter(context).where(groups.membersOf(context.where(members.groups())));
+    Context inner = members.reach(context);
     List<SortKey> byGroup =
         SortKey.then(
             SortKey.adopted(inner, order, context.focus()),
             groups.memberKeys().stream().map(SortKey::ascending).toList());
     Value body = members.byNode();
     if (!members.followsMembers() && body instanceof Each each) {
-      Context nodes = inner.enter(each.over());
+      Context nodes = inner.reach(each.over());
       List<SortKey> own = members.nodeOrder();
       add(
           nodes,

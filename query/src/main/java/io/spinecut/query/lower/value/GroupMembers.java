@@ -157,7 +157,7 @@ public final class GroupMembers {
     }
     Context rows = members.enter(context);
     List<Atom> keys = members.grouping().memberKeys();
-    List<Atom> item = new ArrayList<>(keys);
+    List<Atom> item = new ArrayList<>(keys.stream().map(Dates::comparable).toList());
     rows.naturalOrder().forEach(key -> item.add(key.value()));
     ItemSets own =
         ItemSets.singletons(rows, new ItemSet.Union(Ordering.ASCENDING, item.size(), 0), item);

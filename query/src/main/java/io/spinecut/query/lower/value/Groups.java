@@ -121,16 +121,13 @@ public final class Groups implements Membership {
     return new KeyCounts(sink, firstKeys.size()).countAt(firstKeys, owner);
   }
 
-  /** The rows that are members of the wanted groups of a context. */
-  Mask membersOf(Context groups) {
-    if (all().implies(groups.wanted())) {
-      return Mask.ALL;
+  /** The rows that are members of some of the groups. */
+  Mask membersOf(Mask groups) {
+    if (all().implies(groups) || groups.isNone()) {
+      return Mask.of(!groups.isNone());
     }
-    List<Field> liveKeys =
-        IntStream.range(0, keys.size())
-            .mapToObj(index -> Fields.key(groups, Dates.comparable(key(index))))
-            .toList();
-    return Mask.of(new Grouping(groups.wanted().operator(), liveKeys, List.of()).contains(fields));
+    List<Field> kept = GroupMembers.fields(members, keys());
+    return Mask.of(new Grouping(groups.operator(), kept, List.of()).contains(fields));
   }
 
   /** On the members' rows, their group's total of some integers that don't depend on the groups. */

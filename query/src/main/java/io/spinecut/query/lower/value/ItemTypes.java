@@ -14,6 +14,7 @@ import io.spinecut.query.lower.value.Value.Row;
 import io.spinecut.query.lower.value.Value.Table;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -112,10 +113,27 @@ public final class ItemTypes {
 
   /** The items of each type in turn. Nodes' values are one type. */
   static List<Value> byType(Value atoms) {
-    return leaves(atoms)
-        .map(leaf -> model(leaf).type())
+    return split(atoms, leaves(atoms), Atom::type);
+  }
+
+  /** The items in sets that {@code min} and {@code max} can compare. Nodes' values are numbers. */
+  public static List<Value> byOrder(Value atoms) {
+    return split(
+        atoms,
+        leaves(atoms).filter(leaf -> !leaf.equals(Atoms.ABSENT)),
+        atom ->
+            switch (atom) {
+              case Textual text when text.untyped() -> Atom.Unit.NUMBER;
+              case Atom.Numeric number -> number.unit();
+              default -> atom.type();
+            });
+  }
+
+  private static List<Value> split(Value atoms, Stream<Value> leaves, Function<Atom, ?> kind) {
+    return leaves
+        .<Object>map(leaf -> kind.apply(model(leaf)))
         .distinct()
-        .map(type -> Objects.requireNonNull(only(atoms, atom -> atom.type().equals(type))))
+        .map(one -> Objects.requireNonNull(only(atoms, atom -> kind.apply(atom).equals(one))))
         .toList();
   }
 

@@ -24,8 +24,7 @@ public final class NodeSets {
     return switch (value) {
       case Nodes nodes -> nodes;
       case Each(Nodes over, Value body) -> nodes(context.enter(over), body).via(over.route());
-      case Table(Context rows, _, Value body) when rows.grouping() == null ->
-          nodes(context.enter(rows), body).via(Route.jump(rows.wanted(), false));
+      case Table(Context rows, _, Value body) -> ofAllRows(context.enter(rows), body);
       case Items items -> {
         Nodes all = new Nodes(Route.NOWHERE, null);
         for (Value item : items.items()) {
@@ -37,7 +36,7 @@ public final class NodeSets {
         yield all;
       }
       case Arranged arranged -> nodes(context, arranged.items());
-      case Table _, Members _ ->
+      case Members _ ->
           throw Refusal.unsupported(
               "a group's nodes can be counted, or followed along child and attribute steps");
       case Parted parted when ItemTypes.isNodes(parted) ->
@@ -46,6 +45,21 @@ public final class NodeSets {
       case Atom atom -> throw Refusal.type("expected nodes but found " + atom.type());
       case Words _, Parted _ -> throw Refusal.type("expected nodes but found values");
       case Row _ -> throw Refusal.type("expected nodes but found an array");
+    };
+  }
+
+  /** The nodes that any of the wanted rows gives. */
+  private static Nodes ofAllRows(Context rows, Value value) {
+    return switch (value) {
+      case Members members -> ofAllRows(members.reach(rows), members.body());
+      case Table table -> ofAllRows(rows.reach(table.rows()), table.body());
+      case Arranged arranged -> ofAllRows(rows, arranged.items());
+      case Items items when rows.grouping() != null ->
+          items.items().stream()
+              .map(item -> ofAllRows(rows, item))
+              .reduce(
+                  new Nodes(Route.NOWHERE, null), (a, b) -> combine(rows, SetOperator.UNION, a, b));
+      default -> nodes(rows, value).via(Route.jump(rows.wanted(), false));
     };
   }
 

@@ -226,6 +226,11 @@ public sealed interface Value
       return context.where(groups).enter(grouping.members());
     }
 
+    /** The same, wanting only the members of the wanted groups. */
+    Context reach(Context context) {
+      return context.where(groups).reach(grouping.members());
+    }
+
     @Override
     public Value where(Mask rows) {
       return new Members(grouping, body, groups.and(rows), order, overlapping, nodeOrder, single);
