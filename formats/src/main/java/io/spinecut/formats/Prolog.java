@@ -96,6 +96,11 @@ public record Prolog(Format format, Charset charset, XmlHeader header) {
         : new JsonSkimmer(format == Format.JSONL, mostNodes);
   }
 
+  /** About the most heap that a prolog of this length takes, with the copies that carry it. */
+  public static long heapBytes(long length) {
+    return 8 * length;
+  }
+
   public byte[] toBytes() {
     return Wire.encode(out -> {
       out.writeUTF(format.toString());

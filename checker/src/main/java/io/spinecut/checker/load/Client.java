@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.zip.CRC32C;
 
 /**
  * One user, who does as the docs say: sends a request again, under the same ID and to any
@@ -151,9 +152,16 @@ public final class Client {
       api.put(anyUrl(), upload, text, sent);
       Thread.sleep(random.nextInt(LONGEST_COMMIT_DELAY_MILLIS));
     }
-    return reply.succeeded()
-        ? api.upload(url, upload, "POST", path + "/commit", new byte[0])
-        : reply;
+    // The first release kept no checksum of a version.
+    String commit =
+        reply.body().has("sourceCrc32c") ? "/commit?sourceCrc32c=" + checksum(text) : "/commit";
+    return reply.succeeded() ? api.upload(url, upload, "POST", path + commit, new byte[0]) : reply;
+  }
+
+  static long checksum(byte[] source) {
+    var checksum = new CRC32C();
+    checksum.update(source);
+    return checksum.getValue();
   }
 
   /**
@@ -203,11 +211,11 @@ public final class Client {
         url, upload, "PUT", path + bounds, Arrays.copyOfRange(text, offset, text.length));
   }
 
-  private static boolean isOpen(Reply status) {
+  static boolean isOpen(Reply status) {
     return status.succeeded() && status.body().path("state").asText().equals("open");
   }
 
-  private static int firstGap(Reply status) {
+  static int firstGap(Reply status) {
     return status.body().at("/saved/0/start").asInt() == 0
         ? status.body().at("/saved/0/end").asInt()
         : 0;

@@ -3,17 +3,17 @@ package io.spinecut.checker.load;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.history.Reply;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.zip.CRC32C;
 
 /**
  * Sends two files under one ID, one after the other. They have one length and one shape, and differ
- * in a letter of every slice. A version must be exactly the file for which it was acknowledged.
+ * in an entity's value or in a letter of every slice. A version must be exactly the file for which it was acknowledged.
  */
 public final class Twins {
-  private static final String LINE = "<n>" + "a".repeat(1_000) + "</n>\n";
+  private static final String LINE = "<n>&e;" + "a".repeat(1_000) + "</n>\n";
   private static final int LINES = 200;
   private static final int LINES_FOR_A_LETTER = 10;
 
@@ -31,25 +31,53 @@ public final class Twins {
   public void take(Client client, Random random) throws InterruptedException {
     String document = prefix + "-" + rounds++;
     String key = Client.newId();
-    List<byte[]> files = List.of(file(random), file(random));
+    String body = body(random);
+    Twin first = new Twin("x", body);
+    Twin second = random.nextBoolean() ? new Twin("y", body) : new Twin("x", body(random));
     String begin =
-        "/uploads?format=xml&document=%s&size=%d".formatted(document, files.getFirst().length);
+        "/uploads?format=xml&document=%s&size=%d".formatted(document, first.source().length);
     Reply begun = send(client, key, "POST", begin, new byte[0]);
     String upload = "/uploads/" + begun.body().path("upload").asText();
-    send(client, key, "PUT", upload + "?offset=0", files.getFirst());
-    if (random.nextBoolean()) {
+    int way = random.nextInt(3);
+    if (way == 0) {
+      send(client, key, "PUT", upload + "?offset=0", first.source());
       String whole = "/documents/" + document + "?format=xml";
-      judge(client, document, send(client, key, "PUT", whole, files.getLast()), files.getLast());
+      judge(client, document, send(client, key, "PUT", whole, second.source()), List.of(second));
     } else {
-      send(client, key, "PUT", upload + "?offset=0", files.getLast());
-      for (byte[] file : files.reversed()) {
-        String commit = upload + "/commit?sourceCrc32c=" + checksum(file);
-        if (judge(client, document, send(client, key, "POST", commit, new byte[0]), file)) {
-          break;
-        }
+      if (way == 1) {
+        send(client, key, "PUT", upload + "?offset=0", first.source());
+        send(client, key, "PUT", upload + "?offset=0", second.source());
+      } else {
+        sendInTurns(client, key, begin, upload, first, second, random);
+      }
+      String commit = upload + "/commit";
+      if (random.nextBoolean()) {
+        Reply reply = send(client, key, "POST", commit, new byte[0]);
+        judge(client, document, reply, List.of(first, second));
+      }
+      for (Twin twin : List.of(second, first)) {
+        String named = commit + "?sourceCrc32c=" + Client.checksum(twin.source());
+        judge(client, document, send(client, key, "POST", named, new byte[0]), List.of(twin));
       }
     }
     client.remove(document);
+  }
+
+  /** One client sends the start of its file. Another may do so too, and sends the rest of its own. */
+  private void sendInTurns(
+      Client client, String key, String begin, String upload, Twin first, Twin second, Random random)
+      throws InterruptedException {
+    byte[] source = second.source();
+    send(client, key, "PUT", upload + "?offset=0&stop=" + source.length / 4, first.source());
+    Reply status = send(client, key, "POST", begin, new byte[0]);
+    if (random.nextBoolean()) {
+      status = send(client, key, "PUT", upload + "?offset=0&stop=" + source.length / 2, source);
+    }
+    while (Client.isOpen(status)) {
+      int from = Client.firstGap(status);
+      byte[] rest = Arrays.copyOfRange(source, from, source.length);
+      status = send(client, key, "PUT", upload + "?offset=" + from, rest);
+    }
   }
 
   private Reply send(Client client, String key, String method, String path, byte[] body)
@@ -58,14 +86,16 @@ public final class Twins {
     api.history()
         .observe(
             Promise.ONLY_RETRYABLE_ERRORS,
-            reply.succeeded() || reply.code().equals("SOURCE_CHANGED"),
+            reply.succeeded()
+                || reply.code().equals("SOURCE_CHANGED")
+                || (reply.code().equals("CHECKSUM_REQUIRED") && path.endsWith("/commit")),
             "%s %s, for one of two files: %d %s"
                 .formatted(method, path, reply.status(), reply.code()));
     return reply;
   }
 
-  /** Returns whether the reply acknowledged the file. */
-  private boolean judge(Client client, String document, Reply reply, byte[] file)
+  /** If the reply acknowledges a version, that must be one of these files. */
+  private void judge(Client client, String document, Reply reply, List<Twin> files)
       throws InterruptedException {
     if (reply.succeeded()) {
       Reply export =
@@ -74,25 +104,28 @@ public final class Twins {
       api.history()
           .observe(
               Promise.ONE_SOURCE,
-              export.body().asText().strip().equals(new String(file, StandardCharsets.UTF_8)),
+              files.stream().map(Twin::export).anyMatch(export.body().asText().strip()::equals),
               "the export of %s, one of two files, gave %d".formatted(document, export.status()));
     }
-    return reply.succeeded();
   }
 
-  private byte[] file(Random random) {
+  private String body(Random random) {
     StringBuilder lines = new StringBuilder(LINE.repeat(LINES * scale));
     int stretch = LINES_FOR_A_LETTER * scale;
     for (int first = 0; first < LINES * scale; first += stretch) {
       int line = first + random.nextInt(stretch);
       lines.setCharAt(line * LINE.length() + LINE.length() / 2, 'b');
     }
-    return ("<r>" + lines + "</r>").getBytes(StandardCharsets.UTF_8);
+    return "<r>" + lines + "</r>";
   }
 
-  private static long checksum(byte[] file) {
-    var checksum = new CRC32C();
-    checksum.update(file);
-    return checksum.getValue();
+  private record Twin(String entity, String body) {
+    byte[] source() {
+      return ("<!DOCTYPE r [<!ENTITY e '" + entity + "'>]>" + body).getBytes(StandardCharsets.UTF_8);
+    }
+
+    String export() {
+      return body.replace("&e;", entity);
+    }
   }
 }

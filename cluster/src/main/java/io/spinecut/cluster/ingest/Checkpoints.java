@@ -21,8 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Reads back what the {@link Checkpointer}s of an upload have recorded. */
 final class Checkpoints {
@@ -30,14 +33,18 @@ final class Checkpoints {
 
   private static final int WIDTH = 16;
 
+  /** A first checkpoint has a prolog, whose bytes are left out of the content if it is large. */
+  private record Loaded(Checkpoint content, @Nullable SavedProlog prolog) {}
+
   private final Services services;
+  private final Semaphore largeReads = new Semaphore(1);
   private final Copies copies;
-  private final Cache<String, Checkpoint> cache =
+  private final Cache<String, Loaded> cache =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .expireAfterAccess(Duration.ofMinutes(10))
           .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
-          .weigher((String _, Checkpoint checkpoint) -> checkpoint.getSerializedSize())
+          .weigher((String _, Loaded loaded) -> loaded.content.getSerializedSize())
           .build();
 
   Checkpoints(Services services) {
@@ -69,7 +76,7 @@ final class Checkpoints {
       }
     });
     if (newestFirst.isEmpty()) {
-      return new SavedWork(upload, 0, parts.hashCode(), List.of(), false);
+      return SavedWork.of(upload, 0, parts.hashCode(), List.of(), false);
     }
     services.peers().view().refresh();
     List<SavedWork> passedOver = new ArrayList<>();
@@ -99,7 +106,7 @@ final class Checkpoints {
             .stream()
             .flatMap(Optional::stream)
             .toList();
-    return new SavedWork(
+    return SavedWork.of(
         upload, series.getFirst().getSeries(), activity, requests, outOfReach.get());
   }
 
@@ -108,15 +115,15 @@ final class Checkpoints {
       OpenUpload upload, Segment segment, Predicate<SavedFile> inReach) {
     List<SavedSlice> slices = new ArrayList<>();
     for (SavedFile file = segment.getCheckpoint(); inReach.test(file); ) {
-      Checkpoint checkpoint = read(upload, file);
+      Loaded loaded = load(upload, file);
+      Checkpoint checkpoint = loaded.content;
       checkpoint.getSlicesList().stream()
           .filter(s -> inReach.test(s.getDraft()) && isCurrent(s))
           .forEach(slices::add);
-      if (!checkpoint.hasPrevious()) {
-        Prolog prolog = Prolog.fromBytes(checkpoint.getProlog().toByteArray());
+      if (loaded.prolog != null) {
         var check =
             new UploadStatus.Check(segment.getStart(), segment.getEnd(), segment.getChecksum());
-        return Optional.of(new SavedWork.Request(check, prolog, slices));
+        return Optional.of(new SavedWork.Request(check, loaded.prolog, slices));
       }
       file = checkpoint.getPrevious();
     }
@@ -141,16 +148,50 @@ final class Checkpoints {
         .anyMatch(worker -> !MemberStates.isDead(worker));
   }
 
-  private Checkpoint read(OpenUpload upload, SavedFile file) {
-    String key = upload.id() + "/" + file.getFile();
-    Checkpoint checkpoint = cache.getIfPresent(key);
-    if (checkpoint == null) {
-      var sources = services.roster().sources(file.getDisksList(), upload.drafts());
-      checkpoint =
-          Envelope.unwrap(
-              copies.read(FileName.parse(file.getFile()), sources), Checkpoint.parser());
-      cache.put(key, checkpoint);
+  /** Reads a prolog back, once {@code heap} has heard how much that takes. */
+  Prolog prolog(OpenUpload upload, SavedProlog saved, LongConsumer heap) {
+    ByteString bytes = load(upload, saved.checkpoint()).content.getProlog();
+    heap.accept(Prolog.heapBytes(bytes.isEmpty() ? length(saved.checkpoint()) : bytes.size()));
+    return Prolog.fromBytes(
+        (bytes.isEmpty() ? fetch(upload, saved.checkpoint()).getProlog() : bytes).toByteArray());
+  }
+
+  private Loaded load(OpenUpload upload, SavedFile file) {
+    String key = upload.id() + "/" + file.getFile() + file.getDisksList();
+    Loaded loaded = cache.getIfPresent(key);
+    if (loaded == null) {
+      loaded = length(file) > SavedProlog.LARGE_BYTES ? loadLarge(upload, file) : parse(upload, file);
+      cache.put(key, loaded);
     }
-    return checkpoint;
+    return loaded;
+  }
+
+  /** Anybody may ask for a status, and nothing admits that, so these take turns. */
+  private Loaded loadLarge(OpenUpload upload, SavedFile file) {
+    services.peers().concurrency().pollUntil(largeReads::tryAcquire);
+    try {
+      return parse(upload, file);
+    } finally {
+      largeReads.release();
+    }
+  }
+
+  private Loaded parse(OpenUpload upload, SavedFile file) {
+    Checkpoint checkpoint = fetch(upload, file);
+    ByteString prolog = checkpoint.getProlog();
+    boolean large = prolog.size() > SavedProlog.LARGE_BYTES;
+    return new Loaded(
+        large ? checkpoint.toBuilder().clearProlog().build() : checkpoint,
+        checkpoint.hasPrevious() ? null : SavedProlog.of(prolog, file));
+  }
+
+  private Checkpoint fetch(OpenUpload upload, SavedFile file) {
+    var sources = services.roster().sources(file.getDisksList(), upload.drafts());
+    return Envelope.unwrap(
+        copies.read(FileName.parse(file.getFile()), sources), Checkpoint.parser());
+  }
+
+  private static long length(SavedFile file) {
+    return FileName.parse(file.getFile()).length();
   }
 }

@@ -1,7 +1,7 @@
 package io.spinecut.cluster.ingest;
 
+import com.google.protobuf.ByteString;
 import io.spinecut.cluster.ingest.proto.SavedSlice;
-import io.spinecut.formats.Prolog;
 import io.spinecut.formats.SliceChain;
 import io.spinecut.formats.SliceReport;
 import io.spinecut.formats.source.Boundary;
@@ -10,6 +10,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -26,7 +27,7 @@ import java.util.TreeMap;
  */
 final class SavedWork {
   /** What one request saved. */
-  record Request(UploadStatus.Check check, Prolog prolog, List<SavedSlice> slices) {}
+  record Request(UploadStatus.Check check, SavedProlog prolog, List<SavedSlice> slices) {}
 
   /** {@code farthest} is the last slice of the longest stretch that starts with this one. */
   private record Link(SavedSlice slice, SliceReport report, int request, SliceReport farthest) {}
@@ -35,6 +36,10 @@ final class SavedWork {
       Comparator.comparingLong((Link link) -> link.farthest.to().offset())
           .thenComparing(link -> link.farthest.last())
           .reversed();
+
+  private static final Comparator<SavedWork> BY_PROGRESS =
+      Comparator.comparing((SavedWork work) -> work.chain.isComplete())
+          .thenComparingLong(work -> work.chain.boundary().offset());
 
   private final String upload;
   private final int series;
@@ -46,8 +51,29 @@ final class SavedWork {
   private final Set<Integer> refuted = new HashSet<>();
   private final SliceChain chain;
   private final List<SavedSlice> proven = new ArrayList<>();
+  private final Set<Integer> provenRequests = new HashSet<>();
 
-  SavedWork(
+  /**
+   * A prolog gives the bytes after it their meaning, so slices that were read with different ones
+   * never join. This takes the requests of the prolog that has come farthest.
+   */
+  static SavedWork of(
+      OpenUpload upload,
+      int series,
+      int activity,
+      List<Request> requests,
+      boolean partlyOutOfReach) {
+    Map<ByteString, List<Request>> byProlog = new LinkedHashMap<>();
+    for (Request request : requests) {
+      byProlog.computeIfAbsent(request.prolog.digest(), _ -> new ArrayList<>()).add(request);
+    }
+    return byProlog.values().stream()
+        .map(alike -> new SavedWork(upload, series, activity, alike, partlyOutOfReach))
+        .max(BY_PROGRESS)
+        .orElseGet(() -> new SavedWork(upload, series, activity, List.of(), partlyOutOfReach));
+  }
+
+  private SavedWork(
       OpenUpload upload,
       int series,
       int activity,
@@ -90,6 +116,7 @@ final class SavedWork {
     for (Link link : byStart.getOrDefault(chain.boundary().offset(), List.of())) {
       if (chain.add(link.report)) {
         proven.add(link.slice);
+        provenRequests.add(link.request);
         return true;
       }
       refuted.add(link.request);
@@ -164,7 +191,12 @@ final class SavedWork {
         : Optional.empty();
   }
 
-  Optional<Prolog> prolog() {
+  /** Whether the chain is joined from requests that different clients may have sent. */
+  boolean mayMixSources() {
+    return attempts > 1 && provenRequests.size() > 1;
+  }
+
+  Optional<SavedProlog> prolog() {
     return requests.stream().map(Request::prolog).findFirst();
   }
 
@@ -220,7 +252,7 @@ final class SavedWork {
             .sorted(Comparator.comparingLong(UploadStatus.Check::start))
             .toList(),
         chain.isComplete(),
-        prolog().map(Prolog::allowsGuessing).orElse(true),
+        prolog().map(SavedProlog::splittable).orElse(true),
         activity,
         attempts,
         whole());

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -95,17 +96,21 @@ public final class Uploads {
    * has a version, or gets one from another request meanwhile, this must be that version's source.
    */
   public Version put(Request request, byte @Nullable [] dtd, InputStream body) throws IOException {
-    Upload record = open(request, dtd == null ? 0 : Envelope.checksum(dtd), 0);
+    Upload record = open(request, checksum(dtd), 0);
     try (var share = decoders.share();
         InputStream unpacked = Compression.unpack(body, share)) {
       RangeInput input = new RangeInput(unpacked, 0, true);
       Version version =
           record.hasVersion() ? record.getVersion() : store(request, record, dtd, input);
       if (!isSource(request, dtd, input, version)) {
-        throw sourceChanged("this ID made version " + version.getNumber() + " from other bytes");
+        throw madeFromOtherBytes(version);
       }
       return version;
     }
+  }
+
+  private static int checksum(byte @Nullable [] dtd) {
+    return dtd == null ? 0 : Envelope.checksum(dtd);
   }
 
   private boolean isSource(
@@ -194,8 +199,8 @@ public final class Uploads {
         checkpointer.flush();
         throw e;
       }
-      var own = new SavedWork.Request(input.check(), splitter.prolog(), receiver.saved());
-      return new SavedWork(upload, series, 0, List.of(own), false);
+      var own = new SavedWork.Request(input.check(), SavedProlog.UNRECORDED, receiver.saved());
+      return SavedWork.of(upload, series, 0, List.of(own), false);
     }
   }
 
@@ -250,6 +255,10 @@ public final class Uploads {
     return new SpinecutException(Kind.CONFLICT, "SOURCE_CHANGED", cause + "; use another ID");
   }
 
+  private static SpinecutException madeFromOtherBytes(Version version) {
+    return sourceChanged("this ID made version " + version.getNumber() + " from other bytes");
+  }
+
   public UploadStatus status(String user, String id) {
     return status(find(user, id));
   }
@@ -294,6 +303,10 @@ public final class Uploads {
       InputStream body)
       throws IOException {
     Upload record = find(user, id);
+    OpenUpload upload = new OpenUpload(catalog, record);
+    if (dtd != null) {
+      requireDtd(upload, dtd);
+    }
     if (record.hasVersion()) {
       if (offset == 0) {
         // The sender would compare packed bytes with the checksum of unpacked ones.
@@ -301,7 +314,6 @@ public final class Uploads {
       }
       return status(record);
     }
-    OpenUpload upload = new OpenUpload(catalog, record);
     try {
       receiveRange(
           upload, new RangeInput(body, offset, stop.isEmpty()), stop.orElse(Long.MAX_VALUE), dtd);
@@ -321,8 +333,8 @@ public final class Uploads {
       int most = receiver.sizes().most();
       Splitter splitter =
           input.check().start() == 0
-              ? Splitter.open(uncompressed(input), upload.format(), dtd, most)
-              : resume(work, input, stop, most);
+              ? start(upload, input, dtd, most)
+              : resume(work, prolog(upload, work), input, stop, most);
       if (splitter != null) {
         splitter.stopNear(stop);
         splitter.stopAt(work.firstStartFrom(stop));
@@ -336,6 +348,28 @@ public final class Uploads {
     }
   }
 
+  /** A body too short to be saved may leave out the DTD, to learn whether it is compressed. */
+  private static Splitter start(OpenUpload upload, RangeInput input, byte @Nullable [] dtd, int most)
+      throws IOException {
+    Splitter splitter = Splitter.open(uncompressed(input), upload.format(), dtd, most);
+    requireDtd(upload, dtd);
+    return splitter;
+  }
+
+  private static void requireDtd(OpenUpload upload, byte @Nullable [] dtd) {
+    if (checksum(dtd) != upload.dtdChecksum()) {
+      throw sourceChanged("this range has another DTD than the 'dtdCrc32c' that began its upload");
+    }
+  }
+
+  private Prolog prolog(OpenUpload upload, SavedWork work) {
+    SavedProlog saved =
+        work.prolog()
+            .orElseThrow(
+                () -> work.lacking("START_NOT_SAVED", "send a range at offset 0 before any other"));
+    return checkpoints.prolog(upload, saved, _ -> {});
+  }
+
   private static InputStream uncompressed(InputStream input) throws IOException {
     var peeked = new PushbackInputStream(input, Compression.SIGNATURE_BYTES);
     byte[] head = peeked.readNBytes(Compression.SIGNATURE_BYTES);
@@ -347,13 +381,9 @@ public final class Uploads {
     return peeked;
   }
 
-  private static @Nullable Splitter resume(SavedWork work, RangeInput input, long stop, int most)
-      throws IOException {
+  private static @Nullable Splitter resume(
+      SavedWork work, Prolog prolog, RangeInput input, long stop, int most) throws IOException {
     long offset = input.check().start();
-    Prolog prolog =
-        work.prolog()
-            .orElseThrow(
-                () -> work.lacking("START_NOT_SAVED", "send a range at offset 0 before any other"));
     Optional<Boundary> known = work.boundaryAt(offset);
     if (known.isPresent()) {
       return Splitter.resume(input, prolog, known.get(), most);
@@ -379,18 +409,40 @@ public final class Uploads {
     return commit(user, id, OptionalLong.empty());
   }
 
-  /** The same, but it makes no version of a source with another CRC-32C than the one given. */
+  /**
+   * The same, but it neither makes nor returns a version of a source with another CRC-32C than the
+   * one given. Nothing else can show that several clients' ranges are of one source.
+   */
   public Version commit(String user, String id, OptionalLong checksum) {
     Upload record = find(user, id);
-    if (record.hasVersion()) {
-      return record.getVersion();
+    Version version = record.hasVersion() ? record.getVersion() : commit(record, checksum);
+    OptionalInt stored = VersionInfo.of(version).sourceChecksum();
+    if (checksum.isPresent() && stored.isEmpty()) {
+      throw new SpinecutException(
+          Kind.CONFLICT,
+          "SOURCE_CHANGED",
+          "this ID's version has no checksum; send the source in one PUT to have it compared");
     }
+    if (checksum.isPresent() && stored.getAsInt() != (int) checksum.getAsLong()) {
+      throw madeFromOtherBytes(version);
+    }
+    return version;
+  }
+
+  private Version commit(Upload record, OptionalLong checksum) {
     OpenUpload upload = new OpenUpload(catalog, record);
     try {
       SavedWork work = requireOpen(upload, checkpoints.loadComplete(upload));
       if (checksum.isPresent()
           && work.whole().filter(it -> it.checksum() != (int) checksum.getAsLong()).isPresent()) {
         throw sourceChanged("other bytes were saved under this ID");
+      }
+      if (checksum.isEmpty() && work.whole().isPresent() && work.mayMixSources()) {
+        throw new SpinecutException(
+            Kind.CONFLICT,
+            "CHECKSUM_REQUIRED",
+            "this upload was begun more than once, so its ranges may be of different sources;"
+                + " commit with your source's 'sourceCrc32c'");
       }
       return finish(upload, work);
     } catch (SpinecutException e) {

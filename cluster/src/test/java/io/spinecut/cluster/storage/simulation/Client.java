@@ -3,6 +3,7 @@ package io.spinecut.cluster.storage.simulation;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.UploadStatus;
 import io.spinecut.cluster.ingest.Uploads;
+import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -82,7 +83,8 @@ final class Client {
           saved.stream().mapToLong(UploadStatus.Range::start).filter(at -> at > from).findFirst();
       status = send(id, from, next);
     }
-    return call(uploads -> uploads.commit(USER, id));
+    OptionalLong checksum = OptionalLong.of(Envelope.checksum(sample.source()));
+    return call(uploads -> uploads.commit(USER, id, checksum));
   }
 
   private UploadStatus send(String id, long offset, OptionalLong stop) {

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.storage.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.OptionalLong;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,7 +74,7 @@ final class RivalRequestsTest {
   void rangesThatFinishALaterBodyAreWhatIsCommitted() {
     send(FIRST, 0);
     send(SECOND, (int) breakOff(SECOND).saved().getFirst().end());
-    invariants.exact(commit(), SECOND);
+    invariants.exact(commit(SECOND), SECOND);
   }
 
   @Test
@@ -97,7 +99,54 @@ final class RivalRequestsTest {
         worker.setState(earlier.contains(worker) ? Member.State.ACTIVE : Member.State.DEAD));
     assertRetryable("UPLOAD_INCOMPLETE", this::commit);
     cluster.workers.forEach(worker -> worker.setState(Member.State.ACTIVE));
-    invariants.exact(commit(), SECOND);
+    invariants.exact(commit(SECOND), SECOND);
+  }
+
+  /** Which prolog was taken depended on names drawn at random, so several numbers are tried. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void aRangeIsReadWithThePrologOfTheSourceThatItContinues(int rivals) {
+    Sample euros = withCurrency("EUR");
+    Sample dollars = withCurrency("USD");
+    for (int rival = 0; rival < rivals; rival++) {
+      send(euros, 0, OptionalLong.of(10_000));
+    }
+    send(dollars, (int) send(dollars, 0, OptionalLong.of(50_000)).saved().getFirst().end());
+    invariants.exact(commit(dollars), dollars);
+  }
+
+  @Test
+  void rangesOfTwoClientsCommitOnlyWithTheChecksumOfWhatTheyMake() {
+    int saved = (int) send(FIRST, 0, OptionalLong.of(50_000)).saved().getFirst().end();
+    coordinator.run(() -> coordinator.uploads().begin(REQUEST, 0));
+    assertThat(send(withOddValueAt(19_000), saved).complete()).isTrue();
+    assertFinal("CHECKSUM_REQUIRED", this::commit);
+    assertFinal("SOURCE_CHANGED", () -> commit(FIRST));
+    assertThat(cluster.catalog.documents()).isEmpty();
+  }
+
+  @Test
+  void aCommitNeverReturnsTheVersionOfAnotherSource() {
+    send(FIRST, 0);
+    Version version = commit(FIRST);
+    send(SECOND, 0);
+    assertFinal("SOURCE_CHANGED", () -> commit(SECOND));
+    assertThat(commit(FIRST).getNumber()).isEqualTo(version.getNumber());
+  }
+
+  @Test
+  void theFirstRangeBringsTheDtdThatTheUploadWasBegunWith() {
+    byte[] dtd = "<!ATTLIST a currency CDATA 'EUR'>".getBytes(UTF_8);
+    assertFinal("SOURCE_CHANGED", () -> send(FIRST, 0, OptionalLong.empty(), dtd));
+    var other = new Uploads.Request("ada", "d", "other", OptionalLong.empty(), Format.XML, 0);
+    id = coordinator.run(() -> coordinator.uploads().begin(other, Envelope.checksum(dtd))).upload();
+    assertFinal("SOURCE_CHANGED", () -> send(FIRST, 0));
+    assertThat(send(FIRST, 0, OptionalLong.empty(), dtd).complete()).isTrue();
+  }
+
+  private static Sample withCurrency(String currency) {
+    return Sample.xml(
+        "<!DOCTYPE r [<!ENTITY c '%s'>]><r>%s</r>".formatted(currency, "<p>&c;</p>".repeat(20_000)));
   }
 
   private static Sample withOddValueAt(int place) {
@@ -109,10 +158,18 @@ final class RivalRequestsTest {
   }
 
   private UploadStatus send(Sample sample, int start) {
+    return send(sample, start, OptionalLong.empty());
+  }
+
+  private UploadStatus send(Sample sample, int start, OptionalLong stop) {
+    return send(sample, start, stop, null);
+  }
+
+  private UploadStatus send(Sample sample, int start, OptionalLong stop, byte @Nullable [] dtd) {
     var body = new ByteArrayInputStream(sample.source(), start, sample.source().length - start);
     return coordinator.run(() -> {
       try {
-        return coordinator.uploads().send("ada", id, start, OptionalLong.empty(), null, body);
+        return coordinator.uploads().send("ada", id, start, stop, dtd, body);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -148,13 +205,26 @@ final class RivalRequestsTest {
     return coordinator.run(() -> coordinator.uploads().commit("ada", id));
   }
 
+  private Version commit(Sample sample) {
+    OptionalLong checksum = OptionalLong.of(Envelope.checksum(sample.source()));
+    return coordinator.run(() -> coordinator.uploads().commit("ada", id, checksum));
+  }
+
   private static void assertRetryable(String code, ThrowingCallable call) {
+    assertRefused(code, true, call);
+  }
+
+  private static void assertFinal(String code, ThrowingCallable call) {
+    assertRefused(code, false, call);
+  }
+
+  private static void assertRefused(String code, boolean retryable, ThrowingCallable call) {
     assertThatThrownBy(call)
         .isInstanceOfSatisfying(
             SpinecutException.class,
             e -> {
               assertThat(e.code()).isEqualTo(code);
-              assertThat(e.retryable()).isTrue();
+              assertThat(e.retryable()).isEqualTo(retryable);
             });
   }
 }

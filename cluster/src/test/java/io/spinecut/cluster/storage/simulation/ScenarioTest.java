@@ -10,6 +10,7 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.UploadStatus;
 import io.spinecut.cluster.ingest.Uploads;
+import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.proto.Holding;
@@ -235,7 +236,9 @@ final class ScenarioTest {
     assertThat(call(() -> coordinator.uploads().begin(REQUEST, 0)).saved())
         .isEqualTo(before.saved());
     send(before.upload(), (int) before.saved().getFirst().end(), SAMPLE.source().length);
-    invariants.exact(call(() -> coordinator.uploads().commit("ada", before.upload())), SAMPLE);
+    OptionalLong checksum = OptionalLong.of(Envelope.checksum(SAMPLE.source()));
+    invariants.exact(
+        call(() -> coordinator.uploads().commit("ada", before.upload(), checksum)), SAMPLE);
   }
 
   /**
