@@ -6,6 +6,7 @@ import io.spinecut.formats.json.JsonSkimmer;
 import io.spinecut.formats.json.JsonTokenizer;
 import io.spinecut.formats.source.Boundary;
 import io.spinecut.formats.source.Bytes;
+import io.spinecut.formats.source.Encodings;
 import io.spinecut.formats.source.Skimmer;
 import io.spinecut.formats.source.SourceError;
 import io.spinecut.formats.source.SourceSlice;
@@ -21,6 +22,7 @@ import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +120,7 @@ public record Prolog(Format format, Charset charset, XmlHeader header) {
         in ->
             new Prolog(
                 Format.parse(in.readUTF()),
-                Charset.forName(in.readUTF()),
+                Objects.requireNonNull(Encodings.named(in.readUTF())),
                 new XmlHeader(in.readInt(), in.readInt(), in.readInt(), Dtd.read(in))));
   }
 }

@@ -17,6 +17,7 @@ import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,31 @@ class EncodingTest {
         (mark ? "\ufeff" : "") + declaration(declared) + "<a><b>" + text + "</b><c/></a>";
     assertThat(Cuts.everywhere(source.getBytes(Charset.forName(saved)), XML))
         .isEqualTo("(a(b '" + text + "')(c))");
+    String dtd = (mark ? "\ufeff" : "") + "<?xml encoding='" + declared + "'?><!ENTITY e '" + text + "'>";
+    assertThat(withDtd(dtd, saved)).isEqualTo("(a '" + text + "')");
+  }
+
+  private static String withDtd(String dtd, String saved) {
+    byte[] source = "<a>&e;</a>".getBytes(UTF_8);
+    return Outcome.of(source, XML.withDtd(dtd.getBytes(Charset.forName(saved))));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ISO-8859-10, de f3 af bd ff, ÞóŊ―ĸ",
+    "latin8, a1 d0 f0 ff, ḂŴŵÿ",
+    "macintosh, 8e a5, é•",
+    "x-mac-cyrillic, 80 e0, Аа",
+    "ISO-8859-8-I, e0, א",
+    "cp932, 87 40, ①"
+  })
+  void knowsEncodingsByTheirUsualNames(String declared, String hex, String text) {
+    String saved = new String(HexFormat.ofDelimiter(" ").parseHex(hex), ISO_8859_1);
+    String source = declaration(declared) + "<a><b>" + saved + "</b><c/></a>";
+    assertThat(Cuts.everywhere(source.getBytes(ISO_8859_1), XML))
+        .isEqualTo("(a(b '" + text + "')(c))");
+    assertThat(Cuts.everywhere((source + "&").getBytes(ISO_8859_1), XML))
+        .contains("byte " + source.length());
   }
 
   @ParameterizedTest
@@ -63,6 +89,12 @@ class EncodingTest {
     assertThat(Cuts.everywhere(source.getBytes(Charset.forName(saved)), XML))
         .matches("![A-Z]+_ENCODING.*")
         .contains(cause);
+    String entity = "<!ENTITY e 'café'>";
+    assertThat(withDtd(declaration(declared) + entity, saved))
+        .matches("![A-Z]+_ENCODING In the DTD file.*")
+        .contains(cause);
+    String internal = declaration(declared) + "<!DOCTYPE a [" + entity + "]><a/>";
+    assertThat(Outcome.of(internal.getBytes(Charset.forName(saved)), XML)).contains(cause);
   }
 
   @Test

@@ -11,12 +11,14 @@ import io.spinecut.tree.error.SpinecutException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tukaani.xz.LZMA2Options;
 import org.tukaani.xz.XZOutputStream;
@@ -92,6 +94,39 @@ class SourceLimitsTest {
       assertThat(outcome(limit.source.apply(limit.most), options)).isEqualTo(READ);
       assertThat(outcome(limit.source.apply(limit.most + 1), options)).isEqualTo(limit.code);
     }
+  }
+
+  static Stream<Arguments> brieflySpelled() {
+    return Stream.of(
+        Arguments.of(XML, "<r a='" + "\"".repeat(4 * MIB) + "'/>"),
+        Arguments.of(XML, "<r" + each(4_000, " a%d='" + "\"".repeat(KIB) + "&#39;'") + "/>"),
+        Arguments.of(XML, "<r a=\"" + "'&#34;".repeat(5 * MIB / 2) + "\"/>"),
+        Arguments.of(JSON, "{\"" + "\\b\\f".repeat(4 * KIB) + "\":1}"));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("brieflySpelled")
+  void anExportKeepsTheLimitsThatItsSourceKept(Format format, String source) {
+    IngestOptions options = Outcome.whole(format);
+    byte[] exported = Outcome.exported(source.getBytes(UTF_8), options);
+    boolean same = Outcome.of(exported, options).equals(Outcome.of(source.getBytes(UTF_8), options));
+    assertThat(same).isTrue();
+  }
+
+  /** The table of names is replaced just as the instruction opens. */
+  @Test
+  void aLongInstructionMayFollowManyNames() {
+    String letters = "abcdefghijklmnopqrstuvwyzABCDEFGHIJKLMNOPQRSTUVWYZ";
+    IntFunction<String> name =
+        n -> "" + letters.charAt(n / 2_500) + letters.charAt(n / 50 % 50) + letters.charAt(n % 50);
+    String source =
+        IntStream.range(0, 60_000).mapToObj(name).collect(joining("/><", "<r><", "/><e "))
+            + IntStream.range(60_000, 69_000).mapToObj(name).collect(joining("=\"1\" "))
+            + "=\"1\"><?p "
+            + "x".repeat(256 * KIB + 1)
+            + "?></e></r>\n";
+    byte[] exported = Outcome.exported(source.getBytes(UTF_8), Outcome.whole(XML));
+    assertThat(Arrays.mismatch(exported, source.getBytes(UTF_8))).isEqualTo(-1);
   }
 
   @Test

@@ -23,6 +23,8 @@ public final class JsonWriter implements DocumentVisitor {
     for (int control = 0; control < ' '; control++) {
       ESCAPES[control] = "\\u%04x".formatted(control);
     }
+    ESCAPES['\b'] = "\\b";
+    ESCAPES['\f'] = "\\f";
     ESCAPES['\n'] = "\\n";
     ESCAPES['\r'] = "\\r";
     ESCAPES['\t'] = "\\t";

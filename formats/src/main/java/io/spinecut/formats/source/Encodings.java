@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.spinecut.tree.error.SpinecutException;
 import java.nio.charset.Charset;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,7 @@ public final class Encodings {
 
   /** The charset for a name that was itself read as ASCII, in a source with no byte-order mark. */
   public static Charset declared(String name) {
-    Charset charset = Charset.forName(name, null);
+    Charset charset = named(name);
     if (charset == null) {
       throw unsupported("the declared encoding \"" + name + "\" is unknown");
     }
@@ -53,6 +54,24 @@ public final class Encodings {
       return charset;
     }
     throw unsupported("the declared encoding \"" + name + "\" isn't supported");
+  }
+
+  /** Besides the JDK's names, this knows the usual ones that it lacks or gives to other sets. */
+  public static @Nullable Charset named(String name) {
+    String lower = name.toLowerCase(Locale.ROOT);
+    return switch (lower.replaceFirst("^iso[-_]?8859[-_]", "iso-8859-")) {
+      case "iso-8859-10", "iso-ir-157", "latin6", "l6", "csisolatin6" -> LatinCharset.NORDIC;
+      case "iso-8859-14", "iso-ir-199", "latin8", "l8", "iso-celtic" -> LatinCharset.CELTIC;
+      case "iso-8859-6-e", "iso-8859-6-i" -> Charset.forName("ISO-8859-6");
+      case "iso-8859-8-e", "iso-8859-8-i" -> Charset.forName("ISO-8859-8");
+      case "cp932" -> Charset.forName("windows-31j");
+      case "macintosh", "mac", "csmacintosh" -> Charset.forName("x-MacRoman");
+      case "x-mac-ce" -> Charset.forName("x-MacCentralEurope");
+      case "x-mac-icelandic" -> Charset.forName("x-MacIceland");
+      case "x-mac-romanian" -> Charset.forName("x-MacRomania");
+      case "x-mac-ukrainian" -> Charset.forName("x-MacUkraine");
+      default -> Charset.forName(lower.replaceFirst("^x-mac-", "x-mac"), null);
+    };
   }
 
   /** How many bytes of the source some whole characters in UTF-8 came from. */

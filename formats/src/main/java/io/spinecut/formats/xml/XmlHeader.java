@@ -11,12 +11,9 @@ import io.spinecut.formats.source.Locator;
 import io.spinecut.formats.source.Utf8;
 import io.spinecut.tree.bits.Characters;
 import io.spinecut.tree.error.SpinecutException;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.commons.io.input.XmlStreamReader;
 import org.jspecify.annotations.Nullable;
 import org.xml.sax.SAXParseException;
 
@@ -77,10 +74,13 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
       if (canWait) {
         return null;
       }
-      throw (more || length > limit
-              ? locator.error(start, "TOO_LONG", "the DOCTYPE doesn't end within the first 16 MiB")
-              : locator.error(start, "MALFORMED_DTD", "the DOCTYPE doesn't end"))
-          .toException();
+      if (more || length > limit) {
+        String cause = "the DOCTYPE doesn't end within the first 16 MiB";
+        throw locator.error(start, "TOO_LONG", cause).toException();
+      }
+      // A transcoded source ends at its first bad byte.
+      requireUtf8(bytes, declarationEnd, limit, locator);
+      throw locator.error(start, "MALFORMED_DTD", "the DOCTYPE doesn't end").toException();
     }
     Dtd internal = readInternal(bytes, declarationEnd, end, locator);
     String subset = close > open ? new String(bytes, open + 1, close - open - 1, UTF_8) : "";
@@ -139,11 +139,15 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
     return Math.min(at, limit);
   }
 
-  private static Dtd readInternal(byte[] bytes, int from, int to, Locator locator) {
+  private static void requireUtf8(byte[] bytes, int from, int to, Locator locator) {
     int malformed = Utf8.firstMalformed(bytes, from, to);
     if (malformed >= 0) {
       throw locator.encodingError(malformed).toException();
     }
+  }
+
+  private static Dtd readInternal(byte[] bytes, int from, int to, Locator locator) {
+    requireUtf8(bytes, from, to, locator);
     String prolog = new String(bytes, from, to - from, UTF_8);
     try {
       return DtdReader.read(prolog);
@@ -172,16 +176,8 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
     if (externalDtd.length > Limits.MARKUP_BYTES) {
       throw SpinecutException.invalid("TOO_LONG", "The DTD file is larger than 16 MiB");
     }
-    try (var stated = XmlStreamReader.builder().setByteArray(externalDtd).get()) {
-      String text =
-          Charset.forName(stated.getEncoding())
-              .newDecoder()
-              .decode(ByteBuffer.wrap(externalDtd))
-              .toString();
-      return DtdReader.read(subset, text.startsWith("\ufeff") ? text.substring(1) : text);
-    } catch (IOException | IllegalArgumentException e) {
-      throw SpinecutException.invalid(
-          "BAD_ENCODING", "The DTD file isn't in the encoding that it declares, or else in UTF-8");
+    try {
+      return DtdReader.read(subset, DtdFile.text(externalDtd));
     } catch (SAXParseException e) {
       throw SpinecutException.invalid(
           DtdReader.codeOf(e), "Line " + e.getLineNumber() + " of the DTD file: " + e.getMessage());

@@ -22,9 +22,16 @@ public final class XmlWriter implements DocumentVisitor {
     ATTRIBUTE_ESCAPES['\n'] = "&#10;";
   }
 
+  private static final String[] IN_DOUBLE_QUOTES = escapingOnly('"');
+  private static final String[] IN_SINGLE_QUOTES = escapingOnly('\'');
+
+  /** Past this, a tag is spelled as briefly as any source could, and so keeps within the limit. */
+  private static final int PLAIN_VALUE_BYTES = 1 << 10;
+
   private final Output out;
   private boolean inStartTag;
   private boolean inText;
+  private int valueBytes;
 
   public XmlWriter(Output out) {
     this.out = out;
@@ -36,6 +43,7 @@ public final class XmlWriter implements DocumentVisitor {
       out.write('>');
     }
     inStartTag = label.kind() == NodeKind.ELEMENT;
+    valueBytes = 0;
     inText = label.kind() == NodeKind.TEXT;
     switch (label.kind()) {
       case ELEMENT -> out.write('<').write(label.name());
@@ -52,7 +60,26 @@ public final class XmlWriter implements DocumentVisitor {
 
   @Override
   public void attribute(String name, Slice value) {
-    out.write(' ').write(name).write('=').write('"').write(value, ATTRIBUTE_ESCAPES).write('"');
+    valueBytes += value.end() - value.start();
+    String[] escapes = valueBytes <= PLAIN_VALUE_BYTES ? ATTRIBUTE_ESCAPES : briefest(value);
+    char quote = escapes['"'] == null ? '\'' : '"';
+    out.write(' ').write(name).write('=').write(quote).write(value, escapes).write(quote);
+  }
+
+  private static String[] briefest(Slice value) {
+    int lead = 0;
+    for (int at = value.start(); at < value.end(); at++) {
+      byte next = value.bytes()[at];
+      lead += next == '"' ? 1 : next == '\'' ? -1 : 0;
+    }
+    return lead > 0 ? IN_SINGLE_QUOTES : IN_DOUBLE_QUOTES;
+  }
+
+  private static String[] escapingOnly(char quote) {
+    String[] escapes = ATTRIBUTE_ESCAPES.clone();
+    escapes['"'] = null;
+    escapes[quote] = "&#" + (int) quote + ";";
+    return escapes;
   }
 
   @Override

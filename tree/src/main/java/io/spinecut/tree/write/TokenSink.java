@@ -274,8 +274,10 @@ public final class TokenSink implements AutoCloseable {
     if (end - start <= limits.fragmentBytes()) {
       tiler.leaf(label, nameBytes, bytes, start, end);
     } else {
+      // Opening may replace the table of labels.
+      var kind = Tags.kind(tiler.labels().tag(label));
       tiler.open(label, nameBytes);
-      fragment(Tags.kind(tiler.labels().tag(label)), bytes, start, end);
+      fragment(kind, bytes, start, end);
       tiler.close();
     }
   }
