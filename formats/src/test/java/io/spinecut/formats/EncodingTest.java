@@ -49,7 +49,8 @@ class EncodingTest {
         (mark ? "\ufeff" : "") + declaration(declared) + "<a><b>" + text + "</b><c/></a>";
     assertThat(Cuts.everywhere(source.getBytes(Charset.forName(saved)), XML))
         .isEqualTo("(a(b '" + text + "')(c))");
-    String dtd = (mark ? "\ufeff" : "") + "<?xml encoding='" + declared + "'?><!ENTITY e '" + text + "'>";
+    String dtd =
+        (mark ? "\ufeff" : "") + "<?xml encoding='" + declared + "'?><!ENTITY e '" + text + "'>";
     assertThat(withDtd(dtd, saved)).isEqualTo("(a '" + text + "')");
   }
 

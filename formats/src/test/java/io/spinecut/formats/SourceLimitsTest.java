@@ -109,7 +109,8 @@ class SourceLimitsTest {
   void anExportKeepsTheLimitsThatItsSourceKept(Format format, String source) {
     IngestOptions options = Outcome.whole(format);
     byte[] exported = Outcome.exported(source.getBytes(UTF_8), options);
-    boolean same = Outcome.of(exported, options).equals(Outcome.of(source.getBytes(UTF_8), options));
+    boolean same =
+        Outcome.of(exported, options).equals(Outcome.of(source.getBytes(UTF_8), options));
     assertThat(same).isTrue();
   }
 

@@ -10,7 +10,8 @@ import java.util.Random;
 
 /**
  * Sends two files under one ID, one after the other. They have one length and one shape, and differ
- * in an entity's value or in a letter of every slice. A version must be exactly the file for which it was acknowledged.
+ * in an entity's value or in a letter of every slice. A version must be exactly the file for which
+ * it was acknowledged.
  */
 public final class Twins {
   private static final String LINE = "<n>&e;" + "a".repeat(1_000) + "</n>\n";
@@ -63,9 +64,17 @@ public final class Twins {
     client.remove(document);
   }
 
-  /** One client sends the start of its file. Another may do so too, and sends the rest of its own. */
+  /**
+   * One client sends the start of its file. Another may do so too, and sends the rest of its own.
+   */
   private void sendInTurns(
-      Client client, String key, String begin, String upload, Twin first, Twin second, Random random)
+      Client client,
+      String key,
+      String begin,
+      String upload,
+      Twin first,
+      Twin second,
+      Random random)
       throws InterruptedException {
     byte[] source = second.source();
     send(client, key, "PUT", upload + "?offset=0&stop=" + source.length / 4, first.source());
@@ -121,7 +130,8 @@ public final class Twins {
 
   private record Twin(String entity, String body) {
     byte[] source() {
-      return ("<!DOCTYPE r [<!ENTITY e '" + entity + "'>]>" + body).getBytes(StandardCharsets.UTF_8);
+      return ("<!DOCTYPE r [<!ENTITY e '" + entity + "'>]>" + body)
+          .getBytes(StandardCharsets.UTF_8);
     }
 
     String export() {

@@ -160,7 +160,8 @@ final class Checkpoints {
     String key = upload.id() + "/" + file.getFile() + file.getDisksList();
     Loaded loaded = cache.getIfPresent(key);
     if (loaded == null) {
-      loaded = length(file) > SavedProlog.LARGE_BYTES ? loadLarge(upload, file) : parse(upload, file);
+      loaded =
+          length(file) > SavedProlog.LARGE_BYTES ? loadLarge(upload, file) : parse(upload, file);
       cache.put(key, loaded);
     }
     return loaded;

@@ -349,8 +349,8 @@ public final class Uploads {
   }
 
   /** A body too short to be saved may leave out the DTD, to learn whether it is compressed. */
-  private static Splitter start(OpenUpload upload, RangeInput input, byte @Nullable [] dtd, int most)
-      throws IOException {
+  private static Splitter start(
+      OpenUpload upload, RangeInput input, byte @Nullable [] dtd, int most) throws IOException {
     Splitter splitter = Splitter.open(uncompressed(input), upload.format(), dtd, most);
     requireDtd(upload, dtd);
     return splitter;

@@ -30,7 +30,8 @@ final class DtdFile {
   static String text(byte[] file) {
     try {
       byte[] head = Arrays.copyOf(file, Math.min(file.length, XmlHeader.DECLARATION_BYTES));
-      return text(file, Objects.requireNonNullElseGet(Encodings.marked(head), () -> declared(head)));
+      return text(
+          file, Objects.requireNonNullElseGet(Encodings.marked(head), () -> declared(head)));
     } catch (SpinecutException e) {
       throw SpinecutException.invalid(e.code(), "In the DTD file: " + e.getMessage());
     } catch (IOException e) {
@@ -47,7 +48,8 @@ final class DtdFile {
     byte[] utf8 =
         charset.equals(UTF_8)
             ? file
-            : new Transcoder(new ByteArrayInputStream(file), charset, Boundary.START).readAllBytes();
+            : new Transcoder(new ByteArrayInputStream(file), charset, Boundary.START)
+                .readAllBytes();
     byte[] padded = Arrays.copyOf(utf8, utf8.length + Bytes.PADDING);
     int malformed = Utf8.firstMalformed(padded, 0, utf8.length);
     if (malformed >= 0) {

@@ -10,20 +10,16 @@ import io.spinecut.tree.Slice;
 public final class XmlWriter implements DocumentVisitor {
   private static final String[] NO_ESCAPES = new String[128];
   private static final String[] TEXT_ESCAPES = new String[128];
-  private static final String[] ATTRIBUTE_ESCAPES = new String[128];
+  private static final String[] ATTRIBUTE_ESCAPES = attributeEscapes('"', "&quot;");
+  private static final String[] IN_DOUBLE_QUOTES = attributeEscapes('"', "&#34;");
+  private static final String[] IN_SINGLE_QUOTES = attributeEscapes('\'', "&#39;");
 
   static {
-    TEXT_ESCAPES['&'] = ATTRIBUTE_ESCAPES['&'] = "&amp;";
-    TEXT_ESCAPES['<'] = ATTRIBUTE_ESCAPES['<'] = "&lt;";
-    TEXT_ESCAPES['\r'] = ATTRIBUTE_ESCAPES['\r'] = "&#13;";
+    TEXT_ESCAPES['&'] = "&amp;";
+    TEXT_ESCAPES['<'] = "&lt;";
+    TEXT_ESCAPES['\r'] = "&#13;";
     TEXT_ESCAPES['>'] = "&gt;";
-    ATTRIBUTE_ESCAPES['"'] = "&quot;";
-    ATTRIBUTE_ESCAPES['\t'] = "&#9;";
-    ATTRIBUTE_ESCAPES['\n'] = "&#10;";
   }
-
-  private static final String[] IN_DOUBLE_QUOTES = escapingOnly('"');
-  private static final String[] IN_SINGLE_QUOTES = escapingOnly('\'');
 
   /** Past this, a tag is spelled as briefly as any source could, and so keeps within the limit. */
   private static final int PLAIN_VALUE_BYTES = 1 << 10;
@@ -75,10 +71,14 @@ public final class XmlWriter implements DocumentVisitor {
     return lead > 0 ? IN_SINGLE_QUOTES : IN_DOUBLE_QUOTES;
   }
 
-  private static String[] escapingOnly(char quote) {
-    String[] escapes = ATTRIBUTE_ESCAPES.clone();
-    escapes['"'] = null;
-    escapes[quote] = "&#" + (int) quote + ";";
+  private static String[] attributeEscapes(char quote, String reference) {
+    String[] escapes = new String[128];
+    escapes['&'] = "&amp;";
+    escapes['<'] = "&lt;";
+    escapes['\r'] = "&#13;";
+    escapes['\t'] = "&#9;";
+    escapes['\n'] = "&#10;";
+    escapes[quote] = reference;
     return escapes;
   }
 

@@ -146,7 +146,8 @@ final class RivalRequestsTest {
 
   private static Sample withCurrency(String currency) {
     return Sample.xml(
-        "<!DOCTYPE r [<!ENTITY c '%s'>]><r>%s</r>".formatted(currency, "<p>&c;</p>".repeat(20_000)));
+        "<!DOCTYPE r [<!ENTITY c '%s'>]><r>%s</r>"
+            .formatted(currency, "<p>&c;</p>".repeat(20_000)));
   }
 
   private static Sample withOddValueAt(int place) {
