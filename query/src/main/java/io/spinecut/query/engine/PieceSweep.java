@@ -4,12 +4,12 @@ import io.spinecut.query.exchange.Outboxes;
 import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.model.Reading;
 import io.spinecut.query.physical.Boundary;
+import io.spinecut.query.physical.Cancellation;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.Origin;
 import io.spinecut.tree.Piece;
 import io.spinecut.tree.Skeleton;
 import io.spinecut.tree.Tile;
-import io.spinecut.tree.error.SpinecutException;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,7 +17,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
@@ -39,7 +38,6 @@ final class PieceSweep {
   private final TileFrame frame;
   private final TileWork work;
   private final Map<Integer, Summaries> kept;
-  private final BooleanSupplier cancelled;
 
   /** The guessed worlds that a part's children may be in: by part plus one, with the top at 0. */
   private final int[] worlds;
@@ -65,8 +63,7 @@ final class PieceSweep {
       Origin origin,
       byte[] errands,
       TileFrame frame,
-      Map<Integer, Summaries> kept,
-      BooleanSupplier cancelled) {
+      Map<Integer, Summaries> kept) {
     this.plan = plan;
     this.pass = pass;
     this.graph = plan.graph();
@@ -77,7 +74,6 @@ final class PieceSweep {
     this.frame = frame;
     this.work = new TileWork(graph, pass, skeleton, origins, errands);
     this.kept = kept;
-    this.cancelled = cancelled;
     this.worlds = new int[skeleton.size() + 1];
     Arrays.fill(worlds, Guesses.ANY_WORLD);
     this.worldsByChildren = worlds.clone();
@@ -314,10 +310,7 @@ final class PieceSweep {
   }
 
   private Tile show(int part) {
-    if (cancelled.getAsBoolean()) {
-      throw new SpinecutException(
-          SpinecutException.Kind.CANCELLED, "CANCELLED", "the task was cancelled");
-    }
+    Cancellation.poll();
     Tile tile = piece.tile(part);
     frame.open(
         part, plan.isExpanded() ? tile.expanded() : tile, origins[part], skeleton.extent(part));

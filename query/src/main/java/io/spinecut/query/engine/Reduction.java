@@ -12,6 +12,7 @@ import io.spinecut.query.exchange.Ticket;
 import io.spinecut.query.group.Buckets;
 import io.spinecut.query.group.GroupAnswers;
 import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.physical.Cancellation;
 import io.spinecut.query.physical.Sink;
 import io.spinecut.query.physical.Wire;
 import java.io.DataInput;
@@ -111,7 +112,8 @@ public final class Reduction {
           Outboxes.Outbox outbox = outboxes.open(partition);
           DataOutput counted =
               outboxes.isAgain() ? new DataOutputStream(OutputStream.nullOutputStream()) : out;
-          work.run(new Task(partition, tables, results, outbox), counted);
+          Cancellation.during(
+              cancelled, () -> work.run(new Task(partition, tables, results, outbox), counted));
           outbox.write(out);
         };
     return asking == null

@@ -8,6 +8,7 @@ import io.spinecut.query.exchange.Site;
 import io.spinecut.query.exchange.Ticket;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.Reading;
+import io.spinecut.query.physical.Cancellation;
 import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.Chunk;
 import java.io.DataInput;
@@ -109,7 +110,7 @@ public final class Sweep {
       throws IOException {
     if (asking == null) {
       TileFrame frame = new TileFrame(graph, pass.guesses(), results, scratch, never);
-      run(number, chunk, kept, frame, cancelled, in, out);
+      Cancellation.during(cancelled, () -> run(number, chunk, kept, frame, in, out));
       return;
     }
     // What it works out may rest on a guess, so none of it is kept.
@@ -117,19 +118,13 @@ public final class Sweep {
         (own, output) -> {
           TileFrame frame =
               new TileFrame(graph, pass.guesses(), own, scratch, new byte[graph.size()]);
-          run(number, chunk, keep(null), frame, cancelled, in, output);
+          Cancellation.during(cancelled, () -> run(number, chunk, keep(null), frame, in, output));
         };
     out.write(asking.run(number, results, cancelled, task));
   }
 
   private void run(
-      int number,
-      Chunk chunk,
-      TileSummaries kept,
-      TileFrame frame,
-      BooleanSupplier cancelled,
-      DataInput in,
-      DataOutput out)
+      int number, Chunk chunk, TileSummaries kept, TileFrame frame, DataInput in, DataOutput out)
       throws IOException {
     Object[] partials = startPartials();
     Outboxes.Outbox outbox = outboxes.open(number);
@@ -147,8 +142,7 @@ public final class Sweep {
               Messages.readOrigin(in),
               sameErrands != null ? sameErrands : Errands.read(pass, in),
               frame,
-              isOnly() ? new HashMap<>() : kept.of(slot),
-              cancelled);
+              isOnly() ? new HashMap<>() : kept.of(slot));
       for (int id : pass.known()) {
         sweep.learn(
             id,

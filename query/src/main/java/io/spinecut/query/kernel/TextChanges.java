@@ -32,7 +32,7 @@ public final class TextChanges {
               return;
             }
           }
-          viaString(text, 3, it -> it.toLowerCase(Locale.ROOT));
+          viaString(text, 3, LetterCase::lower);
         }
 
         @Override
@@ -81,7 +81,7 @@ public final class TextChanges {
 
   private static void upperCase(Slice text) {
     if (text.codePoints() < text.length()) {
-      viaString(text, 3, it -> it.toUpperCase(Locale.ROOT));
+      viaString(text, 3, LetterCase::upper);
       return;
     }
     var _ = detach(text);

@@ -1,11 +1,11 @@
 package io.spinecut.query.regex;
 
-import com.google.re2j.Pattern;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /**
  * Gives one symbol to the characters that a pattern can't tell apart, as they are met. For one
@@ -19,12 +19,12 @@ final class Alphabet {
 
   private static final int PAGE_BITS = 8;
 
-  private final List<Pattern> sets;
+  private final List<IntPredicate> sets;
   private final int[][] pages = new int[(Character.MAX_CODE_POINT >> PAGE_BITS) + 1][];
   private final List<BitSet> setsBySymbol = new ArrayList<>();
   private final Map<BitSet, Integer> symbols = new HashMap<>();
 
-  Alphabet(List<Pattern> sets) {
+  Alphabet(List<IntPredicate> sets) {
     this.sets = sets;
     setsBySymbol.add(new BitSet());
     setsBySymbol.add(setsWith('\n'));
@@ -56,10 +56,9 @@ final class Alphabet {
   }
 
   private BitSet setsWith(int character) {
-    String text = Character.toString(character);
     BitSet members = new BitSet();
     for (int set = 0; set < sets.size(); set++) {
-      members.set(set, sets.get(set).matches(text));
+      members.set(set, sets.get(set).test(character));
     }
     return members;
   }

@@ -1,6 +1,7 @@
 package io.spinecut.query.regex;
 
 import io.spinecut.query.kernel.Utf8;
+import io.spinecut.query.physical.Cancellation;
 import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * match is seen one symbol late, since {@code $} looks at what follows.
  */
 final class Automaton {
-  /** A pseudo-thread, first in the list: a match ended before the last symbol. */
+  /** A pseudo-thread, alone in the list: a match ended before the last symbol. */
   static final int MATCHED = -1;
 
   /** What can precede a thread: nothing special, the start of a line, or that of the text. */
@@ -28,15 +29,6 @@ final class Automaton {
   static final int ASCII = 128;
   private static final int MAX_STATES = 2_000;
   private static final int MAX_CACHED_INTS = 500_000;
-
-  /** What a match means for the other threads. */
-  enum Goal {
-    /** Any match settles it. */
-    ANY,
-    /** Only the threads that the pattern prefers to it go on. */
-    PREFERRED,
-    LONGEST
-  }
 
   static final class State {
     private static final State[] UNKNOWN = {};
@@ -54,7 +46,7 @@ final class Automaton {
     State(int[] threads) {
       this.threads = threads;
       matched = threads.length > 0 && threads[0] == MATCHED;
-      settled = threads.length == (matched ? 1 : 0);
+      settled = matched || threads.length == 0;
       hash = Arrays.hashCode(threads);
     }
 
@@ -73,10 +65,9 @@ final class Automaton {
 
   private final Program program;
   private final Alphabet alphabet;
-  private final Goal goal;
   private final Map<State, State> known = new HashMap<>();
   private final State[] byNumber = new State[MAX_STATES];
-  private final State[] starts = new State[CONTEXTS];
+  private State start;
   private int cachedInts;
 
   /** For a state and an ASCII byte, the offset here of the next state if it is plain, or else 0. */
@@ -88,26 +79,23 @@ final class Automaton {
   private final int[] stack;
   private final int[] found;
   private int visit;
-  private int stoppedAt;
 
-  Automaton(Program program, Alphabet alphabet, Goal goal) {
+  Automaton(Program program, Alphabet alphabet) {
     this.program = program;
     this.alphabet = alphabet;
-    this.goal = goal;
     strides = new Strides(alphabet);
     Heap.expect(20L * program.size());
     visited = new int[program.size()];
     reached = new int[program.size()];
     stack = new int[2 * program.size() + 1];
     found = new int[program.size() + 1];
-    Arrays.setAll(starts, context -> new State(new int[] {thread(program.start, context)}));
+    start = new State(new int[] {thread(program.start, TEXT_START)});
   }
 
-  /** The first state, after a byte or, given -1, at the start of the text. */
-  State start(int previous) {
-    int context = previous < 0 ? TEXT_START : previous == '\n' ? LINE_START : 0;
-    starts[context] = cached(starts[context]);
-    return starts[context];
+  /** The state at the start of a text. */
+  State start() {
+    start = cached(start);
+    return start;
   }
 
   /** Every thread that a state can hold. */
@@ -134,18 +122,18 @@ final class Automaton {
 
   /** Whether a match has ended by the end of a text that leads to this state. */
   boolean accepts(State state) {
-    return (state.matched && goal == Goal.ANY) || follow(state, Alphabet.END).matched;
+    return state.matched || follow(state, Alphabet.END).matched;
   }
 
-  State step(State state, int character) {
+  private State step(State state, int character) {
     return follow(state, alphabet.symbol(character));
   }
 
-  /** The state after some bytes, or the first on the way that has matched or is settled. */
+  /** The state after some bytes, or the first on the way that is settled. */
   State run(State from, byte[] bytes, int start, int end) {
     State state = from;
     int at = start;
-    for (boolean stop = state.settled; at < end && !stop; stop = state.settled || state.matched) {
+    while (at < end && !state.settled) {
       int[] steps = table;
       int offset = strides.run(steps, offset(cached(state)), bytes, at, end);
       at = strides.stoppedAt();
@@ -162,13 +150,7 @@ final class Automaton {
         at += Utf8.width(bytes[at]);
       }
     }
-    stoppedAt = at;
     return state;
-  }
-
-  /** The offset after the last character that {@link #run} took. */
-  int stoppedAt() {
-    return stoppedAt;
   }
 
   private static int offset(State state) {
@@ -177,7 +159,7 @@ final class Automaton {
 
   private State stepAndRemember(State state, int character) {
     State next = step(state, character);
-    if (character < ASCII && !next.settled && !next.matched && state.number >= 0) {
+    if (character < ASCII && !next.settled && state.number >= 0) {
       int needed = Math.max(offset(state), offset(next)) + ASCII;
       if (needed > table.length) {
         Heap.expect(2L * Integer.BYTES * needed);
@@ -234,21 +216,22 @@ final class Automaton {
     strides.forget();
   }
 
-  /** Walks from each thread, most preferred first, to the instructions that take the symbol. */
+  /** Walks from each thread to the instructions that take the symbol. Any match settles it. */
   private int[] advance(int[] threads, int symbol) {
+    Cancellation.poll();
     if (++visit == Integer.MAX_VALUE) {
       Arrays.fill(visited, 0);
       Arrays.fill(reached, 0);
       visit = 1;
     }
-    boolean atEnd = symbol == Alphabet.END || (program.multiline && symbol == Alphabet.NEWLINE);
     int nextContext = symbol == Alphabet.NEWLINE ? LINE_START : 0;
-    boolean matched = false;
-    int count = 1;
-    for (int index = 0; index < threads.length && (!matched || goal == Goal.LONGEST); index++) {
-      int top = threads[index] == MATCHED ? 0 : 1;
-      stack[0] = threads[index] / CONTEXTS;
-      while (top > 0 && (!matched || goal == Goal.LONGEST)) {
+    int count = 0;
+    for (int thread : threads) {
+      // No line starts after a newline that ends the text.
+      int context = thread % CONTEXTS;
+      boolean atStart = context == TEXT_START || (context == LINE_START && symbol != Alphabet.END);
+      stack[0] = thread / CONTEXTS;
+      for (int top = 1; top > 0; ) {
         int at = stack[--top];
         if (visited[at] == visit) {
           continue;
@@ -261,34 +244,26 @@ final class Automaton {
             stack[top++] = instruction.other();
             stack[top++] = next;
           }
+          case MARK -> stack[top++] = next;
           case AT_START, AT_END -> {
             boolean holds =
-                instruction.action() == Program.Action.AT_END
-                    ? atEnd
-                    : threads[index] % CONTEXTS != 0;
+                instruction.action() == Program.Action.AT_END ? program.isEnd(symbol) : atStart;
             stack[top] = next;
             top += holds ? 1 : 0;
           }
           case TAKE, TAKE_ANY -> {
-            if (reached[next] != visit && takes(instruction, symbol)) {
+            if (reached[next] != visit && instruction.takes(symbol, alphabet)) {
               reached[next] = visit;
               found[count++] = thread(next, nextContext);
             }
           }
-          case MATCH -> matched = true;
+          case MATCH -> {
+            return new int[] {MATCHED};
+          }
         }
       }
     }
-    found[0] = MATCHED;
-    if (goal != Goal.PREFERRED) {
-      Arrays.sort(found, 1, count);
-    }
-    return Arrays.copyOfRange(found, matched ? 0 : 1, matched && goal == Goal.ANY ? 1 : count);
-  }
-
-  private boolean takes(Program.Instruction instruction, int symbol) {
-    return instruction.action() == Program.Action.TAKE
-        ? alphabet.isIn(symbol, instruction.other())
-        : symbol != Alphabet.END;
+    Arrays.sort(found, 0, count);
+    return Arrays.copyOf(found, count);
   }
 }

@@ -12,28 +12,48 @@ final class Program {
     TAKE_ANY,
     /** Also goes on to {@code other}, which is less preferred. */
     FORK,
+    /** Notes the offset as the bound {@code other}: a group's start if that is even, or its end. */
+    MARK,
     AT_START,
     AT_END,
     MATCH
   }
 
-  record Instruction(Action action, int next, int other) {}
+  record Instruction(Action action, int next, int other) {
+    boolean takes(int symbol, Alphabet alphabet) {
+      return action == Action.TAKE
+          ? alphabet.isIn(symbol, other)
+          : action == Action.TAKE_ANY && symbol != Alphabet.END;
+    }
+  }
 
   private final List<Instruction> instructions = new ArrayList<>();
-  private final boolean reversed;
   final boolean multiline;
   final boolean looksBehind;
   final int start;
 
-  /** Going forward a match may start anywhere, and going backward only at the first character. */
-  Program(Term term, boolean multiline, boolean reversed) {
+  private Program(Term term, boolean multiline, boolean isAnchored) {
     this.multiline = multiline;
-    this.reversed = reversed;
     int anchored = compile(term, add(Action.MATCH, 0, 0));
     // With no thread that waits for a later start, a text that fails is read no further.
-    boolean startsOnce = reversed || (!multiline && get(anchored).action == Action.AT_START);
+    boolean startsOnce = isAnchored || (!multiline && get(anchored).action == Action.AT_START);
     start = startsOnce ? anchored : add(Action.FORK, anchored, add(Action.TAKE_ANY, size() + 1, 0));
     looksBehind = instructions.stream().anyMatch(it -> it.action == Action.AT_START);
+  }
+
+  /** A match may start anywhere. */
+  static Program searching(Term term, boolean multiline) {
+    return new Program(term, multiline, false);
+  }
+
+  /** A match starts at the first character. */
+  static Program anchored(Term term, boolean multiline) {
+    return new Program(term, multiline, true);
+  }
+
+  /** Whether {@code $} holds before a symbol. */
+  boolean isEnd(int symbol) {
+    return symbol == Alphabet.END || (multiline && symbol == Alphabet.NEWLINE);
   }
 
   int size() {
@@ -48,11 +68,12 @@ final class Program {
   private int compile(Term term, int next) {
     return switch (term) {
       case Term.One one -> add(Action.TAKE, next, one.set());
-      case Term.Anchor(boolean atStart) ->
-          add(atStart != reversed ? Action.AT_START : Action.AT_END, next, 0);
+      case Term.Anchor(boolean atStart) -> add(atStart ? Action.AT_START : Action.AT_END, next, 0);
+      case Term.Group(int number, Term inner) ->
+          add(Action.MARK, compile(inner, add(Action.MARK, next, 2 * number + 1)), 2 * number);
       case Term.Sequence(List<Term> terms) -> {
         int first = next;
-        for (Term each : reversed ? terms : terms.reversed()) {
+        for (Term each : terms.reversed()) {
           first = compile(each, first);
         }
         yield first;
@@ -75,7 +96,7 @@ final class Program {
       int loop = add(Action.FORK, 0, 0);
       int body = compile(repeat.term(), loop);
       instructions.set(loop, fork(repeat, body, next));
-      // As in RE2, x* is (x+)? where x may be empty, so that an empty x is preferred to none.
+      // x* is (x+)? where x may be empty, so that an empty x is preferred to none.
       first = copies > 0 ? body : repeat.term().mayBeEmpty() ? add(fork(repeat, body, next)) : loop;
       copies--;
     }

@@ -1,38 +1,57 @@
 package io.spinecut.query.regex;
 
-import com.google.re2j.Pattern;
+import io.spinecut.query.logical.Refusal;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.WordTest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 
 /** A pattern, and the test of whether a text has a match. Threads may share it. */
 public final class Regex implements WordTest {
   /** Past this many instructions, an {@link Effect} would be too large to send. */
   private static final int MAX_SUMMARIZED_INSTRUCTIONS = 400;
 
-  private final Pattern pattern;
+  private static final int MAX_LENGTH = 1000;
+
+  /** The most that a pattern's length times its counted repeats may come to. */
+  private static final int MAX_EXPANSION = 100_000;
+
+  private final String pattern;
   private final List<Needle> words;
   private final Map<Thread, Searcher> searchers = new ConcurrentHashMap<>();
+  final Flags flags;
+
+  /** The pattern as it is written, with so many capturing groups. */
+  final Term grouped;
+
+  final int groups;
+
+  /** The same without them. */
   final Term term;
-  final List<Pattern> sets;
+
+  final List<IntPredicate> sets;
   final Program forward;
 
   /** The length of the one word, if the pattern is nothing else, and otherwise 0. */
   final int literalBytes;
 
-  /**
-   * The pattern has no flags inside it but {@code (?s:.)}, and no escapes for places in the text.
-   */
-  public Regex(Pattern pattern) {
+  /** Refuses a pattern that is malformed or too large. */
+  public Regex(String pattern, Flags flags) {
     this.pattern = pattern;
-    TermReader reader = new TermReader(pattern);
-    term = reader.choice();
+    this.flags = flags;
+    int length = pattern.codePointCount(0, pattern.length());
+    requireSmall(length <= MAX_LENGTH);
+    TermReader reader = new TermReader(pattern, flags);
+    grouped = reader.read();
+    requireSmall(length * grouped.copies() <= MAX_EXPANSION);
+    groups = reader.groups();
+    term = grouped.withoutGroups();
     sets = reader.sets();
-    forward = new Program(term, (pattern.flags() & Pattern.MULTILINE) != 0, false);
-    boolean anyCase = (pattern.flags() & Pattern.CASE_INSENSITIVE) != 0;
+    forward = Program.searching(term, flags.multiline());
+    boolean anyCase = flags.anyCase();
     List<String> required = RequiredWords.of(term, anyCase);
     words = required.stream().map(word -> new Needle(Slice.of(word), anyCase)).toList();
     String word = required.size() == 1 && !anyCase ? required.getFirst() : "";
@@ -43,8 +62,18 @@ public final class Regex implements WordTest {
     literalBytes = isWord ? Slice.of(word).length() : 0;
   }
 
-  public Pattern pattern() {
-    return pattern;
+  private static void requireSmall(boolean isSmall) {
+    if (!isSmall) {
+      throw new Refusal(
+          "PATTERN_TOO_LARGE",
+          ("a pattern has at most " + MAX_LENGTH + " characters, and ")
+              + (MAX_EXPANSION + " with its repeats written out"));
+    }
+  }
+
+  /** The refusal of a pattern, its flags or a replacement. */
+  public static Refusal bad(String message) {
+    return new Refusal("BAD_PATTERN", message);
   }
 
   @Override
@@ -63,7 +92,7 @@ public final class Regex implements WordTest {
   }
 
   /** False only for a text without a match. */
-  boolean mayMatch(Slice text) {
+  private boolean mayMatch(Slice text) {
     for (Needle word : words) {
       if (word.test(text)) {
         return true;
@@ -94,6 +123,6 @@ public final class Regex implements WordTest {
   /** Tells apart every two patterns that differ. */
   @Override
   public String toString() {
-    return pattern.flags() + " " + pattern.pattern();
+    return flags + "/" + pattern;
   }
 }

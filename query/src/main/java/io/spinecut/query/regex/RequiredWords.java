@@ -34,6 +34,7 @@ final class RequiredWords {
     return switch (term) {
       case Term.One one -> inSequence(List.of(one));
       case Term.Anchor _ -> List.of();
+      case Term.Group group -> find(group.term());
       case Term.Sequence(List<Term> terms) -> inSequence(terms);
       case Term.Repeat repeat -> repeat.least() == 0 ? List.of() : find(repeat.term());
       case Term.Choice(List<Term> terms) -> {
@@ -60,9 +61,11 @@ final class RequiredWords {
     return candidates.stream().max(BY_RARITY).orElse(List.of());
   }
 
-  /** The Kelvin sign and the long s are cases of k and s. */
+  /** The Kelvin sign, the long s and the dotless i are cases of k, s and i. */
   private boolean isPlain(int literal) {
-    return literal >= 0 && !(anyCase && (literal >= 128 || "kKsS".indexOf(literal) >= 0));
+    return literal >= 0
+        && Character.getType(literal) != Character.SURROGATE
+        && (!anyCase || CaseVariants.of(literal).allMatch(it -> it < Automaton.ASCII));
   }
 
   private static int shortest(List<String> words) {

@@ -43,7 +43,7 @@ public final class Runs {
 
   /** Starts a search at the next text. */
   public Run start() {
-    return start(automaton.start(-1));
+    return start(automaton.start());
   }
 
   private Run start(State state) {

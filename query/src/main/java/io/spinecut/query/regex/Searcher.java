@@ -1,8 +1,6 @@
 package io.spinecut.query.regex;
 
 import io.spinecut.query.kernel.Utf8;
-import io.spinecut.query.regex.Automaton.Goal;
-import io.spinecut.query.regex.Automaton.State;
 import io.spinecut.tree.Slice;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +9,8 @@ public final class Searcher {
   private final Regex regex;
   private final Alphabet alphabet;
   private @Nullable Automaton any;
-  private @Nullable Automaton toEnd;
-  private @Nullable Automaton toStart;
+  private @Nullable Tracer plain;
+  private @Nullable Tracer capturing;
 
   /** If the pattern is one character or a run of them, 1 for each of ASCII that is such. */
   private final byte @Nullable [] members;
@@ -38,7 +36,7 @@ public final class Searcher {
   boolean hasMatch(Slice text) {
     Automaton automaton = any();
     return automaton.accepts(
-        automaton.run(automaton.start(-1), text.bytes(), text.start(), text.end()));
+        automaton.run(automaton.start(), text.bytes(), text.start(), text.end()));
   }
 
   /** Starts to follow texts that overlap. */
@@ -48,14 +46,15 @@ public final class Searcher {
 
   private Automaton any() {
     if (any == null) {
-      any = new Automaton(regex.forward, alphabet, Goal.ANY);
+      any = new Automaton(regex.forward, alphabet);
     }
     return any;
   }
 
   /**
    * Finds the leftmost match from an offset in the text's array, and of those the one that the
-   * pattern prefers. The pattern doesn't match the empty string.
+   * pattern prefers. The pattern doesn't match the empty string. A text is first searched from its
+   * start, and then from the end of each match.
    */
   public boolean find(Slice text, int from) {
     if (members != null) {
@@ -71,11 +70,31 @@ public final class Searcher {
       matchEnd = matchStart + regex.literalBytes;
       return matchStart >= 0;
     }
-    matchEnd = from == text.start() && !regex.mayMatch(text) ? -1 : findEnd(text, from);
-    if (matchEnd >= 0) {
-      matchStart = findStart(text, from);
+    if (plain == null) {
+      plain = new Tracer(regex.term, 0, regex.flags.multiline(), alphabet);
     }
-    return matchEnd >= 0;
+    return trace(plain, text, from);
+  }
+
+  /** The same, and finds the groups as well. A text is searched by one of the two throughout. */
+  boolean findWithGroups(Slice text, int from) {
+    return trace(capturing(), text, from);
+  }
+
+  /** -1 for a group that took no part in the match. Group 0 is the match. */
+  int groupStart(int group) {
+    return group == 0 ? matchStart : capturing().start(group);
+  }
+
+  int groupEnd(int group) {
+    return group == 0 ? matchEnd : capturing().end(group);
+  }
+
+  private Tracer capturing() {
+    if (capturing == null) {
+      capturing = new Tracer(regex.grouped, regex.groups, regex.flags.multiline(), alphabet);
+    }
+    return capturing;
   }
 
   public int matchStart() {
@@ -129,40 +148,12 @@ public final class Searcher {
     return at;
   }
 
-  private int findEnd(Slice text, int from) {
-    if (toEnd == null) {
-      toEnd = new Automaton(regex.forward, alphabet, Goal.PREFERRED);
+  private boolean trace(Tracer tracer, Slice text, int from) {
+    if ((from == text.start() && !regex.test(text)) || !tracer.find(text, from)) {
+      return false;
     }
-    byte[] bytes = text.bytes();
-    State state = toEnd.start(from == text.start() ? -1 : bytes[from - 1] & 0xff);
-    int end = -1;
-    int at = from;
-    while (at < text.end() && !state.settled) {
-      state = toEnd.run(state, bytes, at, text.end());
-      at = toEnd.stoppedAt();
-      end = state.matched ? Utf8.startBefore(bytes, at) : end;
-    }
-    return !state.settled && toEnd.accepts(state) ? at : end;
-  }
-
-  /** Reads back from the end of the match, and one character past {@code from} to see it late. */
-  private int findStart(Slice text, int from) {
-    if (toStart == null) {
-      Program reversed = new Program(regex.term, regex.forward.multiline, true);
-      toStart = new Automaton(reversed, alphabet, Goal.LONGEST);
-    }
-    byte[] bytes = text.bytes();
-    State state = toStart.start(matchEnd == text.end() ? -1 : bytes[matchEnd] & 0xff);
-    int start = -1;
-    for (int at = matchEnd; at >= from && !state.settled; ) {
-      if (at == text.start()) {
-        return toStart.accepts(state) ? at : start;
-      }
-      int previous = Utf8.startBefore(bytes, at);
-      state = toStart.step(state, Utf8.characterAt(bytes, previous));
-      start = state.matched ? at : start;
-      at = previous;
-    }
-    return start;
+    matchStart = tracer.start(0);
+    matchEnd = tracer.end(0);
+    return true;
   }
 }

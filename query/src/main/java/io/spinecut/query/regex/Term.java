@@ -12,6 +12,9 @@ sealed interface Term {
    */
   record One(int set, int literal) implements Term {}
 
+  /** A capturing group. They are numbered from 1. */
+  record Group(int number, Term term) implements Term {}
+
   record Anchor(boolean atStart) implements Term {}
 
   record Sequence(List<Term> terms) implements Term {}
@@ -28,9 +31,41 @@ sealed interface Term {
     return switch (this) {
       case One _ -> false;
       case Anchor _ -> true;
+      case Group group -> group.term.mayBeEmpty();
       case Sequence(List<Term> terms) -> terms.stream().allMatch(Term::mayBeEmpty);
       case Choice(List<Term> terms) -> terms.stream().anyMatch(Term::mayBeEmpty);
       case Repeat repeat -> repeat.least == 0 || repeat.term.mayBeEmpty();
     };
+  }
+
+  /** The same matches, with nothing captured. */
+  default Term withoutGroups() {
+    return switch (this) {
+      case One _, Anchor _ -> this;
+      case Group group -> group.term.withoutGroups();
+      case Sequence(List<Term> terms) -> new Sequence(withoutGroups(terms));
+      case Choice(List<Term> terms) -> new Choice(withoutGroups(terms));
+      case Repeat(Term term, int least, int most, boolean greedy) ->
+          new Repeat(term.withoutGroups(), least, most, greedy);
+    };
+  }
+
+  private static List<Term> withoutGroups(List<Term> terms) {
+    return terms.stream().map(term -> term.withoutGroups()).toList();
+  }
+
+  /** How often its most repeated part comes once the counted repeats are written out. */
+  default double copies() {
+    return switch (this) {
+      case One _, Anchor _ -> 1;
+      case Group group -> group.term.copies();
+      case Sequence(List<Term> terms) -> copies(terms);
+      case Choice(List<Term> terms) -> copies(terms);
+      case Repeat repeat -> Math.max(1, Math.max(repeat.least, repeat.most)) * repeat.term.copies();
+    };
+  }
+
+  private static double copies(List<Term> terms) {
+    return terms.stream().mapToDouble(term -> term.copies()).max().orElse(1);
   }
 }

@@ -1,5 +1,5 @@
 /**
- * Regular expressions on UTF-8, by automata that are built as the text needs them. RE2/J says what
- * is well-formed and what each character class holds, and finds capturing groups.
+ * XPath's regular expressions on UTF-8, in time linear in the text, by automata that are built as
+ * the text needs them. The JDK's Unicode tables say what each class of characters holds.
  */
 package io.spinecut.query.regex;

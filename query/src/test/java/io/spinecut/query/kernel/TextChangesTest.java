@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /**
  * Holds the kernels against Java's strings, on slices that end near and far from their array's end.
@@ -19,6 +20,32 @@ class TextChangesTest {
       List.of("a", "Z", " ", " ", "\n", "\t", "é", "Σ", "ß", "😀");
 
   private final Random random = new Random(3);
+
+  @Test
+  void longTextsChangeCaseAsAWhole() {
+    List<String> letters = List.of("a", " ", "ß", "İ", "𐐀", "𐐨");
+    for (int trial = 0; trial < 200; trial++) {
+      String text = random.ints(1_000, 0, letters.size()).mapToObj(letters::get).collect(joining());
+      check(TextChanges.LOWER_CASE, text, text.toLowerCase(Locale.ROOT));
+      check(TextChanges.UPPER_CASE, text, text.toUpperCase(Locale.ROOT));
+    }
+  }
+
+  /** Java's own rule looks for letters anywhere in the word. */
+  @Test
+  void aSigmaIsFinalAfterALetterAndBeforeNone() {
+    check(TextChanges.LOWER_CASE, "ΑΣ-Β Α1Σ Α\u0301Σ. ΑΣ'Α Σ 𐐀Σ", "ας-β α1σ α\u0301ς. ασ'α σ 𐐨ς");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void caseChangesInLinearTime() {
+    int count = 2_000_000;
+    assertThat(TextChanges.UPPER_CASE.apply("ß".repeat(count))).hasSize(2 * count);
+    assertThat(TextChanges.LOWER_CASE.apply("İ".repeat(count))).hasSize(2 * count);
+    assertThat(TextChanges.LOWER_CASE.apply("Σ".repeat(100_000)))
+        .isEqualTo("σ".repeat(99_999) + "ς");
+  }
 
   @Test
   void eachAgreesWithItsPlainTwin() {

@@ -110,7 +110,7 @@ final class Functions {
       case "string-length" -> BigDecimal.valueOf(text(0).codePoints().count());
       case "normalize-space" -> Values.trim(text(0)).replaceAll("[ \t\r\n]+", " ");
       case "upper-case" -> text(0).toUpperCase(Locale.ROOT);
-      case "lower-case" -> text(0).toLowerCase(Locale.ROOT);
+      case "lower-case" -> lowerCase(text(0));
       case "contains" -> text(0).contains(text(1));
       case "starts-with" -> text(0).startsWith(text(1));
       case "ends-with" -> text(0).endsWith(text(1));
@@ -126,6 +126,8 @@ final class Functions {
               .map(Values::string)
               .collect(joining(arguments.size() > 1 ? text(1) : ""));
       case "translate" -> translate();
+      case "replace" ->
+          Patterns.replace(text(0), text(1), text(2), arguments.size() > 3 ? text(3) : "");
       case "matches" -> pattern().matcher(text(0)).find();
       default ->
           throw SpinecutException.invalid("UNKNOWN_FUNCTION", "no function is called " + name);
@@ -316,6 +318,15 @@ final class Functions {
     return text.isEmpty() ? List.of() : List.of((Object[]) separator.split(text, -1));
   }
 
+  /** Java has a rule of its own for the final sigma, and this is Unicode's. */
+  private static String lowerCase(String text) {
+    String cased = "[\\p{IsLowercase}\\p{IsUppercase}\\p{Lt}]";
+    String ignored = "[\\p{Mn}\\p{Me}\\p{Cf}\\p{Lm}\\p{Sk}'.:\u00B7\u0387\u2018\u2019]*";
+    return text.replaceAll("(" + cased + ignored + ")Σ(?!" + ignored + cased + ")", "$1ς")
+        .replace('Σ', 'σ')
+        .toLowerCase(Locale.ROOT);
+  }
+
   private String translate() {
     List<String> from = characters(1);
     List<String> to = characters(2);
@@ -327,18 +338,7 @@ final class Functions {
     return result.toString();
   }
 
-  /**
-   * Java's {@code $} also matches before a final line break, where XPath's doesn't, and its words
-   * differ.
-   */
   private Pattern pattern() {
-    String flags = arguments.size() > 2 ? text(2) : "";
-    if (flags.contains("q")) {
-      return Pattern.compile(
-          Pattern.quote(text(1)), flags.contains("i") ? Pattern.CASE_INSENSITIVE : 0);
-    }
-    String regex = flags.contains("m") ? text(1) : text(1).replaceAll("(?<!\\\\)\\$", "\\\\z");
-    String classes = regex.replace("\\w", "[^\\pP\\pZ\\pC]").replace("\\W", "[\\pP\\pZ\\pC]");
-    return Pattern.compile("(?du" + flags + ")" + classes);
+    return Patterns.compile(text(1), arguments.size() > 2 ? text(2) : "");
   }
 }

@@ -1,0 +1,36 @@
+package io.spinecut.query.physical;
+
+import io.spinecut.tree.error.SpinecutException;
+import java.io.IOException;
+import java.util.function.BooleanSupplier;
+
+/** Lets work that may take long within one tile learn that its task is no longer wanted. */
+public final class Cancellation {
+  private static final ScopedValue<BooleanSupplier> CURRENT = ScopedValue.newInstance();
+
+  /** What a task does. */
+  @FunctionalInterface
+  public interface Work {
+    void run() throws IOException;
+  }
+
+  private Cancellation() {}
+
+  /** Does some work on this thread, in which {@link #poll} asks {@code cancelled}. */
+  public static void during(BooleanSupplier cancelled, Work work) throws IOException {
+    var _ =
+        ScopedValue.where(CURRENT, cancelled)
+            .call(() -> {
+              work.run();
+              return true;
+            });
+  }
+
+  /** Throws if this thread's task is cancelled. */
+  public static void poll() {
+    if (CURRENT.isBound() && CURRENT.get().getAsBoolean()) {
+      throw new SpinecutException(
+          SpinecutException.Kind.CANCELLED, "CANCELLED", "the task was cancelled");
+    }
+  }
+}

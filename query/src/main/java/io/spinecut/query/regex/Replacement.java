@@ -1,0 +1,81 @@
+package io.spinecut.query.regex;
+
+import io.spinecut.query.kernel.TextChange;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.memory.GrowingBytes;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What {@code replace} does with one pattern, which doesn't match the empty string. */
+public final class Replacement implements TextChange {
+  private final Regex regex;
+
+  /** There is one before each of the groups, and one after the last. */
+  private final List<Slice> texts = new ArrayList<>();
+
+  private final int[] groups;
+  private final boolean needsGroups;
+
+  /** Refuses a replacement that is malformed. */
+  public Replacement(Regex regex, String written) {
+    this.regex = regex;
+    List<Integer> named = new ArrayList<>();
+    StringBuilder text = new StringBuilder();
+    for (int at = 0; at < written.length(); at++) {
+      char next = written.charAt(at);
+      if (regex.flags.quoted() || (next != '\\' && next != '$')) {
+        text.append(next);
+      } else if (next == '\\' && isOneOf("\\$", written, at + 1)) {
+        text.append(written.charAt(++at));
+      } else if (next == '$' && namesGroup(written, at + 1)) {
+        named.add(written.charAt(++at) - '0');
+        texts.add(Slice.of(text.toString()));
+        text.setLength(0);
+      } else {
+        throw Regex.bad(
+            "in a replacement, '$' takes one digit that names a group, and '\\' takes '$' or '\\'");
+      }
+    }
+    texts.add(Slice.of(text.toString()));
+    groups = named.stream().mapToInt(Integer::intValue).toArray();
+    needsGroups = named.stream().anyMatch(group -> group > 0);
+  }
+
+  private boolean namesGroup(String written, int at) {
+    String digits = "0123456789";
+    return isOneOf(digits, written, at)
+        && written.charAt(at) - '0' <= regex.groups
+        && !isOneOf(digits, written, at + 1);
+  }
+
+  private static boolean isOneOf(String characters, String written, int at) {
+    return at < written.length() && characters.indexOf(written.charAt(at)) >= 0;
+  }
+
+  @Override
+  public void apply(Slice text) {
+    Searcher searcher = regex.searcher();
+    if (!find(searcher, text, text.start())) {
+      return;
+    }
+    var result = new GrowingBytes();
+    int from = text.start();
+    do {
+      result.write(text.bytes(), from, searcher.matchStart() - from);
+      for (int at = 0; at < texts.size(); at++) {
+        result.write(texts.get(at).bytes(), 0, texts.get(at).length());
+        int start = at < groups.length ? searcher.groupStart(groups[at]) : -1;
+        if (start >= 0) {
+          result.write(text.bytes(), start, searcher.groupEnd(groups[at]) - start);
+        }
+      }
+      from = searcher.matchEnd();
+    } while (find(searcher, text, from));
+    result.write(text.bytes(), from, text.end() - from);
+    text.set(result.toByteArray(), 0, result.size());
+  }
+
+  private boolean find(Searcher searcher, Slice text, int from) {
+    return needsGroups ? searcher.findWithGroups(text, from) : searcher.find(text, from);
+  }
+}
