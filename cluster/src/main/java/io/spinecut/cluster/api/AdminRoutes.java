@@ -15,12 +15,14 @@ import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.security.Tokens;
+import io.spinecut.cluster.storage.OpenFiles;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** Tokens, members and the catalog's voters. */
@@ -31,15 +33,22 @@ public final class AdminRoutes {
   private final CatalogView view;
   private final CatalogAdmin voters;
   private final Tickets tickets;
+  private final Supplier<OpenFiles> openFiles;
   private final Path scratch;
 
   /** A backup passes through {@code scratch}, so that a broken one is never sent. */
   public AdminRoutes(
-      Catalog catalog, CatalogView view, CatalogAdmin voters, Tickets tickets, Path scratch) {
+      Catalog catalog,
+      CatalogView view,
+      CatalogAdmin voters,
+      Tickets tickets,
+      Supplier<OpenFiles> openFiles,
+      Path scratch) {
     this.catalog = catalog;
     this.view = view;
     this.voters = voters;
     this.tickets = tickets;
+    this.openFiles = openFiles;
     this.scratch = scratch;
   }
 
@@ -114,6 +123,12 @@ public final class AdminRoutes {
     String id = id(context);
     if (!view.isGuarded()) {
       MemberStates.checkRetired(member(context), view.placements());
+    }
+    if (view.member(id).filter(openFiles.get()::dependsOn).isPresent()) {
+      throw new SpinecutException(
+          SpinecutException.Kind.CONFLICT,
+          "WORKER_IN_USE",
+          "the worker holds stored results or drafts; drain it, and wait until it is drained");
     }
     tickets.run(context, it -> it.removeMember(id));
     view.refresh();

@@ -6,14 +6,22 @@ import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.storage.Health;
+import io.spinecut.cluster.storage.OpenFiles;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The cluster as one coordinator sees it at one moment. */
 record ClusterStatus(
-    List<VoterStatus> voters, List<Seen> members, Health storage, int running, int queued) {
+    List<VoterStatus> voters,
+    List<Seen> members,
+    Health storage,
+    OpenFiles openFiles,
+    int running,
+    int queued) {
 
   /** A worker or a coordinator, with its heartbeat if it is up. */
   record Seen(Member member, Optional<Heartbeat> heartbeat) {}
@@ -46,7 +54,8 @@ record ClusterStatus(
 
   String state(Seen seen) {
     if (MemberStates.isDraining(seen.member())
-        && !storage.disksInUse().contains(seen.member().getDiskId())) {
+        && !storage.disksInUse().contains(seen.member().getDiskId())
+        && openFiles.canSpare(seen.member())) {
       return "drained";
     }
     if (seen.heartbeat().isEmpty()) {
@@ -57,6 +66,15 @@ record ClusterStatus(
       case FULL -> "full";
       default -> "up";
     };
+  }
+
+  private long openFilesUnderReplicated() {
+    Set<Long> up =
+        members.stream()
+            .filter(seen -> seen.heartbeat().isPresent())
+            .map(seen -> seen.member().getDiskId())
+            .collect(Collectors.toSet());
+    return openFiles.underReplicated(worker -> up.contains(worker.getDiskId()));
   }
 
   /** Why two more losses might not be survived. */
@@ -70,6 +88,13 @@ record ClusterStatus(
     if (storage.underReplicated() > storage.unavailable()) {
       long few = storage.underReplicated() - storage.unavailable();
       risks.add("fewer than three copies are in reach for " + few + ofAll);
+    }
+    long files = openFilesUnderReplicated();
+    if (files > 0) {
+      risks.add(
+          "fewer than three copies are in reach for "
+              + files
+              + " files of stored results and open uploads");
     }
     if (leader().isEmpty()) {
       risks.add("the catalog has no leader");

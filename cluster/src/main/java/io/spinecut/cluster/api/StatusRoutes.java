@@ -14,15 +14,18 @@ import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Health;
+import io.spinecut.cluster.storage.OpenFiles;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** What a coordinator says about the cluster and itself. None of it needs a catalog leader. */
 public final class StatusRoutes {
   private final CatalogView view;
   private final CatalogAdmin voters;
   private final Function<Member, Optional<Heartbeat>> heartbeats;
+  private final Supplier<OpenFiles> openFiles;
   private final QueryService queries;
   private final Metrics metrics;
 
@@ -30,11 +33,13 @@ public final class StatusRoutes {
       CatalogView view,
       CatalogAdmin voters,
       Function<Member, Optional<Heartbeat>> heartbeats,
+      Supplier<OpenFiles> openFiles,
       QueryService queries,
       Metrics metrics) {
     this.view = view;
     this.voters = voters;
     this.heartbeats = heartbeats;
+    this.openFiles = openFiles;
     this.queries = queries;
     this.metrics = metrics;
   }
@@ -60,6 +65,7 @@ public final class StatusRoutes {
             .map(member -> new ClusterStatus.Seen(member, heartbeats.apply(member)))
             .toList(),
         Health.of(view, member -> heartbeats.apply(member).isPresent()),
+        openFiles.get(),
         queries.running(),
         queries.queued());
   }

@@ -87,7 +87,8 @@ public interface Catalog extends AutoCloseable {
 
   /**
    * Opens an upload that owns the files of a result, and will never commit. If the ID is known,
-   * this returns that upload in whatever state. Its one attempt is 1.
+   * this returns that upload in whatever state. From format 3, an open one takes a longer lease.
+   * Its one attempt is 1.
    */
   Upload beginResult(String uploadId, String user, Duration lease);
 

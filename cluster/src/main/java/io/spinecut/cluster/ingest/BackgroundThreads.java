@@ -2,6 +2,7 @@ package io.spinecut.cluster.ingest;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import io.spinecut.tree.error.Tunings;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.util.concurrent.CompletableFuture;
@@ -19,9 +20,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class BackgroundThreads implements IngestWorker.Compute {
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundThreads.class);
-
-  /** A quarter of a core that a query wants too. With less, a busy host starves an upload. */
-  private static final int NICENESS = Integer.getInteger("spinecut.storage.ingestNiceness", 5);
 
   /**
    * Wakes the callers. Waking a virtual thread may start a carrier, and a thread inherits its
@@ -59,6 +57,12 @@ public final class BackgroundThreads implements IngestWorker.Compute {
     pool.allowCoreThreadTimeOut(true);
   }
 
+  /** A quarter of a core that a query wants too. With less, a busy host starves an upload. */
+  public static int niceness() {
+    return (int)
+        Tunings.number("spinecut.storage.ingestNiceness", 5, Integer.MIN_VALUE, Integer.MAX_VALUE);
+  }
+
   /** An interrupt doesn't end the wait, since the work may still be using the caller's buffers. */
   @Override
   public byte[] run(Supplier<byte[]> work) {
@@ -85,7 +89,7 @@ public final class BackgroundThreads implements IngestWorker.Compute {
       linker
           .downcallHandle(
               linker.defaultLookup().findOrThrow("nice"), FunctionDescriptor.of(JAVA_INT, JAVA_INT))
-          .invoke(NICENESS);
+          .invoke(niceness());
     } catch (Throwable e) {
       LOG.warn("ingest will run at the same priority as queries", e);
     }

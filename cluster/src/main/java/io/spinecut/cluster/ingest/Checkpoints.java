@@ -94,7 +94,7 @@ final class Checkpoints {
     AtomicBoolean outOfReach = new AtomicBoolean();
     Predicate<SavedFile> inReach =
         file -> {
-          boolean survives = survives(file);
+          boolean survives = survives(upload, file);
           outOfReach.compareAndSet(false, !survives);
           return survives;
         };
@@ -142,8 +142,8 @@ final class Checkpoints {
     }
   }
 
-  private boolean survives(SavedFile file) {
-    return file.getDisksList().stream()
+  private boolean survives(OpenUpload upload, SavedFile file) {
+    return services.roster().holders(file, upload.drafts()).stream()
         .flatMap(disk -> services.peers().view().holder(disk).stream())
         .anyMatch(worker -> !MemberStates.isDead(worker));
   }
@@ -187,7 +187,8 @@ final class Checkpoints {
   }
 
   private Checkpoint fetch(OpenUpload upload, SavedFile file) {
-    var sources = services.roster().sources(file.getDisksList(), upload.drafts());
+    Roster roster = services.roster();
+    var sources = roster.sources(roster.holders(file, upload.drafts()), upload.drafts());
     return Envelope.unwrap(
         copies.read(FileName.parse(file.getFile()), sources), Checkpoint.parser());
   }

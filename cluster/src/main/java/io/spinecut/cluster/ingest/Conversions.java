@@ -60,7 +60,7 @@ public final class Conversions implements AutoCloseable {
     if (Backlog.of(peers.view()).placements().isEmpty()) {
       return;
     }
-    stopped = !peers.catalog().acquireLease(LEASE, node, interval.multipliedBy(3));
+    stopped = !peers.acquireLease(LEASE, node);
     Pending<Boolean> last = running;
     if (last != null && last.isDone()) {
       running = null;

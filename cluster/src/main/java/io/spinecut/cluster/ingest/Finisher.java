@@ -167,7 +167,8 @@ final class Finisher {
   /** The reader's own copy comes first, if it has one. */
   private DraftCopies copies(int chunk, Member reader) {
     SavedFile draft = slices.get(chunk).getDraft();
-    LinkedHashSet<Long> disks = new LinkedHashSet<>(draft.getDisksList());
+    LinkedHashSet<Long> disks =
+        new LinkedHashSet<>(services.roster().holders(draft, upload.drafts()));
     if (disks.contains(reader.getDiskId())) {
       disks.addFirst(reader.getDiskId());
     }

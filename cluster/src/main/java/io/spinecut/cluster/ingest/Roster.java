@@ -3,6 +3,8 @@ package io.spinecut.cluster.ingest;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
+import io.spinecut.cluster.ingest.proto.SavedFile;
+import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.Spread;
@@ -11,8 +13,10 @@ import io.spinecut.cluster.storage.proto.Source;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -94,6 +98,13 @@ final class Roster {
     } finally {
       jobs.merge(worker.getDiskId(), -1, Integer::sum);
     }
+  }
+
+  /** The disks that a draft or a checkpoint was saved on, and those that it has been copied to. */
+  Set<Long> holders(SavedFile file, Holding drafts) {
+    Set<Long> disks = new LinkedHashSet<>(file.getDisksList());
+    disks.addAll(peers.census().latest().disks(drafts.getUpload(), FileName.parse(file.getFile())));
+    return disks;
   }
 
   /** Where these disks keep a holding, with the workers most likely to answer first. */

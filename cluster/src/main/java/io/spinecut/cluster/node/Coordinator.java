@@ -36,6 +36,7 @@ import io.spinecut.cluster.security.KeyFiles;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Chore;
+import io.spinecut.cluster.storage.Standing;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import io.spinecut.tree.spine.Manifest;
@@ -91,10 +92,12 @@ final class Coordinator {
       BooleanSupplier leads,
       Parts parts) {
     Catalog catalog = link.catalog();
-    Monitor monitor = new Monitor(config.id(), link, view, channels, transfers, dispatcher);
+    Monitor monitor =
+        new Monitor(config.id(), link, view, channels, transfers, dispatcher, storage.standing());
     parts.add(new Chore("view", Duration.ZERO, REFRESH, this::refresh));
     parts.add(new Chore("heartbeats", Duration.ZERO, Monitor.TICK, monitor::tick));
     parts.add(new Chore("worker-states", Monitor.REVIEW, Monitor.REVIEW, monitor::review));
+    parts.add(new Chore("reach", Standing.INTERVAL, Standing.INTERVAL, monitor::compareReach));
     if (config.warmup()) {
       parts.add(new Warmup(config.dir(), catalog)).start(identity);
       parts.add(Warmup.startOnLedger(catalog));
@@ -120,8 +123,9 @@ final class Coordinator {
     Tickets tickets = new Tickets(catalog, view, arrivals);
     tickets.addTo(routes);
     new DocumentRoutes(catalog, storage.manifests(), tickets).addTo(routes);
-    new StatusRoutes(view, voters, monitor::heartbeat, queries, metrics).addTo(routes);
-    new AdminRoutes(catalog, view, voters, tickets, config.dir()).addTo(routes);
+    new StatusRoutes(view, voters, monitor::heartbeat, storage::openFiles, queries, metrics)
+        .addTo(routes);
+    new AdminRoutes(catalog, view, voters, tickets, storage::openFiles, config.dir()).addTo(routes);
     storage.addRoutes(routes);
     new SubtreeRoute(storage.exports(), queries, stored).addTo(routes);
 

@@ -15,8 +15,10 @@ import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Healer;
 import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.OpenFiles;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.RemoteStorage;
+import io.spinecut.cluster.storage.Standing;
 import io.spinecut.cluster.storage.StorageSettings;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -26,8 +28,10 @@ public final class CoordinatorStorage implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(200);
 
   private final RightOfWay rightOfWay = new RightOfWay();
+  private final Peers peers;
   private final Manifests manifests;
   private final Uploads uploads;
+  private final Chore census;
   private final Chore lease;
   private final Chore healer;
   private final Conversions conversions;
@@ -35,7 +39,7 @@ public final class CoordinatorStorage implements AutoCloseable {
 
   private CoordinatorStorage(
       String node, Catalog catalog, CatalogView view, Channels channels, StorageSettings settings) {
-    var peers =
+    peers =
         new Peers(
             catalog,
             view,
@@ -52,6 +56,7 @@ public final class CoordinatorStorage implements AutoCloseable {
             manifests,
             new SecureRandom(),
             Runtime.getRuntime().maxMemory() * 2 / 5);
+    census = new Chore("census", TICK, TICK, () -> peers.census().tick(peers));
     var healing = new Healer(node, peers, manifests);
     lease = new Chore("healer-lease", TICK, settings.healInterval(), healing::askForLease);
     healer = new Chore("healer", TICK, TICK, healing::tick);
@@ -72,6 +77,14 @@ public final class CoordinatorStorage implements AutoCloseable {
 
   public Manifests manifests() {
     return manifests;
+  }
+
+  OpenFiles openFiles() {
+    return peers.census().latest();
+  }
+
+  Standing standing() {
+    return peers.standing();
   }
 
   Exports exports() {
@@ -95,6 +108,7 @@ public final class CoordinatorStorage implements AutoCloseable {
 
   @Override
   public void close() {
+    census.close();
     lease.close();
     healer.close();
     converter.close();

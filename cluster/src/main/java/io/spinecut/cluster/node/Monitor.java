@@ -14,6 +14,7 @@ import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.scheduler.proto.HeartbeatsGrpc;
 import io.spinecut.cluster.scheduler.proto.PingRequest;
 import io.spinecut.cluster.storage.Backlog;
+import io.spinecut.cluster.storage.Standing;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +55,9 @@ final class Monitor {
   private final Channels channels;
   private final Channels transfers;
   private final Dispatcher dispatcher;
+  private final Standing standing;
   private final Map<String, Watch> watches = new ConcurrentHashMap<>();
+  private volatile boolean outdone;
 
   Monitor(
       String node,
@@ -62,7 +65,9 @@ final class Monitor {
       CatalogView view,
       Channels channels,
       Channels transfers,
-      Dispatcher dispatcher) {
+      Dispatcher dispatcher,
+      Standing standing) {
+    this.standing = standing;
     this.node = node;
     this.catalog = link.catalog();
     this.voters = link.voters();
@@ -113,6 +118,20 @@ final class Monitor {
     }
   }
 
+  /** Finds out whether another coordinator reaches more workers. This one then calls none dead. */
+  void compareReach() {
+    long missed =
+        workers().stream()
+            .filter(worker -> !MemberStates.isDead(worker) && heartbeat(worker).isEmpty())
+            .count();
+    boolean found = true;
+    try {
+      found = standing.compare(node, missed);
+    } finally {
+      outdone = found;
+    }
+  }
+
   /**
    * Records which workers are dead, full or back. A lease keeps coordinators that see things
    * differently from undoing each other's writes, and one that reaches no worker abstains.
@@ -153,7 +172,7 @@ final class Monitor {
     if (last != null) {
       return last.getFreeBytes() > 0 ? Member.State.ACTIVE : Member.State.FULL;
     }
-    return watch.failingNanos > DEAD_AFTER.toNanos() ? Member.State.DEAD : recorded;
+    return watch.failingNanos > DEAD_AFTER.toNanos() && !outdone ? Member.State.DEAD : recorded;
   }
 
   /** One member at one address with one disk. */

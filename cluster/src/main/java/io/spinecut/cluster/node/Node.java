@@ -79,6 +79,7 @@ public final class Node implements AutoCloseable {
 
   /** {@code faults} lets a test come between a worker's task pool and its engine. */
   static Node start(NodeConfig config, UnaryOperator<TaskService.Engine> faults) {
+    NodeTunings.check();
     Node node = new Node(config);
     try {
       node.assemble(config, faults);
@@ -204,7 +205,7 @@ public final class Node implements AutoCloseable {
       if (file.tryLock() == null) {
         throw new OverlappingFileLockException();
       }
-      NativeCodecs.load(dir);
+      NativeCodecs.load(dir.resolve("native"));
     } catch (OverlappingFileLockException e) {
       throw NodeConfig.bad("another node is running in " + dir);
     } catch (IOException e) {

@@ -62,7 +62,7 @@ public final class ResultService {
 
   private Rows rows(QueryEntry entry, QueryState.Done done, boolean whole, Duration wait) {
     ResultName name = ResultName.of(entry, whole);
-    StoredResult found = results.find(name).orElse(null);
+    StoredResult found = results.confirm(name).orElse(null);
     if (found != null) {
       return new Rows(done, found);
     }

@@ -13,17 +13,24 @@ final class Lease implements AutoCloseable {
 
   private final Catalog catalog;
   private final String upload;
+  private final String user;
   private final Chore renewal;
 
   /** Other coordinators may have the same upload open. */
   Lease(Catalog catalog, String upload, String user, Duration kept) {
     this.catalog = catalog;
     this.upload = upload;
+    this.user = user;
+    keepFor(kept);
+    Duration rest = kept.dividedBy(RENEWALS_PER_LEASE);
+    renewal = new Chore("result-lease", rest, rest, () -> catalog.renewUpload(upload, 1));
+  }
+
+  /** Makes the lease at least this long, at each renewal too. */
+  void keepFor(Duration kept) {
     if (catalog.beginResult(upload, user, kept).getState() != Upload.State.OPEN) {
       throw StoredResults.deletedMeanwhile();
     }
-    Duration rest = kept.dividedBy(RENEWALS_PER_LEASE);
-    renewal = new Chore("result-lease", rest, rest, () -> catalog.renewUpload(upload, 1));
   }
 
   String upload() {

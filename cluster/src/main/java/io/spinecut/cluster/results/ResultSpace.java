@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * user's a quarter. An upload's ID starts with its user, so the disk itself is the only record.
  */
 final class ResultSpace {
-  /** A further limit on one user's results. */
-  static final String USER_BYTES = "spinecut.results.userBytes";
-
   private static final int USER_DIGITS = 16;
   private static final long RECOUNT_NANOS = Duration.ofSeconds(1).toNanos();
 

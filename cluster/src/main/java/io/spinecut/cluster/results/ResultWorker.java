@@ -38,7 +38,7 @@ public final class ResultWorker implements Keeping, BindableService, AutoCloseab
   /** The channels must not give way to queries: tasks wait for what goes through them. */
   public ResultWorker(WorkerStore store, Channels channels, int threads) {
     this.store = store;
-    space = new ResultSpace(store, Long.getLong(ResultSpace.USER_BYTES, Long.MAX_VALUE));
+    space = new ResultSpace(store, ResultSettings.fromSystemProperties().userBytes());
     shelves = new Shelves(channels::get, store.diskId(), this);
     mergers =
         Executors.newFixedThreadPool(

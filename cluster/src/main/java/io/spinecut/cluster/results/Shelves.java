@@ -117,8 +117,11 @@ final class Shelves implements Shelf.Opener {
               : new RemoteKeeping(channels.apply(keeper.getAddress()));
       return new Reply<>(keeper, call.apply(keeper, worker), null);
     } catch (RuntimeException | Error e) {
-      doubted.put(keeper.getDisk(), true);
-      return new Reply<>(keeper, null, RpcErrors.fromStatus(e));
+      SpinecutException failure = RpcErrors.fromStatus(e);
+      if (!failure.code().equals("NO_COPY")) {
+        doubted.put(keeper.getDisk(), true);
+      }
+      return new Reply<>(keeper, null, failure);
     }
   }
 

@@ -30,6 +30,11 @@ public final class StoredResult {
     this.table = table;
   }
 
+  /** The upload that owns its files. */
+  String files() {
+    return files;
+  }
+
   public StoredTable table() {
     return table;
   }

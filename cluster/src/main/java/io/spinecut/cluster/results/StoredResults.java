@@ -12,6 +12,7 @@ import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.results.proto.ResultRecord;
 import io.spinecut.cluster.results.proto.ShelfAddress;
+import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Spread;
 import io.spinecut.query.Query;
 import io.spinecut.results.store.Shelf;
@@ -36,8 +37,6 @@ public final class StoredResults {
   /** How long a result is kept after its last use. */
   private static final Duration KEPT = Duration.ofHours(1);
 
-  private static final Duration SCRATCH_KEPT =
-      Duration.ofMillis(Long.getLong("spinecut.results.scratchLeaseMillis", 300_000));
   private static final String PART = "table";
   private static final String ATTEMPT = "attempt-";
   private static final int GENERATIONS_AT_ONCE = 8;
@@ -45,6 +44,7 @@ public final class StoredResults {
   private final Catalog catalog;
   private final CatalogView view;
   private final Shelves shelves;
+  private final Duration scratchKept = ResultSettings.fromSystemProperties().scratchLease();
 
   /** Loading a result renews its lease, so this is also how often that happens. */
   private final Cache<ResultName, StoredResult> known =
@@ -71,6 +71,15 @@ public final class StoredResults {
   /** The result, if it is complete and recorded. */
   public Optional<StoredResult> find(ResultName name) {
     return Optional.ofNullable(known.getIfPresent(name)).or(() -> load(name));
+  }
+
+  /** The same, but not one that has since been deleted through another coordinator. */
+  public Optional<StoredResult> confirm(ResultName name) {
+    StoredResult cached = known.getIfPresent(name);
+    if (cached != null && !renew(cached.files())) {
+      known.invalidate(name);
+    }
+    return find(name);
   }
 
   private Optional<StoredResult> load(ResultName name) {
@@ -134,7 +143,9 @@ public final class StoredResults {
     String attempt = ResultSpace.newUpload(name.user());
     try (var entry = new Lease(catalog, present(name), name.user(), KEPT)) {
       entry.save(ATTEMPT + attempt, ByteString.EMPTY);
-      try (var files = new Lease(catalog, attempt, name.user(), KEPT);
+      // If this coordinator dies, the files go with the runs. An older catalog lengthens no lease.
+      Duration unrecorded = view.isGuarded() ? scratchKept : KEPT;
+      try (var files = new Lease(catalog, attempt, name.user(), unrecorded);
           var scratch = scratch(name.user())) {
         Shelf shelf = shelf(attempt, scratch.upload(), stopped);
         boolean mayBeRecorded = false;
@@ -142,6 +153,7 @@ public final class StoredResults {
           Query.Result result = query.apply(shelf);
           StoredTable table = Objects.requireNonNull(result.table());
           ByteString record = Records.write(table, attempt, shelf);
+          files.keepFor(KEPT);
           mayBeRecorded = true;
           entry.save(PART, record);
           var _ = remember(name, entry.upload(), attempt, table);
@@ -161,8 +173,30 @@ public final class StoredResults {
 
   /** A task that finds no room fails like any other, so the want of machines is named here. */
   private SpinecutException explained(SpinecutException failure) {
-    long machines = Spread.machines(view.members().stream().filter(Spread::takesCopies).toList());
-    return machines < Conventions.COPIES ? WorkerShelf.noRoom(machines, "") : failure;
+    List<Member> members = view.members();
+    long machines = takingMachines(members);
+    return machines + excusedCopies(members) < Conventions.COPIES
+        ? WorkerShelf.noRoom(machines, "")
+        : failure;
+  }
+
+  private static long takingMachines(List<Member> members) {
+    return Spread.machines(members.stream().filter(Spread::takesCopies).toList());
+  }
+
+  /**
+   * Each machine that is dead or full has spent one of the two losses that a result must survive.
+   * If they leave fewer than three, the rows are stored on the rest, and the healer adds copies
+   * later.
+   */
+  private static int excusedCopies(List<Member> members) {
+    List<Member> staying =
+        members.stream()
+            .filter(it -> it.getRole() == Member.Role.WORKER && !MemberStates.isDraining(it))
+            .toList();
+    long taking = takingMachines(members);
+    long lost = Spread.machines(staying) - taking;
+    return Math.clamp(Math.min(lost, Conventions.COPIES - taking), 0, Conventions.COPIES - 1);
   }
 
   public static SpinecutException deletedMeanwhile() {
@@ -171,7 +205,7 @@ public final class StoredResults {
   }
 
   private Lease scratch(String user) {
-    return new Lease(catalog, ResultSpace.newUpload(user), user, SCRATCH_KEPT);
+    return new Lease(catalog, Holdings.scratch(ResultSpace.newUpload(user)), user, scratchKept);
   }
 
   /** A shelf whose files are deleted once it is closed. */
@@ -236,7 +270,9 @@ public final class StoredResults {
 
   private Shelf shelf(String lasting, String scratch, BooleanSupplier stopped) {
     var address = ShelfAddress.newBuilder().setLastingUpload(lasting).setScratchUpload(scratch);
-    for (Member member : view.members()) {
+    List<Member> members = view.members();
+    address.setExcusedCopies(excusedCopies(members));
+    for (Member member : members) {
       if (member.getRole() == Member.Role.WORKER) {
         address
             .addKeepersBuilder()

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -31,7 +32,8 @@ import java.util.stream.IntStream;
 
 /**
  * The files of one result on the workers. Each that lasts is on three machines before it has a
- * name, and belongs to an open upload, so the healer deletes it when that has ended.
+ * name, unless lost machines leave fewer. It belongs to an open upload, so the healer repairs it
+ * while that is open, and deletes it when it has ended.
  */
 final class WorkerShelf implements Shelf {
   /** The code of the error when each holder of some rows has said that it has no good copy. */
@@ -99,7 +101,7 @@ final class WorkerShelf implements Shelf {
             });
     List<Long> disks = values(replies);
     boolean shown = !upload(lasting).equals(address.getScratchUpload());
-    if (disks.size() < (shown ? Conventions.COPIES : 1)) {
+    if (disks.size() < (shown ? Conventions.COPIES - address.getExcusedCopies() : 1)) {
       throw noRoom(disks.size(), causes(replies));
     }
     return new ShelvedFile(lasting, name, disks).toString();
@@ -123,17 +125,32 @@ final class WorkerShelf implements Shelf {
             .setOffset(extent.offset())
             .setLength(extent.length())
             .build();
-    List<Keeper> holders =
-        address.getKeepersList().stream()
-            .filter(keeper -> file.disks().contains(keeper.getDisk()))
+    Map<Boolean, List<Keeper>> byLikelihood =
+        shuffled(address.getKeepersList()).stream()
+            .collect(
+                Collectors.partitioningBy(
+                    keeper -> file.disks().contains(keeper.getDisk()) && !keeper.getThoughtDead()));
+    List<Keeper> likely = Objects.requireNonNull(byLikelihood.get(true));
+    // The healer may have copied the file to any other worker.
+    List<Keeper> others =
+        Objects.requireNonNull(byLikelihood.get(false)).stream()
+            .filter(
+                it -> file.disks().contains(it.getDisk()) || file.lasting() && !it.getThoughtDead())
             .toList();
-    List<Reply<byte[]>> replies =
-        shelves.race(
-            shelves.bestFirst(shuffled(holders)),
-            1,
-            READ_PATIENCE,
-            (_, worker) -> checked(extent, worker.get(request)));
-    return values(replies).stream().findFirst().orElseThrow(() -> unreadable(file, replies));
+    List<Reply<byte[]>> replies = new ArrayList<>();
+    for (List<Keeper> keepers : List.of(likely, others)) {
+      replies.addAll(
+          shelves.race(
+              shelves.bestFirst(keepers),
+              1,
+              READ_PATIENCE,
+              (_, worker) -> checked(extent, worker.get(request))));
+      if (!values(replies).isEmpty()) {
+        return values(replies).getFirst();
+      }
+    }
+    replies.removeIf(reply -> !file.disks().contains(reply.keeper().getDisk()));
+    throw unreadable(file, replies);
   }
 
   private static byte[] checked(Extent extent, byte[] bytes) {
@@ -157,7 +174,7 @@ final class WorkerShelf implements Shelf {
 
   private static boolean hasNoCopy(Reply<byte[]> reply) {
     String code = Objects.requireNonNull(reply.failure()).code();
-    return code.equals("NO_COPY") || code.equals("CORRUPT_COPY");
+    return Set.of("NO_COPY", "CORRUPT_COPY", "DISK_FAILED").contains(code);
   }
 
   /** Each worker has as many at a time as it has cores, up to a few. */

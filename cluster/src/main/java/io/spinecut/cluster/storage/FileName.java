@@ -66,9 +66,18 @@ public record FileName(Kind kind, long number, long length, int checksum) {
 
   /** Identifies the permanent files among these, in any order, in 64 bits. 0 if there are none. */
   public static long digest(Collection<FileName> files) {
+    return digest(files, true);
+  }
+
+  /** The same for the others. */
+  static long openDigest(Collection<FileName> files) {
+    return digest(files, false);
+  }
+
+  private static long digest(Collection<FileName> files, boolean permanent) {
     long digest = 0;
     for (FileName file : files) {
-      if (file.kind.isPermanent()) {
+      if (file.kind.isPermanent() == permanent) {
         long identity = mix(file.number * 4 + file.kind.ordinal() + 1);
         digest += mix(mix(identity + file.length) + file.checksum);
       }

@@ -22,9 +22,6 @@ public final class Healer {
   /** Keeps one catalog entry small. */
   private static final int MAX_CHANGES = 1_000;
 
-  /** A pass asks every worker, so a large cluster has fewer of them. */
-  private static final long NANOS_PER_MEMBER = 3_000_000;
-
   private final String node;
   private final Peers peers;
   private final Manifests manifests;
@@ -49,8 +46,7 @@ public final class Healer {
    * again.
    */
   public void askForLease() {
-    leads =
-        peers.catalog().acquireLease(LEASE, node, peers.settings().healInterval().multipliedBy(3));
+    leads = peers.acquireLease(LEASE, node);
   }
 
   /** Call it often, from one thread. It makes a pass if one is due and this node has the lease. */
@@ -69,7 +65,7 @@ public final class Healer {
   private boolean isDue(long sinceLastNanos) {
     boolean wanted = busy || peers.view().revision() != seenRevision;
     return sinceLastNanos >= peers.settings().healInterval().toNanos()
-        || wanted && sinceLastNanos >= NANOS_PER_MEMBER * peers.view().members().size();
+        || wanted && sinceLastNanos >= Survey.REST_NANOS_PER_MEMBER * peers.view().members().size();
   }
 
   /** Surveys, changes placements, deletes and copies. Returns whether another pass has work. */
@@ -95,7 +91,9 @@ public final class Healer {
       repairs.consider(after, plan, survey);
     }
     new Sweeper(peers, survey, placements).run();
-    return repairs.run() || changed;
+    changed |= repairs.run();
+    OpenFiles open = peers.census().take(members, survey, peers);
+    return new OpenFileRepairs(peers, survey, setbacks, receivers).run(open) || changed;
   }
 
   private void readAssignments() {

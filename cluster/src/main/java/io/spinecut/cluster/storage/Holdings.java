@@ -11,6 +11,10 @@ import java.util.regex.Pattern;
 /** Makes and names {@link Holding}s. */
 public final class Holdings {
   private static final int DRAFTS = -1;
+
+  /** Long enough that no random ID ends so. */
+  private static final String SCRATCH = "5c5c5c5c5c5c5c5c";
+
   private static final Pattern FOLDER =
       Pattern.compile("([0-9a-f]{1,64})-(?:drafts|([0-9]{1,9})-([0-9]{1,18}))");
 
@@ -27,6 +31,15 @@ public final class Holdings {
 
   public static boolean isDrafts(Holding holding) {
     return holding.getGroup() == DRAFTS;
+  }
+
+  /** Makes an upload's ID of up to 48 digits say that its files are not worth repairing. */
+  public static String scratch(String upload) {
+    return upload + SCRATCH;
+  }
+
+  static boolean isScratch(String upload) {
+    return upload.endsWith(SCRATCH);
   }
 
   public static Target target(long disk, Holding holding) {

@@ -10,9 +10,33 @@ public record Peers(
     CatalogView view,
     StorageService.Network network,
     Concurrency concurrency,
-    StorageSettings settings) {
+    StorageSettings settings,
+    Census census,
+    Standing standing) {
+
+  public Peers(
+      Catalog catalog,
+      CatalogView view,
+      StorageService.Network network,
+      Concurrency concurrency,
+      StorageSettings settings) {
+    this(
+        catalog,
+        view,
+        network,
+        concurrency,
+        settings,
+        new Census(),
+        new Standing(catalog, concurrency));
+  }
 
   public StorageService storage(Member worker) {
     return network.storage(worker.getAddress());
+  }
+
+  /** Takes or renews a chore's lease, unless another coordinator is better placed for chores. */
+  public boolean acquireLease(String chore, String node) {
+    return !standing.hasLongBeenOutdone()
+        && catalog.acquireLease(chore, node, settings.healInterval().multipliedBy(3));
   }
 }

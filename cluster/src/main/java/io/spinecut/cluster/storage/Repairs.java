@@ -27,10 +27,10 @@ import org.slf4j.LoggerFactory;
  */
 final class Repairs {
   private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
-  private static final int WIDTH = 256;
+  static final int WIDTH = 256;
 
   /** A worker starts no more groups after this long, so that a new failure is soon seen. */
-  private static final long PASS_NANOS = 10_000_000_000L;
+  static final long PASS_NANOS = 10_000_000_000L;
 
   /** A small group's time goes to calls and syncs, so a worker takes up to this many at once. */
   private static final int GROUPS_AT_ONCE = 8;

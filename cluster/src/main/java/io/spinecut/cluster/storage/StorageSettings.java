@@ -1,5 +1,6 @@
 package io.spinecut.cluster.storage;
 
+import io.spinecut.tree.error.Tunings;
 import java.time.Duration;
 
 /**
@@ -56,6 +57,6 @@ public record StorageSettings(
   }
 
   private static long number(String name, long fallback) {
-    return Long.getLong("spinecut.storage." + name, fallback);
+    return Tunings.number("spinecut.storage." + name, fallback);
   }
 }

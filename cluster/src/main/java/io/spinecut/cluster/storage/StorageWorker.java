@@ -77,7 +77,9 @@ public final class StorageWorker implements StorageService {
 
   @Override
   public Inventory inventory(InventoryRequest request) {
-    return Fingerprints.abridge(store.inventory(), request);
+    return request.getDraftsOnly()
+        ? store.inventory(Holdings::isDrafts)
+        : Fingerprints.abridge(store.inventory(), request);
   }
 
   @Override

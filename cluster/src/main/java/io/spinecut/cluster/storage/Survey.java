@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What the workers that answered have on their disks. */
 final class Survey {
-  private static final int WIDTH = 64;
+  static final int WIDTH = 64;
+
+  /** A survey asks every worker, so a large cluster rests longer between two. */
+  static final long REST_NANOS_PER_MEMBER = 3_000_000;
 
   /**
    * One worker's answer.
@@ -55,13 +58,24 @@ final class Survey {
   }
 
   static Survey take(List<Member> members, Map<String, Assignment> assignments, Peers peers) {
+    return take(members, assignments, false, peers);
+  }
+
+  /** Asks for the holdings of drafts and results alone. */
+  static Survey ofDrafts(List<Member> members, Peers peers) {
+    return take(members, Map.of(), true, peers);
+  }
+
+  private static Survey take(
+      List<Member> members, Map<String, Assignment> assignments, boolean draftsOnly, Peers peers) {
     List<Member> workers =
         members.stream()
             .filter(member -> member.getRole() == Member.Role.WORKER)
             .filter(member -> !MemberStates.isDead(member))
             .toList();
     Map<Long, InventoryRequest.Builder> requests = new HashMap<>();
-    workers.forEach(worker -> requests.put(worker.getDiskId(), InventoryRequest.newBuilder()));
+    workers.forEach(worker ->
+        requests.put(worker.getDiskId(), InventoryRequest.newBuilder().setDraftsOnly(draftsOnly)));
     for (Assignment assignment : assignments.values()) {
       assignment
           .fingerprints()

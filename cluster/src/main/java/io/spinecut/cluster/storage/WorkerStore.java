@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -546,6 +547,10 @@ public final class WorkerStore implements AutoCloseable {
    * @throws SpinecutException if the disk as a whole can't be read
    */
   Inventory inventory() {
+    return inventory(_ -> true);
+  }
+
+  Inventory inventory(Predicate<Holding> wanted) {
     try {
       label.requireReadable();
     } catch (IOException e) {
@@ -558,17 +563,18 @@ public final class WorkerStore implements AutoCloseable {
     long free = freeBytes();
     Inventory.Builder inventory =
         Inventory.newBuilder().setDisk(diskId()).setAcceptsData(free > 0).setFreeBytes(free);
-    for (Holding holding : holdings()) {
+    for (Holding holding : holdings().stream().filter(wanted).toList()) {
       List<String> names = namesIn(holding);
       if (!names.isEmpty() && !isDurable(holding)) {
         continue;
       }
-      List<FileName> permanent =
-          intact(holding, names).stream().filter(file -> file.kind().isPermanent()).toList();
+      List<FileName> intact = intact(holding, names);
+      List<FileName> permanent = intact.stream().filter(file -> file.kind().isPermanent()).toList();
       inventory
           .addEntriesBuilder()
           .setHolding(holding)
           .setDigest(FileName.digest(permanent))
+          .setOpenDigest(FileName.openDigest(intact))
           .setOtherFiles(names.size() - permanent.size())
           .setBytes(permanent.stream().mapToLong(FileName::length).sum());
     }

@@ -24,13 +24,16 @@ import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Reading;
 import io.spinecut.results.store.Run;
+import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.error.SpinecutException;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -39,7 +42,8 @@ class StoredResultsTest {
   private static final byte[] ROWS = {1, 2, 3};
   private static final ResultName NAME = new ResultName(USER, "q", "pin", true);
 
-  private final Catalog catalog = InProcessCatalog.create(() -> 0);
+  private final AtomicLong millis = new AtomicLong();
+  private final Catalog catalog = InProcessCatalog.create(millis::get);
   private final CatalogView view = new CatalogView(catalog);
   private final Keeper keeper = new Keeper();
   private final RpcServer server =
@@ -144,6 +148,22 @@ class StoredResultsTest {
     assertThat(catalog.uploadStates(List.of(NAME.upload(1)))).containsExactly(Upload.State.ABORTED);
   }
 
+  @Test
+  void theFilesOfAnAttemptThatNeverEndsGoWithItsRuns() {
+    assertRefused(
+        "RESULT_LOST",
+        () ->
+            results.store(
+                new ResultName(USER, "stalled", "pin", true),
+                () -> false,
+                shelf -> {
+                  millis.addAndGet(Duration.ofMinutes(6).toMillis());
+                  catalog.members();
+                  return emptyTable(shelf);
+                }));
+    assertThat(results.confirm(NAME)).as("a recorded result").isPresent();
+  }
+
   /** Its reads that bypass the log know of no upload. */
   private Catalog lagging() {
     return (Catalog)
@@ -157,17 +177,16 @@ class StoredResultsTest {
   }
 
   private void store() {
-    var _ =
-        results.store(
-            NAME,
-            () -> false,
-            shelf ->
-                new Query.Result(
-                    new Answer.Table(List.of(), List.of(), 0, 0),
-                    0,
-                    Reading.NONE,
-                    List.of(),
-                    StoredTable.of(List.of(), List.of(), shelf)));
+    var _ = results.store(NAME, () -> false, StoredResultsTest::emptyTable);
+  }
+
+  private static Query.Result emptyTable(Shelf shelf) {
+    return new Query.Result(
+        new Answer.Table(List.of(), List.of(), 0, 0),
+        0,
+        Reading.NONE,
+        List.of(),
+        StoredTable.of(List.of(), List.of(), shelf));
   }
 
   private byte[] read(StoredResults through) {

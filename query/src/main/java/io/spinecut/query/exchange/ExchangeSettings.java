@@ -1,6 +1,7 @@
 package io.spinecut.query.exchange;
 
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.error.Tunings;
 
 /**
  * When groups are exchanged, and in what portions. Only the limits can change an answer.
@@ -28,7 +29,7 @@ public record ExchangeSettings(
   /** The defaults, except where a system property of docs/configuration.md gives another value. */
   public static ExchangeSettings fromSystemProperties() {
     return new ExchangeSettings(
-        (int) number("inlineGroups", 10_000),
+        Math.clamp(number("inlineGroups", 10_000), 0, Integer.MAX_VALUE),
         number("runBytes", 500_000),
         number("partitionBytes", 700_000),
         number("broadcastBytes", 8 << 20),
@@ -42,7 +43,7 @@ public record ExchangeSettings(
   }
 
   private static long number(String name, long fallback) {
-    return Long.getLong("spinecut.exchange." + name, fallback);
+    return Tunings.number("spinecut.exchange." + name, fallback);
   }
 
   /** Throws if a grouping is past the limits. */

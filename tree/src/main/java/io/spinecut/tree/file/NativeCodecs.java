@@ -6,7 +6,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.Objects;
 import net.jpountz.util.Native;
 
@@ -17,31 +17,44 @@ import net.jpountz.util.Native;
 public final class NativeCodecs {
   private NativeCodecs() {}
 
-  /** Unpacks into a folder that no other process uses, and leaves nothing there. */
+  /**
+   * Unpacks into a folder that no other process uses. The files stay, so that the next start writes
+   * nothing, and works on a full disk.
+   */
   public static synchronized void load(Path folder) throws IOException {
     try {
-      com.github.luben.zstd.util.Native.load(folder.toFile());
+      if (!com.github.luben.zstd.util.Native.isLoaded()) {
+        load(com.github.luben.zstd.util.Native.class, folder, "zstd-jni");
+        com.github.luben.zstd.util.Native.assumeLoaded();
+      }
       if (!Native.isLoaded()) {
-        loadLz4(folder.resolve(System.mapLibraryName("lz4-java")).toAbsolutePath());
+        load(Native.class, folder, "lz4-java");
+        // This one has no public way to be told.
+        Field loaded = Native.class.getDeclaredField("loaded");
+        loaded.setAccessible(true);
+        loaded.setBoolean(null, true);
       }
     } catch (LinkageError | ReflectiveOperationException e) {
       throw new IOException("cannot load a compressor from it (is it mounted noexec?): " + e, e);
     }
   }
 
-  /** The library takes no folder, and has no public way to be told that it is loaded. */
+  /** Neither library keeps what it unpacks, or says in public where its code for this system is. */
   @SuppressWarnings("restricted")
-  private static void loadLz4(Path file) throws IOException, ReflectiveOperationException {
-    Method resourceName = Native.class.getDeclaredMethod("resourceName");
-    Field loaded = Native.class.getDeclaredField("loaded");
+  private static void load(Class<?> loader, Path folder, String library)
+      throws IOException, ReflectiveOperationException {
+    Method resourceName = loader.getDeclaredMethod("resourceName");
     resourceName.setAccessible(true);
-    loaded.setAccessible(true);
-    try (InputStream code = Native.class.getResourceAsStream((String) resourceName.invoke(null))) {
-      Files.copy(Objects.requireNonNull(code), file, StandardCopyOption.REPLACE_EXISTING);
-      System.load(file.toString());
-    } finally {
-      Files.deleteIfExists(file);
+    byte[] code;
+    try (InputStream in = loader.getResourceAsStream((String) resourceName.invoke(null))) {
+      code = Objects.requireNonNull(in).readAllBytes();
     }
-    loaded.setBoolean(null, true);
+    Path file = folder.resolve(System.mapLibraryName(library)).toAbsolutePath();
+    if (!Files.isReadable(file) || !Arrays.equals(Files.readAllBytes(file), code)) {
+      Files.createDirectories(folder);
+      Files.deleteIfExists(file);
+      Files.write(file, code);
+    }
+    System.load(file.toString());
   }
 }

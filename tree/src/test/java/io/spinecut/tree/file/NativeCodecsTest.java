@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import net.jpountz.lz4.LZ4Factory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,6 +15,24 @@ import org.junit.jupiter.api.io.TempDir;
 class NativeCodecsTest {
   @Test
   void bothWorkWithoutATemporaryFolder(@TempDir Path folder) throws Exception {
+    start(folder);
+  }
+
+  @Test
+  void aSecondStartWritesNothingButReplacesWhatIsDamaged(@TempDir Path folder) throws Exception {
+    start(folder);
+    Path kept = folder.resolve(System.mapLibraryName("zstd-jni"));
+    Path damaged = folder.resolve(System.mapLibraryName("lz4-java"));
+    FileTime longAgo = FileTime.fromMillis(0);
+    Files.setLastModifiedTime(kept, longAgo);
+    Files.write(damaged, new byte[100]);
+    start(folder);
+    assertThat(Files.getLastModifiedTime(kept)).isEqualTo(longAgo);
+    assertThat(folder.toFile().listFiles())
+        .containsExactlyInAnyOrder(kept.toFile(), damaged.toFile());
+  }
+
+  private static void start(Path folder) throws Exception {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -25,7 +45,6 @@ class NativeCodecsTest {
             .start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
-    assertThat(folder).isEmptyDirectory();
   }
 
   static final class User {

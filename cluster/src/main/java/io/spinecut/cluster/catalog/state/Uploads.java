@@ -61,7 +61,7 @@ final class Uploads {
     Limits.checkPresent("document's name", wanted.getDocument());
     Optional<Upload> repeated = get(wanted.getId());
     if (repeated.isPresent()) {
-      return repeated.get();
+      return lengthened(repeated.get(), wanted);
     }
     String[] key = {wanted.getUser(), wanted.getDocument(), request.getKey()};
     Optional<Upload> former = keys.get(key).flatMap(id -> get(id.getValue()));
@@ -81,6 +81,17 @@ final class Uploads {
     }
     open.put(StringValue.of(wanted.getId()), wanted.getDocument(), wanted.getId());
     return renew(wanted.toBuilder().setState(Upload.State.OPEN).setAttempt(1).build());
+  }
+
+  private Upload lengthened(Upload known, Upload wanted) {
+    boolean lengthens =
+        timeline.isGuarded()
+            && known.getState() == Upload.State.OPEN
+            && known.getDocument().equals(Conventions.RESULTS)
+            && wanted.getLeaseMillis() > known.getLeaseMillis();
+    return lengthens
+        ? renew(known.toBuilder().setLeaseMillis(wanted.getLeaseMillis()).build())
+        : known;
   }
 
   Upload saveProgress(Command.Progress progress) {

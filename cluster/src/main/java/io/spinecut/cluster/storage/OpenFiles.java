@@ -1,0 +1,70 @@
+package io.spinecut.cluster.storage;
+
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.MemberStates;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Where a {@link Census} found the files of open uploads: drafts, checkpoints and stored results.
+ * No placement names them. A file's name says what it holds, so it is a copy on whichever disk it
+ * is.
+ *
+ * @param draining the disks that were known to be draining before they were asked
+ * @param answered the disks whose files are all here
+ */
+public record OpenFiles(Map<File, Sighting> files, Set<Long> draining, Set<Long> answered) {
+  static final OpenFiles UNKNOWN = new OpenFiles(Map.of(), Set.of(), Set.of());
+
+  /** A file of an upload. */
+  public record File(String upload, FileName name) {}
+
+  /**
+   * The workers that have a file.
+   *
+   * @param sinceNanos since when it has had three copies that stay, or since when it has not
+   * @param settled false while its first copies may still be on their way
+   */
+  public record Sighting(List<Member> holders, long sinceNanos, boolean settled) {
+    List<Member> staying() {
+      return holders.stream().filter(worker -> !MemberStates.isDraining(worker)).toList();
+    }
+
+    boolean isShort() {
+      return Spread.machines(staying()) < Conventions.COPIES;
+    }
+  }
+
+  /** The disks that were seen to have a file. */
+  public List<Long> disks(String upload, FileName name) {
+    Sighting found = files.get(new File(upload, name));
+    return found == null ? List.of() : found.holders.stream().map(Member::getDiskId).toList();
+  }
+
+  /** How many files are on fewer than three machines that are up. */
+  public long underReplicated(Predicate<Member> up) {
+    return files.values().stream()
+        .filter(Sighting::settled)
+        .filter(it -> Spread.machines(it.holders.stream().filter(up).toList()) < Conventions.COPIES)
+        .count();
+  }
+
+  /** Whether the worker was seen to have a file that three machines that stay lack. */
+  public boolean dependsOn(Member worker) {
+    return files.values().stream()
+        .filter(Sighting::isShort)
+        .flatMap(file -> file.holders.stream())
+        .anyMatch(holder -> holder.getDiskId() == worker.getDiskId());
+  }
+
+  /** Whether a draining worker is known to have no such file. A silent one might have any. */
+  public boolean canSpare(Member worker) {
+    return draining.contains(worker.getDiskId())
+        && (answered.contains(worker.getDiskId())
+            ? !dependsOn(worker)
+            : files.values().stream().noneMatch(file -> file.settled && file.isShort()));
+  }
+}
