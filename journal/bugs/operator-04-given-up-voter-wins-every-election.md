@@ -16,8 +16,14 @@ Two more things were needed, both seen by reading:
 - The four's leader would never have been admitted. It waits for the fifth unless that is silent, and the fifth answers heartbeats. `Attendance` now takes a foreign peer for silent.
 - A voter that is still replaying its log shows a mark from before the fork, and would vote, or let its log be overwritten. It now takes no Raft call until it has applied what its log says is committed.
 
-**Cost.** 10 s more for that one recovery. A restarted voter answers its peers only after its replay, of at most about 4,000 entries. One more field in a request for a vote; an older voter ignores it.
+**Our first fix was not enough.** Its test passed, and the script failed once in two runs. Only requests for votes carried a mark, and the leader judged its followers as before. It can't judge a mark
+that lies between what it has applied and the end of its log, and a leader that isn't admitted applies nothing more. So with logs of nearly equal length it waited for the fifth voter for good.
+A test that sets the lengths confirmed that guess. Appends now carry the mark too, and a voter that finds a conflict says so in its reply, without showing the call to Ratis.
 
-**Test.** `RollbackTest.aVoterOfAnotherHistoryWinsNoElectionWithItsLaterTerm`, before and after a `resume`. Both failed without the fix.
+The same fix covers tools/01, which a second model testing the operator's tools found: one file restored twice, and a voter that returns on a disk from between the two.
+
+**Cost.** 10 s more for that one recovery. A restarted voter answers its peers only after its replay, of at most about 4,000 entries. One more field in Raft's calls; an older voter ignores it.
+
+**Test.** `RollbackTest.aVoterOfAnotherHistoryWinsNoElectionWithItsLaterTerm`, before and after a `resume`, with either side ahead.
 
 **Left.** Two restores of one file give the same voter IDs. A voter that missed the second, against step 1 of the manual, can be elected before the second has an entry of its own, and undo it. Not run.

@@ -12,6 +12,3 @@ That also covers a voter that only the leader can't reach. The comparison spares
 **Cost.** A new value of `voter` in `/v1/status`. On an idle cluster it takes up to 10 s to show: 5 s for a tick, and 5 s of lag.
 
 **Test.** `VoterHealthTest.aVoterThatAnswersButStoresNothingDoesNotCount`.
-
-**Beside it,** from the same tester's leads: `catalog override` exited 0 when no voter answered, and its 2 s deadline included a cold process's first TLS handshake, so that on starved cores
-every voter showed as unreachable. A command now waits 10 s for the first answer and 2 s for the rest, and an override that reaches nobody fails (`anOverrideThatReachesNoVoterFails`).

@@ -85,8 +85,15 @@ public final class CatalogAdmin {
   public List<VoterStatus> override() {
     List<VoterStatus> answers =
         askEveryVoter((voter, none) -> voter.withWaitForReady().overrideGate(none));
-    if (answers.stream().allMatch(voter -> voter.getState() == VoterStatus.State.UNREACHABLE)) {
-      throw SpinecutException.unavailable("CATALOG_UNAVAILABLE", "No voter answered.");
+    long told =
+        answers.stream()
+            .map(VoterStatus::getState)
+            .filter(state ->
+                state != VoterStatus.State.UNREACHABLE && state != VoterStatus.State.JOINING)
+            .count();
+    if (told <= seats(answers).size() / 2) {
+      throw SpinecutException.unavailable(
+          "CATALOG_UNAVAILABLE", "Too few voters answered for the override to help: " + told + ".");
     }
     return answers;
   }

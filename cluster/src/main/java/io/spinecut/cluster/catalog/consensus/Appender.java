@@ -268,7 +268,8 @@ final class Appender extends LogAppenderBase {
         appendCall(request)
             .setOrdered(entries > 0)
             .setAdmitBoot(history == Forks.Verdict.OURS ? admissions.bootToAdmit(peer) : 0)
-            .setDismissBoot(dismissedBoot);
+            .setDismissBoot(dismissedBoot)
+            .setApplied(forks.ownMark());
     CompletableFuture<RaftReply> reply = links.call(getFollower().getPeer(), call, WRITE_MILLIS);
     var _ = reply.whenComplete((_, _) -> news.release());
     long first = getFollower().getNextIndex();
@@ -288,7 +289,8 @@ final class Appender extends LogAppenderBase {
     getFollower().updateLastRpcResponseTime();
     reachable = true;
     var reply = AppendEntriesReplyProto.parseFrom(report.getReply().asReadOnlyByteBuffer());
-    if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER && hasForked(report)) {
+    boolean deposed = reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER;
+    if ((report.getForeign() || !deposed) && hasForked(report)) {
       goBackTo(flight.first());
       Thread.sleep(RETRY_MILLIS);
       return;
@@ -322,7 +324,7 @@ final class Appender extends LogAppenderBase {
   }
 
   private boolean hasForked(RaftReply report) {
-    Forks.Verdict verdict = forks.judge(getServer(), peer, report.getApplied());
+    Forks.Verdict verdict = forks.judge(getServer(), peer, report);
     if (verdict == Forks.Verdict.FOREIGN && history != verdict) {
       LOGGER.error(
           "Voter {} has applied entry {} of a history that this leader lacks",

@@ -2,6 +2,7 @@ package io.spinecut.cluster.catalog.consensus;
 
 import io.spinecut.cluster.catalog.PeerIds;
 import io.spinecut.cluster.catalog.proto.Mark;
+import io.spinecut.cluster.catalog.proto.RaftReply;
 import io.spinecut.cluster.catalog.proto.Testimony;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -58,9 +59,10 @@ final class Forks {
         && !applier.ask(state -> state.hasApplied(applied)).orElse(true);
   }
 
-  /** The mark must be from before a reply in which the follower accepted this leader. */
-  Verdict judge(RaftServer.Division leader, String follower, Mark applied) {
-    if (!isForeign(leader, applied)) {
+  /** In its reply the follower must have accepted this leader, or have found it foreign. */
+  Verdict judge(RaftServer.Division leader, String follower, RaftReply reply) {
+    Mark applied = reply.getApplied();
+    if (!reply.getForeign() && !isForeign(leader, applied)) {
       return Verdict.OURS;
     }
     if (applier.ask(state -> state.hasGivenUp(applied)).orElse(false)) {

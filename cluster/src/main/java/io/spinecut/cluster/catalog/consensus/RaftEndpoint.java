@@ -60,13 +60,12 @@ final class RaftEndpoint {
           "ANOTHER_VOTER", "This is voter " + gate.id() + ", not " + call.getTo() + ".");
     }
     forks.requireReplayed(division);
-    if (forks.contradicts(call.getApplied())) {
-      throw SpinecutException.unavailable(
-          "ANOTHER_HISTORY", "Voter " + gate.id() + " has applied another history.");
-    }
-    gate.admit(call.getAdmitBoot());
     gate.dismiss(call.getDismissBoot());
     Mark applied = forks.ownMark();
+    if (forks.contradicts(call.getApplied())) {
+      return gate.report(false).setApplied(applied).setForeign(true).build();
+    }
+    gate.admit(call.getAdmitBoot());
     boolean wasAdmitted = gate.isAdmitted();
     long arrived = System.nanoTime();
     MessageLite reply =

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Five real voters, more of which go back in time than the others can outvote. */
 class RollbackTest {
@@ -113,9 +113,11 @@ class RollbackTest {
     }
   }
 
-  @ParameterizedTest(name = "resumed: {0}")
-  @ValueSource(booleans = {false, true})
-  void aVoterOfAnotherHistoryWinsNoElectionWithItsLaterTerm(boolean resumed) throws IOException {
+  /** Which of two voters can tell a fork depends on who has applied more. */
+  @ParameterizedTest(name = "resumed: {0}, the four lead by {1} entries")
+  @CsvSource({"false, -4", "true, -4", "true, 10"})
+  void aVoterOfAnotherHistoryWinsNoElectionWithItsLaterTerm(boolean resumed, int lead)
+      throws IOException {
     try (Voters voters = Voters.found(dir)) {
       Catalog knowing = voters.catalog(witness());
       voters.awaitFormat();
@@ -132,8 +134,9 @@ class RollbackTest {
         voters.heal();
       }
       ingest(knowing, "lost");
-      IntStream.range(0, 3).forEach(_ -> knowing.members());
+      IntStream.range(0, 20).forEach(_ -> knowing.members());
       voters.awaitCaughtUp(ALL);
+      long lostEnd = voters.status(4).getAppliedIndex();
       voters.stopAll();
       for (int voter = 0; voter < 4; voter++) {
         voters.rollBack(voter);
@@ -144,7 +147,9 @@ class RollbackTest {
         voters.admin().acceptLoss();
       }
       Version kept = ingest(voters.catalog(), "kept");
-      IntStream.range(0, 3).forEach(_ -> voters.catalog().members());
+      while (voters.status(voters.leader()).getLastIndex() < lostEnd + lead) {
+        voters.catalog().members();
+      }
       voters.stopAll();
 
       voters.start(4, 0, 1, 2, 3);

@@ -63,7 +63,7 @@ class VoterHealthTest {
     try (Voters voters = new Voters(dir, 20_000)) {
       assertThatThrownBy(() -> voters.admin().override())
           .isInstanceOf(SpinecutException.class)
-          .hasMessageContaining("No voter answered");
+          .hasMessageContaining("Too few voters");
     }
   }
 
