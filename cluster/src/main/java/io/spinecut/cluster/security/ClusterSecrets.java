@@ -95,7 +95,10 @@ public final class ClusterSecrets {
     }
   }
 
-  /** Replaces the node and API certificates with new ones from the same authority. */
+  /**
+   * Replaces the node and API certificates with new ones from the same authority. The API keeps its
+   * host names, beside these.
+   */
   public static void renew(Path dir, List<String> apiHosts) {
     try {
       X509Certificate authority =
@@ -105,10 +108,18 @@ public final class ClusterSecrets {
           dir,
           authority.getSubjectX500Principal(),
           new KeyPair(authority.getPublicKey(), key),
-          apiHosts);
+          Stream.concat(hostsOf(dir.resolve(API_CERTIFICATE)), apiHosts.stream()).toList());
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw unwritable(dir, e);
     }
+  }
+
+  private static Stream<String> hostsOf(Path file) throws IOException, GeneralSecurityException {
+    if (!Files.exists(file)) {
+      return Stream.empty();
+    }
+    var names = ((X509Certificate) KeyFiles.certificates(file)[0]).getSubjectAlternativeNames();
+    return names == null ? Stream.empty() : names.stream().map(name -> name.get(1).toString());
   }
 
   private static void issueLeaves(
@@ -128,10 +139,10 @@ public final class ClusterSecrets {
     KeyPair api = newKeys();
     GeneralName[] hosts =
         Stream.concat(apiHosts.stream(), Stream.of("localhost", "127.0.0.1", "::1"))
-            .distinct()
             .map(host ->
                 new GeneralName(
                     IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
+            .distinct()
             .toArray(GeneralName[]::new);
     writePem(dir.resolve(API_KEY), "PRIVATE KEY", api.getPrivate().getEncoded());
     writePem(

@@ -10,9 +10,18 @@ import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.Date;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.TrustManagerFactory;
@@ -50,6 +59,25 @@ public final class KeyFiles {
       return (X509TrustManager) factory.getTrustManagers()[0];
     } catch (IOException | GeneralSecurityException e) {
       throw unreadable(authorities.toString(), e);
+    }
+  }
+
+  /** The same, whatever this machine's clock says. */
+  static X509TrustManager trustManager(X509Certificate[] authorities, Date date)
+      throws CertificateException {
+    try {
+      Set<TrustAnchor> anchors =
+          Stream.of(authorities)
+              .map(each -> new TrustAnchor(each, null))
+              .collect(Collectors.toSet());
+      var rules = new PKIXBuilderParameters(anchors, null);
+      rules.setRevocationEnabled(false);
+      rules.setDate(date);
+      TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+      factory.init(new CertPathTrustManagerParameters(rules));
+      return (X509TrustManager) factory.getTrustManagers()[0];
+    } catch (GeneralSecurityException e) {
+      throw new CertificateException(e);
     }
   }
 

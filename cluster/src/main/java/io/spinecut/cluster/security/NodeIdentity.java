@@ -26,7 +26,8 @@ public record NodeIdentity(KeyManager keyManager, TrustManager trustManager) {
 
   /**
    * A peer is a node if the cluster's own authority signed its certificate for use as a client. The
-   * API's certificate lacks that use. Host names play no part, so nodes can move.
+   * API's certificate lacks that use. Host names play no part, so nodes can move. Nor do dates,
+   * since any number of machines may start with a wrong clock.
    */
   private static final class Membership extends X509ExtendedTrustManager {
     private final X509TrustManager authority;
@@ -38,7 +39,8 @@ public record NodeIdentity(KeyManager keyManager, TrustManager trustManager) {
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authType)
         throws CertificateException {
-      authority.checkClientTrusted(chain, authType);
+      KeyFiles.trustManager(getAcceptedIssuers(), chain[0].getNotBefore())
+          .checkClientTrusted(chain, authType);
     }
 
     @Override
