@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { after, afterEach, before, beforeEach, describe, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { Cluster, frozen } from "./cluster.js";
 import { launchBrowser, Tab } from "./tab.js";
 
@@ -54,6 +55,34 @@ describe("the console, on a real cluster", () => {
     await tab.signIn("wrong");
     await tab.page.getByText("TOKEN_INVALID").waitFor();
     await tab.photograph("sign-in");
+  });
+
+  test("Back doesn't bring a session back after signing out", async () => {
+    await tab.page.goto(`${cluster.url}/health`);
+    await tab.page.goto(cluster.url);
+    await tab.press("Sign out");
+    // Playwright loses track of a page that comes from the back/forward cache.
+    const browserSide = await tab.page.context().newCDPSession(tab.page);
+    /** @param {string} expression */
+    const evaluate = (expression) =>
+      browserSide.send("Runtime.evaluate", { expression }).then(
+        ({ result }) => String(result.value),
+        () => "",
+      );
+    await evaluate("window.left = true; history.go(-2)");
+    let text = "";
+    while (!/Sign (in|out)/.test(text)) {
+      await setTimeout(50);
+      text = await evaluate("window.left ? '' : document.body.innerText");
+    }
+    assert.match(text, /Sign in/);
+  });
+
+  test("a reload that can't reach the coordinator at first keeps the session", async () => {
+    await tab.editor.fill("count(//draft)");
+    await tab.page.route("**/v1/whoami", (route) => route.abort(), { times: 1 });
+    await tab.page.reload();
+    assert.equal(await tab.editor.inputValue(), "count(//draft)");
   });
 
   test("the page needs no token, and may load only from its own coordinator", async () => {
@@ -280,6 +309,57 @@ describe("the console, on a real cluster", () => {
     assert.equal(await tab.document.inputValue(), "forum");
     await tab.page.getByText("Not run yet:count(//v[v])").waitFor();
     await tab.photograph("drafts");
+  });
+
+  test("choosing from the history keeps a text that was refused", async () => {
+    await tab.run("chain", "count(//v)");
+    assert.equal(await tab.scalar(), "1000");
+    await tab.run("chain", "count(//v[");
+    await tab.page.getByRole("alert").waitFor();
+    await tab.card("History").getByText("count(//v)").click();
+    await tab.page.getByText("Not run yet:count(//v[").waitFor();
+  });
+
+  test("a plan that comes late doesn't show under a newer text", async () => {
+    await tab.editor.fill("count(//v)");
+    /** @type {import("playwright-core").Route[]} */
+    const held = [];
+    await tab.page.route("**/v1/explain", (route) => held.push(route));
+    const asked = tab.page.waitForRequest("**/v1/explain");
+    await tab.press("Explain");
+    await asked;
+    await tab.editor.fill("count(//v[v])");
+    await tab.page.waitForRequest("**/v1/explain");
+    for (const route of held) await route.fulfill({ json: { plan: "late" } });
+    await tab.press("Run");
+    await tab.scalar();
+    assert.equal(await tab.card("Plan").count(), 0);
+  });
+
+  test("an answer shows the parameters that another client gave it", async () => {
+    const query = "declare variable $n external; count(//post[@n = $n])";
+    await fetch(`${cluster.url}/v1/queries/given`, {
+      method: "PUT",
+      headers: { Authorization: `Bearer ${reader.token}` },
+      body: JSON.stringify({ document: "forum", query, parameters: { n: [1, 2, 3, 4, 5, 6] } }),
+    });
+    await tab.page.goto(`${cluster.url}/#query?id=given`);
+    await tab.card("Result").getByText("$n := (1, 2, 3, 4, 5, … 6 in all)").waitFor();
+  });
+
+  test("a reload keeps a recorded error", async () => {
+    await tab.run("forum", "sum(//post)");
+    await tab.card("History").getByText("failed").waitFor();
+    await tab.page.reload();
+    await tab.page.getByText("NOT_A_NUMBER").waitFor();
+  });
+
+  test("a key keeps its spaces", async () => {
+    await cluster.call("PUT", "documents/spaces?format=json", '{"a  b": 1}');
+    await tab.page.reload();
+    await tab.run("spaces", "/*/*");
+    assert.match(await tab.page.locator(".node code").innerText(), /a {2}b/);
+    await cluster.call("DELETE", "documents/spaces");
   });
 
   test("the history marks a query that failed", async () => {

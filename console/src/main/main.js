@@ -11,6 +11,7 @@ import { brand, signInForm } from "./sign-in.js";
 import { button, note, placeholder, problem } from "./widgets.js";
 
 const TOKEN = "spinecut.token";
+const RETRY_MILLIS = 2000;
 const PAGES = /** @type {const} */ ([
   { name: "query", title: "Query", build: queryPage },
   { name: "documents", title: "Documents", build: documentsPage },
@@ -22,16 +23,27 @@ let visit = new AbortController();
 
 /** @param {string} token */
 async function signIn(token) {
+  session.abort();
+  session = new AbortController();
+  const { signal } = session;
   const api = new Api(token, signOut);
   try {
-    const caller = await api.call("GET", "whoami");
+    const caller = await api.call("GET", "whoami", signal);
     sessionStorage.setItem(TOKEN, token);
-    session = new AbortController();
-    const downloads = new Downloads(api, session.signal);
+    const downloads = new Downloads(api, signal);
     window.onhashchange = () => showPage(api, caller, downloads);
     await showPage(api, caller, downloads);
   } catch (error) {
-    if (error instanceof ApiError && error.retryable) signOut(error);
+    if (signal.aborted || !(error instanceof ApiError)) return;
+    if (sessionStorage.getItem(TOKEN) !== token) return signOut(error);
+    // Only a refusal of the token ends a session, and takes its drafts with it.
+    const wait = element("div", { class: "card sign-in" }, brand(), problem(error));
+    wait.append(
+      note("Trying again…"),
+      button("Sign out", () => signOut()),
+    );
+    show(document.body, wait);
+    setTimeout(() => signal.aborted || signIn(token), RETRY_MILLIS);
   }
 }
 
@@ -78,6 +90,15 @@ async function showPage(api, caller, downloads) {
     if (!signal.aborted) show(main, problem(error));
   }
 }
+
+// A page that the browser keeps for Back still has its token, whoever has signed out or in since.
+window.addEventListener("pagehide", () => {
+  session.abort();
+  visit.abort();
+  window.onhashchange = null;
+  show(document.body);
+});
+window.addEventListener("pageshow", (event) => event.persisted && location.reload());
 
 const token = sessionStorage.getItem(TOKEN);
 if (token) signIn(token);

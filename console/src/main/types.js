@@ -30,7 +30,7 @@
  * @typedef {Heading & {state: string, submitted: string, error?: string}} PastQuery
  * @typedef {Heading & {state: "running", progress: Progress}} Running
  * @typedef {Heading & {state: "done", answer: string | Table, type: string, hints: string[],
- *   stats: Stats}} Done
+ *   stats: Stats, abridgedParameters?: Record<string, string>}} Done
  *
  * @typedef {{id: string, role: string, machine: string, rack: string, address: string,
  *   state: string, voter?: string, freeBytes: number}} Member

@@ -58,6 +58,8 @@ class QueryPage {
   #watch = new AbortController();
   #id = "";
   #checkTimer = 0;
+  /** Rises whenever a plan that is on its way would no longer be the form's. */
+  #plans = 0;
 
   /**
    * @param {PageContext} context
@@ -141,7 +143,7 @@ class QueryPage {
   #edited() {
     this.#keep(true);
     this.#setAddress({ document: this.#document.name });
-    show(this.#plan);
+    this.#dropPlan();
     const query = this.#editor.text;
     if (query.trim() === "") return;
     this.#checkTimer = window.setTimeout(() => {
@@ -168,13 +170,20 @@ class QueryPage {
     return (await this.#api.call("POST", "explain", this.#signal, request)).plan;
   }
 
+  #dropPlan() {
+    this.#plans++;
+    show(this.#plan);
+  }
+
   async #explain() {
     const query = this.#editor.text;
+    const asked = ++this.#plans;
     try {
       const plan = element("pre", { class: "body" }, await this.#planOf(query));
       const close = button("Close", () => show(this.#plan));
-      show(this.#plan, card("Plan", close, plan));
+      if (asked === this.#plans) show(this.#plan, card("Plan", close, plan));
     } catch (error) {
+      if (asked !== this.#plans) return;
       show(this.#plan, !this.#editor.showError(error, query) && problem(error));
     }
   }
@@ -183,7 +192,7 @@ class QueryPage {
     if (this.#runButton.disabled || !this.#version.reportValidity()) return;
     const { document, version, query } = this.#form;
     this.#shown = this.#form;
-    this.#keep(false);
+    this.#keep(true);
     this.#editor.clearError();
     this.#follow(newQueryId(), { document, query, version: version ? Number(version) : undefined });
   }
@@ -218,7 +227,12 @@ class QueryPage {
     this.#drafts.makeWayFor(this.#shown);
     this.#fill(this.#shown);
     this.#keep(false);
-    show(this.#plan);
+    this.#dropPlan();
+  }
+
+  /** A text is safe from being pushed out of the form only once the history has it. */
+  #recorded() {
+    if (JSON.stringify(this.#shown) === JSON.stringify(this.#form)) this.#keep(false);
   }
 
   /**
@@ -235,7 +249,7 @@ class QueryPage {
     this.#setAddress({ id });
     const { version } = this.#form;
     /** @param {Heading} heading */
-    const introduce = (heading) => this.#shown ?? this.#load(heading, version);
+    const introduce = (heading) => (this.#shown ? this.#recorded() : this.#load(heading, version));
     this.#runButton.disabled = true;
     this.#cancelButton.hidden = true;
     show(this.#output);
@@ -260,11 +274,11 @@ class QueryPage {
       );
     } catch (error) {
       // An error doesn't say which text it belongs to.
-      const past = this.#shown ? undefined : await this.#history.refresh(id);
+      const past = await this.#history.refresh(id);
       if (signal.aborted) return;
       if (past) introduce(past);
       if (!this.#shown) show(this.#caption, notice(`Query ${id} can't be shown:`));
-      this.#setAddress({ document: this.#document.name });
+      if (!past) this.#setAddress({ document: this.#document.name });
       const inPlace = this.#editor.showError(error, request?.query ?? "");
       show(this.#output, !inPlace && problem(error));
     }

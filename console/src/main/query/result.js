@@ -18,7 +18,10 @@ import { PAGE_ROWS, pageOf } from "./requests.js";
 export function resultCard(api, done, downloads, signal) {
   const { answer } = done;
   const source = note(`${done.document} v${done.version}`);
-  const hints = done.hints.map((hint) => element("p", { class: "hint" }, hint));
+  const given = Object.entries(done.abridgedParameters ?? {}).map(([name, values]) =>
+    element("p", { class: "hint" }, "With ", element("code", {}, `$${name} := ${values}`)),
+  );
+  const hints = [...given, ...done.hints.map((hint) => element("p", { class: "hint" }, hint))];
   if (done.type === "empty" || (typeof answer !== "string" && answer.total === 0)) {
     return card("Result", source, placeholder("The answer is an empty sequence."), ...hints);
   }

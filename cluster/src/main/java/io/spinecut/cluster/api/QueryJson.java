@@ -18,7 +18,12 @@ final class QueryJson {
     ObjectNode body = heading(state.entry());
     switch (state) {
       case QueryState.Running running -> addProgress(body.put("state", "running"), running);
-      case QueryState.Done done -> addOutcome(body.put("state", "done"), done.outcome());
+      case QueryState.Done done -> {
+        addOutcome(body.put("state", "done"), done.outcome());
+        done.parameters()
+            .forEach(
+                (name, values) -> body.withObjectProperty("abridgedParameters").put(name, values));
+      }
     }
     return body;
   }

@@ -1,6 +1,7 @@
 package io.spinecut.query.syntax;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.error.SpinecutException;
@@ -34,6 +35,9 @@ public final class Parameters {
   public static final int MAX_BYTES = 2_000_000;
 
   public static final Parameters NONE = new Parameters(new byte[0]);
+
+  private static final int SHOWN_VALUES = 5;
+  private static final int SHOWN_CHARACTERS = 60;
 
   private static final int STRING = 0;
   private static final int NUMBER = 1;
@@ -77,6 +81,31 @@ public final class Parameters {
   /** The caller must not change them. */
   public byte[] bytes() {
     return bytes;
+  }
+
+  /** For a reader, by name: the first values of each, as a query would spell them. */
+  public Map<String, String> abridged() {
+    Map<String, String> all = new TreeMap<>();
+    read()
+        .forEach((name, values) -> {
+          String first =
+              values.stream().limit(SHOWN_VALUES).map(Parameters::abridged).collect(joining(", "));
+          String rest = values.size() > SHOWN_VALUES ? ", … " + values.size() + " in all" : "";
+          all.put(name, values.size() == 1 ? first : "(" + first + rest + ")");
+        });
+    return all;
+  }
+
+  private static String abridged(Object value) {
+    String text = value instanceof BigDecimal number ? number.toPlainString() : value.toString();
+    if (text.codePointCount(0, text.length()) > SHOWN_CHARACTERS) {
+      text = text.substring(0, text.offsetByCodePoints(0, SHOWN_CHARACTERS)) + "…";
+    }
+    return switch (value) {
+      case String _ -> '"' + text.replace("\"", "\"\"") + '"';
+      case Boolean _ -> text + "()";
+      default -> text;
+    };
   }
 
   /** Each name's strings, decimals and Booleans. Reading a value reserves heap for it. */
