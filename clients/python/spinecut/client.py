@@ -6,15 +6,16 @@ import ssl
 import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from dataclasses import replace
 from http.client import HTTPResponse
 from itertools import chain
-from typing import TYPE_CHECKING, BinaryIO, Literal
+from typing import TYPE_CHECKING, BinaryIO, Literal, cast
 from urllib.parse import quote, urlencode
 
 from .answers import Json, Node, Result, Row, Scalar, Table, Version, read_result, read_version
 from .coordinator import Coordinator, Request
-from .downloads import ResumingCopy, ranges
+from .downloads import ResumingCopy, ranges, write_all
 from .errors import SpinecutError
 from .failover import Failover
 from .parameters import Parameters, to_json
@@ -26,6 +27,13 @@ if TYPE_CHECKING:
 
 _WAIT_MILLIS = 1000
 _PAGE_ROWS = 10_000
+# Lets the cluster say that the time is up, and stop the query.
+_TIMEOUT_GRACE_SECONDS = 1.0
+# Before these replies the cluster may have to store a document or run a query.
+_INGEST_SILENCE_SECONDS = 60.0
+_SLOWEST_INGEST_BYTES_A_SECOND = 100_000
+_DOWNLOAD_SILENCE_SECONDS = 60.0
+_SUBTREES_SILENCE_SECONDS = 3_600.0
 
 
 class Client:
@@ -85,7 +93,8 @@ class Client:
             "documents", document, format=format or content.format, dtdBytes=len(prefix) or None
         )
         request = Request("PUT", path, headers, lambda: chain([prefix], content.blocks()))
-        return read_version(self._cluster.send(request))
+        silence = _INGEST_SILENCE_SECONDS + content.size / _SLOWEST_INGEST_BYTES_A_SECOND
+        return read_version(self._cluster.send(replace(request, silence=silence)))
 
     def query(
         self,
@@ -105,9 +114,7 @@ class Client:
         `parameters` has the values of the external variables.
         """
         body = _body(document, text, version, parameters, limit)
-        if timeout is not None:
-            body["timeoutMillis"] = max(1, round(timeout * 1000))
-        return self._submit(_new_id() if id is None else id, body, on_progress)
+        return self._submit(_new_id() if id is None else id, body, on_progress, timeout=timeout)
 
     def scalar(
         self,
@@ -160,8 +167,7 @@ class Client:
         """
         from .frames import to_frame
 
-        table = self.arrow(document, text, version=version, parameters=parameters)
-        return to_frame(table, decimals)
+        return to_frame(*self._arrow(document, text, version, parameters), decimals)
 
     def arrow(
         self,
@@ -172,12 +178,7 @@ class Client:
         parameters: Parameters | None = None,
     ) -> "ArrowTable":
         """Every row in a pyarrow Table, whose types lose nothing."""
-        from .frames import of_scalar, read_stream
-
-        result = self._submit(_new_id(), _body(document, text, version, parameters, 0), store=True)
-        if not isinstance(result.answer, Table):
-            return of_scalar(result.answer)
-        return read_stream(b"".join(self._download(result.id, "arrow")))
+        return self._arrow(document, text, version, parameters)[0]
 
     def download(
         self,
@@ -191,8 +192,9 @@ class Client:
     ) -> None:
         """Writes every row of a table to a binary file, however many there are."""
         result = self._submit(_new_id(), _body(document, text, version, parameters, 0), store=True)
-        for part in self._download(result.id, format):
-            out.write(part)
+        with self._stored(result.id) as stored:
+            for part in self._download(stored, format):
+                write_all(out, part)
 
     def export(
         self,
@@ -206,10 +208,12 @@ class Client:
         """Writes a version to a binary file, or the elements that the query `path` selects."""
         if path is not None:
             request = _with_json("POST", "/v1/export", _body(document, path, version, parameters))
+            request = replace(request, silence=_SUBTREES_SILENCE_SECONDS)
         elif parameters:
             raise ValueError("parameters are for the query of path=")
         else:
-            request = Request("GET", _path("documents", document, "content", version=version))
+            content = _path("documents", document, "content", version=version)
+            request = Request("GET", content, silence=_DOWNLOAD_SILENCE_SECONDS)
         copy = ResumingCopy(out)
         while True:
             copied = copy.size
@@ -257,10 +261,14 @@ class Client:
         body: Json,
         on_progress: Callable[[Json], object] | None = None,
         store: bool = False,
+        timeout: float | None = None,
     ) -> Result:
         path = _path("queries", id, wait=_WAIT_MILLIS, store="true" if store else None)
+        request = _with_json("PUT", path, body)
+        if timeout is not None:
+            request = _with_timeout(request, timeout)
         try:
-            return read_result(self._finish(_with_json("PUT", path, body), on_progress))
+            return read_result(self._finish(request, on_progress))
         except KeyboardInterrupt:
             self._try_to_delete(_path("queries", id))
             raise
@@ -272,21 +280,47 @@ class Client:
                 on_progress(reply["progress"])
         return reply
 
-    def _download(self, id: str, format: str) -> Iterator[bytes]:
-        """The parts of a file with every row. Afterwards the cluster may delete them."""
+    def _arrow(
+        self, document: str, text: str, version: int | None, parameters: Parameters | None
+    ) -> tuple["ArrowTable", list[str]]:
+        """The table, and the API's type of each column."""
+        from .frames import of_scalar, read_stream
+
+        result = self._submit(_new_id(), _body(document, text, version, parameters, 0), store=True)
+        if not isinstance(result.answer, Table):
+            return of_scalar(result.answer), ["decimal"]
+        with self._stored(result.id) as stored:
+            table = read_stream(b"".join(self._download(stored, "arrow")))
+            return table, [column["type"] for column in stored["columns"]]
+
+    @contextmanager
+    def _stored(self, id: str) -> Iterator[Json]:
+        """Has every row stored, and describes them. Afterwards the cluster may delete them."""
+        try:
+            yield self._finish(
+                Request("GET", _path("queries", id, "result", wait=_WAIT_MILLIS)), None
+            )
+        finally:
+            self._try_to_delete(_path("queries", id, "result"))
+
+    def _download(self, stored: Json, format: str) -> Iterator[bytes]:
+        """The parts of a file with every row."""
 
         def fetch(offset: int, limit: int) -> bytes:
             heading = "false" if offset else "true"
             path = _path(
-                "queries", id, "rows", format=format, offset=offset, limit=limit, heading=heading
+                "queries",
+                stored["id"],
+                "rows",
+                format=format,
+                offset=offset,
+                limit=limit,
+                heading=heading,
             )
-            return self._cluster.receive(Request("GET", path), HTTPResponse.read)
+            request = Request("GET", path, silence=_DOWNLOAD_SILENCE_SECONDS)
+            return self._cluster.receive(request, HTTPResponse.read)
 
-        result = _path("queries", id, "result", wait=_WAIT_MILLIS)
-        try:
-            yield from ranges(self._finish(Request("GET", result), None), fetch)
-        finally:
-            self._try_to_delete(_path("queries", id, "result"))
+        return ranges(stored, fetch)
 
     def _try_to_delete(self, path: str) -> None:
         with suppress(SpinecutError):
@@ -327,6 +361,18 @@ def _path(collection: str, name: str, *below: str, **parameters: str | int | Non
         raise ValueError(f"{name!r} is not a name")
     given = {key: value for key, value in parameters.items() if value is not None}
     return "/".join(["/v1", collection, quote(name, safe=""), *below]) + f"?{urlencode(given)}"
+
+
+def _with_timeout(request: Request, seconds: float) -> Request:
+    """Each attempt gives the cluster only what is left of the time."""
+    end = time.monotonic() + seconds
+    members = cast(bytes, request.body()).removeprefix(b"{")
+
+    def body() -> bytes:
+        millis = max(1, round((end - time.monotonic()) * 1000))
+        return b'{"timeoutMillis":%d,%b' % (millis, members)
+
+    return replace(request, body=body, deadline=end + _TIMEOUT_GRACE_SECONDS)
 
 
 def _with_json(method: str, path: str, body: Json) -> Request:

@@ -1,9 +1,11 @@
 """One attempt at one request, on one coordinator."""
 
 import json
+import math
 import socket
 import ssl
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
@@ -16,8 +18,9 @@ from .errors import SpinecutError
 
 _PROBE_EVERY_SECONDS = 1.0
 _PROBE_TIMEOUT_SECONDS = 3.0
-# Ends the wait on a connection that was lost while its coordinator stayed up.
-_SILENCE_SECONDS = 600.0
+# Once a reply has begun, it comes as fast as it is read.
+_SILENCE_WITHIN_REPLY_SECONDS = 45.0
+_UNFRAMED = "the reply has neither a length nor chunks: it broke off, or a proxy speaks HTTP/1.0"
 
 T = TypeVar("T")
 
@@ -29,12 +32,21 @@ def read_json(response: HTTPResponse) -> Json:
 
 @dataclass(frozen=True)
 class Request:
-    """`body` is called for each attempt, and gives the bytes from their start."""
+    """`body` is called for each attempt, and gives the bytes from their start.
+
+    After `silence` seconds without a reply, the connection is taken for lost, even if its
+    coordinator is well. No attempt outlasts `deadline`, which is a time of `time.monotonic`.
+    """
 
     method: str
     path: str
     headers: dict[str, str] = field(default_factory=dict)
     body: Callable[[], bytes | Iterable[bytes] | None] = lambda: None
+    silence: float = 15.0
+    deadline: float = math.inf
+
+    def within_deadline(self, seconds: float) -> float:
+        return max(0.001, min(seconds, self.deadline - time.monotonic()))
 
 
 class Coordinator:
@@ -51,13 +63,18 @@ class Coordinator:
     def send(self, request: Request, read: Callable[[HTTPResponse], T]) -> T:
         """Waits for the reply for as long as the coordinator answers its health check."""
         try:
-            with closing(self._connect()) as connection, self._watched(connection.sock):
-                connection.sock.settimeout(_SILENCE_SECONDS)
+            connection = self._connect(request.within_deadline(_PROBE_TIMEOUT_SECONDS))
+            with closing(connection), self._watched(connected := connection.sock):
+                connected.settimeout(request.within_deadline(request.silence))
                 headers = request.headers | self._authorization
                 # A refusal may come, and the connection close, before the body has gone.
                 with suppress(ConnectionError, ssl.SSLEOFError):
                     connection.request(request.method, request.path, request.body(), headers)
-                return self._read(connection.getresponse(), read)
+                connected.settimeout(request.within_deadline(request.silence))
+                with connection.getresponse() as response:
+                    if not response.isclosed():
+                        connected.settimeout(request.within_deadline(_SILENCE_WITHIN_REPLY_SECONDS))
+                    return self._read(response, read)
         except ssl.SSLCertVerificationError as error:
             raise SpinecutError("UNTRUSTED", f"{self._address}: {error}", False) from error
         except (OSError, HTTPException) as error:
@@ -65,21 +82,27 @@ class Coordinator:
 
     def _read(self, response: HTTPResponse, read: Callable[[HTTPResponse], T]) -> T:
         status = response.status
+        # The library takes the end of the stream for the end of the headers, and then of the body.
+        framed = response.chunked or response.length is not None
         try:
             if status < 300:
+                if not framed and read is not read_json:
+                    raise HTTPException(_UNFRAMED)
                 return read(response)
             error = read_json(response)["error"]
             refusal = SpinecutError(error["code"], error["message"], error["retryable"], status)
-        except (json.JSONDecodeError, UnicodeDecodeError, KeyError, TypeError):
+        except (json.JSONDecodeError, UnicodeDecodeError, KeyError, TypeError) as garbled:
+            if not framed:
+                raise HTTPException(_UNFRAMED) from garbled
             message = f"{self._address} sent HTTP {status}, and not a reply of the API"
             refusal = SpinecutError("BAD_REPLY", message, status >= 500, status)
         raise refusal
 
-    def _connect(self) -> HTTPConnection:
+    def _connect(self, timeout: float = _PROBE_TIMEOUT_SECONDS) -> HTTPConnection:
         connection = (
-            HTTPSConnection(self._address, timeout=_PROBE_TIMEOUT_SECONDS, context=self._tls)
+            HTTPSConnection(self._address, timeout=timeout, context=self._tls)
             if self._tls
-            else HTTPConnection(self._address, timeout=_PROBE_TIMEOUT_SECONDS)
+            else HTTPConnection(self._address, timeout=timeout)
         )
         connection.connect()
         return connection

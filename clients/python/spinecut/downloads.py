@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from http.client import HTTPResponse, IncompleteRead
+from io import RawIOBase
 from typing import BinaryIO
 
 from .answers import Json
@@ -25,6 +26,20 @@ def ranges(result: Json, fetch: Callable[[int, int], bytes]) -> Iterator[bytes]:
                 yield started.popleft().result()
         while started:
             yield started.popleft().result()
+
+
+def write_all(out: BinaryIO, block: bytes) -> None:
+    """An unbuffered file may take only a part, and says so only by its count."""
+    try:
+        while block:
+            taken: int | None = out.write(block)
+            if taken is None and not isinstance(out, RawIOBase):
+                return  # A plain object with a `write` need not count.
+            if not taken:
+                raise OSError("it takes no more bytes")
+            block = block[taken:]
+    except OSError as error:
+        raise SpinecutError("CANNOT_WRITE", str(error), False) from error
 
 
 class ResumingCopy:
@@ -50,9 +65,6 @@ class ResumingCopy:
             raise IncompleteRead(b"", reply.length)
 
     def _write(self, block: bytes) -> None:
-        try:
-            self._out.write(block)
-        except OSError as error:
-            raise SpinecutError("CANNOT_WRITE", str(error), False) from error
+        write_all(self._out, block)
         self._checksum = zlib.crc32(block, self._checksum)
         self.size += len(block)

@@ -3,6 +3,7 @@
 import random
 import time
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from http.client import HTTPResponse
 
 from .answers import Json
@@ -49,6 +50,7 @@ class Failover:
         failures = 0
         deadline = 0.0
         while True:
+            _require_time(request)
             try:
                 return self._coordinators[index].send(request, read)
             except SpinecutError as error:
@@ -56,6 +58,10 @@ class Failover:
                 if not error.retryable or error.code == "DEADLINE_EXCEEDED":
                     raise
                 index = self._current = (index + 1) % count
+                _require_time(request)
+                if isinstance(error.__cause__, TimeoutError):
+                    # In case the reply was only slow.
+                    request = replace(request, silence=2 * request.silence)
                 failures += 1
                 now = time.monotonic()
                 if failures == 1:
@@ -66,4 +72,10 @@ class Failover:
                     if now > deadlines.setdefault(error.code, now + patience):
                         raise
             if failures >= count:
-                time.sleep(random.uniform(0.5, 1) * min(0.05 * failures, _LONGEST_PAUSE_SECONDS))
+                pause = random.uniform(0.5, 1) * min(0.05 * failures, _LONGEST_PAUSE_SECONDS)
+                time.sleep(request.within_deadline(pause))
+
+
+def _require_time(request: Request) -> None:
+    if time.monotonic() >= request.deadline:
+        raise SpinecutError("DEADLINE_EXCEEDED", "the query has no answer within its timeout", True)

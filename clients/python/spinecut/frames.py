@@ -23,17 +23,25 @@ def of_scalar(value: Scalar) -> pa.Table:
         plain = float(value)
     elif isinstance(value, Decimal) and value == int(value) and abs(value) < _INT64_LIMIT:
         plain = int(value)
-    return pa.table({"value": [] if value is None else [plain]})
+    try:
+        return pa.table({"value": [] if value is None else [plain]})
+    except pa.ArrowInvalid:  # It has more digits than Arrow's decimals.
+        schema = pa.schema([pa.field("value", pa.string(), metadata=_JSON)])
+        return pa.table({"value": [str(value)]}, schema)
 
 
-def to_frame(table: pa.Table, decimals: bool) -> pd.DataFrame:
+def to_frame(table: pa.Table, types: list[str], decimals: bool) -> pd.DataFrame:
+    """`types` are the API's, which tell a column of long numbers from one of mixed values."""
+    columns = zip(table.schema, table.columns, types, strict=True)
     return pd.DataFrame(
-        {field.name: _series(field, table[field.name], decimals) for field in table.schema}
+        {field.name: _series(field, column, kind, decimals) for field, column, kind in columns}
     )
 
 
-def _series(field: pa.Field, column: pa.ChunkedArray, decimals: bool) -> pd.Series:
+def _series(field: pa.Field, column: pa.ChunkedArray, kind: str, decimals: bool) -> pd.Series:
     """Whole numbers are never rounded: those past 64 bits stay decimals."""
+    if field.metadata == _JSON and kind in ("number", "decimal"):
+        return _long_numbers(column, decimals)
     if field.metadata == _JSON:
         return pd.Series([_cell(text) for text in column.to_pylist()], dtype=object)
     if pa.types.is_decimal(field.type) and field.type.scale > 0 and not decimals:
@@ -43,6 +51,14 @@ def _series(field: pa.Field, column: pa.ChunkedArray, decimals: bool) -> pd.Seri
     return column.to_pandas(
         types_mapper=nullable.get if column.null_count else None, date_as_object=False
     )
+
+
+def _long_numbers(column: pa.ChunkedArray, decimals: bool) -> pd.Series:
+    """JSON has no NaN, so it comes as a string."""
+    numbers = [text and Decimal(text.strip('"')) for text in column.to_pylist()]
+    if decimals or all(each is None or each == each.to_integral_value() for each in numbers):
+        return pd.Series(numbers, dtype=object)
+    return pd.Series([None if each is None else float(each) for each in numbers], dtype="float64")
 
 
 def _cell(text: str | None) -> Cell:

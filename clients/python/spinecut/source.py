@@ -24,7 +24,10 @@ class Source:
             self.size = len(self._content)
             self.format = "xml"
             return
-        status = self._content.stat()
+        try:
+            status = self._content.stat()
+        except OSError as error:
+            raise SpinecutError("CANNOT_READ", str(error), False) from error
         self.size = status.st_size
         if not self._content.is_file():
             raise ValueError(f"{self._content} is not a regular file, so a retry couldn't read it")

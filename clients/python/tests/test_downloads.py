@@ -57,6 +57,15 @@ class DownloadTest(unittest.TestCase):
         self.assertEqual(first[6].attributes["n"], "1")
         self.assertEqual(self.client.frame("typed", text).iloc[1, 1], 0.1)
 
+    def test_numbers_too_long_for_arrow_are_still_numbers(self) -> None:
+        self.client.ingest("scores", b'<r><p s="1"/><p s="2"/><p/></r>')
+        thirds = self.client.frame("scores", "//p/(number(@s) div 3)").iloc[:, 0]
+        self.assertEqual((str(thirds.dtype), thirds.count(), thirds[0]), ("float64", 2, 1 / 3))
+        exact = self.client.frame("scores", "//p/(number(@s) div 3)", decimals=True).iloc[:, 0]
+        self.assertEqual((exact[0], exact.count()), (Decimal("0.333333333333333333"), 2))
+        tiny = self.client.frame("scores", "sum(//@s) + 1e-80", decimals=True)
+        self.assertEqual(tiny.iloc[0, 0], Decimal("3." + "0" * 79 + "1"))
+
     def test_a_scalar_and_no_rows(self) -> None:
         self.assertEqual(list(self.client.frame("many", "count(/json/_)")["value"]), [COUNT])
         empty = self.client.frame("many", "for $r in /json/_[id < 0] return [$r/id, $r/by]")

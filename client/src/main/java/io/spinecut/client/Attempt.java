@@ -1,11 +1,13 @@
 package io.spinecut.client;
 
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.security.GeneralSecurityException;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,10 @@ final class Attempt {
   private volatile @Nullable HttpURLConnection connection;
   private volatile boolean connected;
   private volatile boolean aborted;
+  private volatile boolean replying;
+  private volatile boolean readingSource;
+  private volatile long movedNanos = startNanos;
+  private final AtomicLong sentBytes = new AtomicLong();
 
   Attempt(Endpoint endpoint, Request request, String token) {
     this.endpoint = endpoint;
@@ -35,22 +41,28 @@ final class Attempt {
   /**
    * Sends the request and reads the reply.
    *
+   * @param isJson whether the body itself shows if it is whole
    * @throws UncheckedIOException if the request's own body can't be read
    */
-  <T> T run(Reader<T> reader) {
+  <T> T run(Reader<T> reader, boolean isJson) {
     try {
       HttpURLConnection http = endpoint.open(request.target());
       connection = http;
       send(http);
       int status = http.getResponseCode();
       endpoint.markHeard();
+      movedNanos = System.nanoTime();
+      replying = true;
       if (status / 100 != 2) {
         throw refusal(http, status);
       }
       if (http.getHeaderField("Spinecut-Ask-Again") != null) {
         endpoint.markInviting();
       }
-      return reader.read(http.getInputStream());
+      if (!isJson) {
+        requireFraming(http);
+      }
+      return reader.read(watched(http.getInputStream()));
     } catch (IOException e) {
       if (!aborted) {
         endpoint.markSuspect();
@@ -61,6 +73,26 @@ final class Attempt {
       }
       throw new ApiException(0, "UNREACHABLE", endpoint + ": " + e.getMessage(), true, e);
     }
+  }
+
+  /** The JDK takes the end of the stream for the end of the headers, and then of the body. */
+  private static void requireFraming(HttpURLConnection http) throws IOException {
+    if (http.getContentLengthLong() < 0
+        && !"chunked".equalsIgnoreCase(http.getHeaderField("Transfer-Encoding"))) {
+      throw new IOException(
+          "the reply has neither a length nor chunks: it broke off, or a proxy speaks HTTP/1.0");
+    }
+  }
+
+  private InputStream watched(InputStream body) {
+    return new FilterInputStream(body) {
+      @Override
+      public int read(byte[] into, int offset, int length) throws IOException {
+        int count = in.read(into, offset, length);
+        movedNanos = System.nanoTime();
+        return count;
+      }
+    };
   }
 
   private void send(HttpURLConnection http) throws IOException {
@@ -92,13 +124,14 @@ final class Attempt {
   }
 
   /** Ends the body only once all of it is sent, so that a part never passes for the whole. */
-  private static void stream(Request.Body body, HttpURLConnection http) throws IOException {
+  private void stream(Request.Body body, HttpURLConnection http) throws IOException {
     OutputStream out = http.getOutputStream();
     byte[] buffer = new byte[BUFFER_BYTES];
     try (InputStream in = locally(body::open)) {
       int length;
       while ((length = locally(() -> in.read(buffer))) >= 0) {
         out.write(buffer, 0, length);
+        sentBytes.addAndGet(length);
       }
     } catch (IOException | RuntimeException e) {
       http.disconnect();
@@ -112,19 +145,27 @@ final class Attempt {
   }
 
   /** A failure on this side is no reason to try another coordinator. */
-  private static <T> T locally(LocalRead<T> read) {
+  private <T> T locally(LocalRead<T> read) {
+    readingSource = true;
     try {
       return read.get();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      movedNanos = System.nanoTime();
+      readingSource = false;
     }
   }
 
-  private ApiException refusal(HttpURLConnection http, int status) {
-    JsonObject error;
+  /** Throws if the refusal broke off, since its code may have been a retryable one. */
+  private ApiException refusal(HttpURLConnection http, int status) throws IOException {
+    byte[] bytes;
     try (InputStream body = http.getErrorStream()) {
-      error =
-          body == null ? JsonObject.EMPTY : JsonObject.parse(body.readAllBytes()).object("error");
+      bytes = body == null ? new byte[0] : body.readAllBytes();
+    }
+    JsonObject error;
+    try {
+      error = bytes.length == 0 ? JsonObject.EMPTY : JsonObject.parse(bytes).object("error");
     } catch (IOException | ClassCastException notFromSpinecut) {
       error = JsonObject.EMPTY;
     }
@@ -136,6 +177,7 @@ final class Attempt {
     if (status == 401) {
       return new ApiException(status, "TOKEN_INVALID", "the token was refused", false, null);
     }
+    requireFraming(http);
     boolean retryable = status == 429 || (status >= 502 && status <= 504);
     return new ApiException(
         status, "HTTP_" + status, endpoint + " replied with status " + status, retryable, null);
@@ -144,6 +186,19 @@ final class Attempt {
   /** How long the coordinator has shown no sign of life since this attempt began. */
   long silentNanos() {
     return Math.min(endpoint.silentNanos(), ageNanos());
+  }
+
+  /** How long this very connection has waited for the coordinator. */
+  long stillNanos() {
+    return readingSource ? 0 : System.nanoTime() - movedNanos;
+  }
+
+  boolean isReplying() {
+    return replying;
+  }
+
+  long sentBytes() {
+    return sentBytes.get();
   }
 
   long ageNanos() {

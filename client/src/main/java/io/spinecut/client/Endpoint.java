@@ -12,6 +12,10 @@ import javax.net.ssl.HttpsURLConnection;
 final class Endpoint {
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
   private static final int PROBE_TIMEOUT_MILLIS = 2_000;
+
+  /** Only frees the thread of a lost connection. Its request has moved on long before. */
+  private static final int READ_TIMEOUT_MILLIS = 86_400_000;
+
   private static final long PROBE_GAP_NANOS = 300_000_000;
 
   /** An older invitation says little about the coordinator's load. */
@@ -38,6 +42,7 @@ final class Endpoint {
     }
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+    connection.setReadTimeout(READ_TIMEOUT_MILLIS);
     return connection;
   }
 

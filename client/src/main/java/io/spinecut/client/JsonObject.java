@@ -53,10 +53,25 @@ public record JsonObject(Map<String, ?> members) {
 
   private static String write(JSON codec, Object value) {
     try {
-      return codec.asString(value);
+      return escapeHalves(codec.asString(value));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** UTF-8 has no bytes for half of a surrogate pair, and Java would put a question mark. */
+  private static String escapeHalves(String json) {
+    StringBuilder text = new StringBuilder(json.length());
+    for (int at = 0; at < json.length(); ) {
+      int point = json.codePointAt(at);
+      if (Character.getType(point) == Character.SURROGATE) {
+        text.append("\\u").append(Integer.toHexString(point));
+      } else {
+        text.appendCodePoint(point);
+      }
+      at += Character.charCount(point);
+    }
+    return text.toString();
   }
 
   /** Whether the member is there and isn't null. */

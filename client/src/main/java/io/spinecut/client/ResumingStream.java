@@ -2,6 +2,7 @@ package io.spinecut.client;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -42,7 +43,7 @@ final class ResumingStream extends InputStream {
         position += Math.max(0, count);
         return count;
       } catch (IOException e) {
-        if (breaks == MOST_BREAKS) {
+        if (breaks == MOST_BREAKS || e instanceof InterruptedIOException) {
           throw e;
         }
       }
@@ -52,6 +53,7 @@ final class ResumingStream extends InputStream {
 
   /** Returns whether the new reply starts as the last one did. */
   private boolean reopen(long checksum) throws IOException {
+    reply.close();
     reply = open();
     byte[] skipped = new byte[1 << 16];
     for (long left = position; left > 0; ) {

@@ -31,6 +31,11 @@ record SavedRanges(JsonObject json) {
     return json.count("activity");
   }
 
+  /** Where the last saved range ends. */
+  long bytes() {
+    return json.objects("saved").stream().mapToLong(range -> range.number("end")).max().orElse(0);
+  }
+
   private List<Range> saved() {
     return json.objects("saved").stream()
         .map(range ->

@@ -7,8 +7,11 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,16 +29,15 @@ import org.jspecify.annotations.Nullable;
  * <p>A paused coordinator accepts connections and says nothing, just as one does that is working on
  * a long query. So while a reply is late, the coordinator's health endpoint is probed. If that
  * answers, the request waits. If not, the request also goes to the next coordinator, and the first
- * reply wins. A slow query is therefore never run twice merely for being slow.
+ * reply wins. A slow query is therefore never run twice merely for being slow. Only a connection
+ * that has stood still for far longer than its request needs is taken for lost: see {@link
+ * Silences}.
  */
 final class Transport {
   private static final long TICK_MILLIS = 50;
   private static final long PROBE_AFTER_NANOS = MILLISECONDS.toNanos(200);
   private static final long SILENT_AFTER_NANOS = MILLISECONDS.toNanos(600);
   private static final long LONGEST_GRACE_NANOS = MILLISECONDS.toNanos(800);
-
-  /** Starting a streamed body again is costly, so it waits longer for a silent coordinator. */
-  private static final long STREAM_SILENT_AFTER_NANOS = MILLISECONDS.toNanos(10_000);
 
   private static final long DELAYED_AFTER_NANOS = MILLISECONDS.toNanos(2_000);
   private static final long LONGEST_BACKOFF_MILLIS = 500;
@@ -45,10 +47,16 @@ final class Transport {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("spinecut-", 0).daemon().factory());
 
   private final ClientSettings settings;
+  private final Silences silences;
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
   Transport(ClientSettings settings) {
+    this(settings, Silences.USUAL);
+  }
+
+  Transport(ClientSettings settings, Silences silences) {
+    this.silences = silences;
     this.settings = settings;
     settings.urls().forEach(url -> endpoints.add(new Endpoint(url, settings)));
   }
@@ -64,17 +72,25 @@ final class Transport {
    * @param errorNanos when a coordinator first replied with each code
    */
   JsonObject call(Request request, Map<String, Long> errorNanos) {
-    return new Call<>(request, errorNanos, Transport::json).run();
+    return new Call<>(request, errorNanos, Transport::json, true).run();
   }
 
-  /** Fails over only until the reply begins. The caller closes the stream. */
+  /** For a request that has the cluster work on so many bytes before it replies. */
+  JsonObject callOn(long workBytes, Request request) {
+    var call = new Call<>(request, new HashMap<>(), Transport::json, true);
+    call.workBytes = workBytes;
+    return call.run();
+  }
+
+  /** Fails over only until the reply begins; after that a read throws. The caller closes it. */
   InputStream download(Request request) {
-    return new Call<>(request, new HashMap<>(), body -> body).run();
+    InputStream reply = new Call<>(request, new HashMap<>(), body -> body, false).run();
+    return new WatchedStream(reply, Objects.requireNonNull(request.answeredBy), silences, THREADS);
   }
 
   /** The whole of a reply. One that breaks off is asked for again, like any other. */
   CompletableFuture<byte[]> startFetching(Request request) {
-    var call = new Call<>(request, new HashMap<>(), Transport::bytes);
+    var call = new Call<>(request, new HashMap<>(), Transport::bytes, false);
     return CompletableFuture.supplyAsync(call::run, THREADS);
   }
 
@@ -92,7 +108,7 @@ final class Transport {
     var asked = new CompletableFuture<?>[attempts.size()];
     for (int at = 0; at < asked.length; at++) {
       Attempt attempt = attempts.get(at);
-      Runnable ask = () -> replies.put(attempt.endpoint, attempt.run(Transport::json));
+      Runnable ask = () -> replies.put(attempt.endpoint, attempt.run(Transport::json, true));
       asked[at] = CompletableFuture.runAsync(ask, THREADS);
     }
     CompletableFuture.allOf(asked)
@@ -123,7 +139,10 @@ final class Transport {
 
   private static JsonObject json(InputStream body) throws IOException {
     byte[] json = bytes(body);
-    return json.length == 0 ? JsonObject.EMPTY : JsonObject.parse(json);
+    if (json.length == 0) {
+      throw new IOException("the reply broke off before its body");
+    }
+    return JsonObject.parse(json);
   }
 
   private record Outcome<T>(Attempt attempt, Supplier<T> result) {}
@@ -135,19 +154,23 @@ final class Transport {
     private final Attempt.Reader<T> reader;
     private final BlockingQueue<Outcome<T>> outcomes = new LinkedBlockingQueue<>();
     private final List<Attempt> running = new ArrayList<>();
+    private final Set<Attempt> lost = new HashSet<>();
+    private final boolean isJson;
     private final long silentAfterNanos;
+    long workBytes;
     private int position;
     private int failures;
     private long troubleNanos;
     private @Nullable ApiException failure;
 
-    Call(Request request, Map<String, Long> errorNanos, Attempt.Reader<T> reader) {
+    Call(Request request, Map<String, Long> errorNanos, Attempt.Reader<T> reader, boolean isJson) {
+      this.isJson = isJson;
       this.errorNanos = errorNanos;
       this.request = request;
       this.reader = reader;
       this.position = firstToAsk(request);
       boolean costly = request.stream != null || !request.repeatable;
-      this.silentAfterNanos = costly ? STREAM_SILENT_AFTER_NANOS : SILENT_AFTER_NANOS;
+      this.silentAfterNanos = costly ? silences.ofCostly() : SILENT_AFTER_NANOS;
     }
 
     T run() {
@@ -184,15 +207,36 @@ final class Transport {
         if (silent > PROBE_AFTER_NANOS + grace) {
           attempt.endpoint.probe(THREADS);
         }
-        if (silent <= silentAfterNanos + 2 * grace) {
-          alive = true;
-        } else {
+        if (silent > silentAfterNanos + 2 * grace) {
           attempt.endpoint.markSuspect();
-          String message = attempt.endpoint + " does not answer";
-          fail(attempt, new ApiException(0, "UNREACHABLE", message, true, null));
+          failAsSilent(attempt);
+        } else if (!isLost(attempt)) {
+          alive = true;
+        } else if (isJson || attempt.isReplying()) {
+          // A download's rows may have to be computed first, so it is only asked for again.
+          failAsSilent(attempt);
         }
       }
       return alive;
+    }
+
+    /** A lost attempt may still win. Each has twice the time of the last, in case none was lost. */
+    private boolean isLost(Attempt attempt) {
+      long limit =
+          attempt.isReplying()
+              ? silences.withinReply()
+              : isJson
+                  ? silences.beforeJson(request, workBytes + attempt.sentBytes())
+                  : silences.beforeDownload(request);
+      if (attempt.stillNanos() >> lost.size() > limit) {
+        lost.add(attempt);
+      }
+      return lost.contains(attempt);
+    }
+
+    private void failAsSilent(Attempt attempt) {
+      String message = attempt.endpoint + " does not answer";
+      fail(attempt, new ApiException(0, "UNREACHABLE", message, true, null));
     }
 
     /**
@@ -247,7 +291,7 @@ final class Transport {
 
     private Supplier<T> outcomeOf(Attempt attempt) {
       try {
-        T result = attempt.run(reader);
+        T result = attempt.run(reader, isJson);
         return () -> result;
       } catch (RuntimeException | Error e) {
         return () -> {
@@ -276,7 +320,7 @@ final class Transport {
 
     private boolean isRunningOn(Endpoint endpoint) {
       for (Attempt attempt : running) {
-        if (attempt.endpoint.equals(endpoint)) {
+        if (attempt.endpoint.equals(endpoint) && !lost.contains(attempt)) {
           return true;
         }
       }

@@ -370,7 +370,7 @@ final class Uploader {
           if (saved.json().has("sourceCrc32c")) {
             commit.parameter("sourceCrc32c", saved.json().number("sourceCrc32c"));
           }
-          transport.call(commit.bytes(new byte[0]).once());
+          transport.callOn(saved.bytes(), commit.bytes(new byte[0]).once());
         } catch (ApiException e) {
           // Saved slices stop counting when all three of their workers die.
           if (!e.code().equals("UPLOAD_INCOMPLETE")) {

@@ -97,12 +97,16 @@ public final class ApiServer implements AutoCloseable {
 
   /**
    * For a reply of unknown length. It goes in chunks even to a client that asked for the connection
-   * to be closed, where Jetty would let a break look like the end.
+   * to be closed, where Jetty would let a break look like the end. HTTP/1.0 has no chunks.
    */
   static OutputStream stream(Context context, String type) throws IOException {
-    if (context.protocol().equals("HTTP/1.1")) {
-      context.header("Transfer-Encoding", "chunked");
+    if (context.protocol().equals("HTTP/1.0")) {
+      throw SpinecutException.invalid(
+          "HTTP_TOO_OLD",
+          "a download needs HTTP/1.1, since in HTTP/1.0 one that broke off would look whole."
+              + " Behind nginx, set 'proxy_http_version 1.1'");
     }
+    context.header("Transfer-Encoding", "chunked");
     return context.contentType(type).res().getOutputStream();
   }
 

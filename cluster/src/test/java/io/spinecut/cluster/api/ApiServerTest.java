@@ -87,6 +87,16 @@ class ApiServerTest {
   }
 
   @Test
+  void aStreamIsRefusedWhereItsEndCouldNotBeToldFromABreak() throws IOException {
+    routes.add(
+        HandlerType.GET,
+        "/x",
+        Role.READ,
+        (context, _) -> ApiServer.stream(context, "application/xml").write('x'));
+    assertThat(exchange("GET /x", "HTTP/1.0", "")).contains(" 400 ", "HTTP_TOO_OLD");
+  }
+
+  @Test
   void headSaysOkOnlyWhereGetWould() throws IOException {
     routes.add(HandlerType.GET, "/x", Role.READ, (context, _) -> context.status(404));
     assertThat(exchange("HEAD /health", "")).startsWith("HTTP/1.1 200");
@@ -120,6 +130,10 @@ class ApiServerTest {
 
   /** One request to a server that is not ready, from a client that keeps no connection. */
   private String exchange(String request, String header) throws IOException {
+    return exchange(request, "HTTP/1.1", header);
+  }
+
+  private String exchange(String request, String protocol, String header) throws IOException {
     var listener = new ApiServer.Listener("127.0.0.1", 0, null);
     Optional<Caller> caller = Optional.of(new Caller("ada", Role.READ));
     try (AuditLog audit = new AuditLog(folder, InstantSource.system());
@@ -127,7 +141,9 @@ class ApiServerTest {
         Socket client = new Socket(listener.host(), server.url().getPort())) {
       String head =
           request
-              + " HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer t\r\nConnection: close\r\n"
+              + " "
+              + protocol
+              + "\r\nHost: h\r\nAuthorization: Bearer t\r\nConnection: close\r\n"
               + header;
       client.getOutputStream().write((head.strip() + "\r\n\r\n").getBytes(US_ASCII));
       client.setSoTimeout(60_000);

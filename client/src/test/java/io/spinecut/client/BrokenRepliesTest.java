@@ -1,0 +1,161 @@
+package io.spinecut.client;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replies that break off, or that never come, from a server that writes its own bytes. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BrokenRepliesTest {
+  private static final String BODY = "{\"ok\":true}";
+  private static final String HEAD = "HTTP/1.1 200 OK\r\nConnection: close\r\n";
+  private static final String SIZED = HEAD + "Content-Length: 11\r\n\r\n" + BODY;
+  private static final String CHUNKED =
+      HEAD + "Transfer-Encoding: chunked\r\n\r\nb\r\n" + BODY + "\r\n0\r\n\r\n";
+  private static final Silences QUICK = new Silences(Duration.ofMillis(10));
+
+  @ParameterizedTest
+  @ValueSource(strings = {SIZED, CHUNKED})
+  void aReplyThatIsCutAtAnyByteIsAskedForAgain(String whole) throws IOException {
+    try (Server server = new Server(whole)) {
+      for (int cut = 0; cut < whole.length(); cut++) {
+        Transport transport = new Transport(server.settings());
+        Reply part = new Reply(whole.substring(0, cut), true);
+        server.next(part);
+        assertThat(transport.call(request()).flag("ok")).as("JSON, at %d", cut).isTrue();
+        server.next(part);
+        assertThat(transport.startFetching(request()).join()).asString().isEqualTo(BODY);
+        server.next(part);
+        assertThat(export(transport)).as("an export, at %d", cut).isEqualTo(BODY);
+      }
+    }
+  }
+
+  @Test
+  void aRefusalThatIsCutIsNotTakenForAFinalOne() throws IOException {
+    String error = "{\"error\":{\"code\":\"GONE\",\"message\":\"why\",\"retryable\":false}}";
+    String whole =
+        "HTTP/1.1 410 Gone\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(error.length(), error);
+    try (Server server = new Server(whole)) {
+      for (int cut = 0; cut < whole.length(); cut++) {
+        server.next(new Reply(whole.substring(0, cut), true));
+        assertThatExceptionOfType(ApiException.class)
+            .as("at %d", cut)
+            .isThrownBy(() -> new Transport(server.settings()).call(request()))
+            .extracting(ApiException::code)
+            .isEqualTo("GONE");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 75})
+  void aConnectionThatIsLostWithoutAResetIsLeft(int sent) throws IOException {
+    try (Server server = new Server(CHUNKED)) {
+      Transport transport = new Transport(server.settings(), QUICK);
+      Reply lost = new Reply(CHUNKED.substring(0, sent), false);
+      server.next(lost);
+      assertThat(transport.call(request().parameter("wait", 1000)).flag("ok")).isTrue();
+      server.next(lost);
+      assertThat(transport.startFetching(request()).join()).asString().isEqualTo(BODY);
+      server.next(lost);
+      assertThat(export(transport)).isEqualTo(BODY);
+    }
+  }
+
+  @Test
+  void aCoordinatorThatIsHealthyButNeverRepliesIsGivenUp() throws IOException {
+    try (Server server = new Server(SIZED)) {
+      server.usual = new Reply("", false);
+      var transport = new Transport(server.settings().withPatience(Duration.ofMillis(300)), QUICK);
+      assertThatExceptionOfType(ApiException.class)
+          .isThrownBy(() -> transport.call(request()))
+          .matches(e -> e.code().equals("UNREACHABLE") && e.retryable());
+      assertThat(server.requests).hasValueBetween(1, 4);
+    }
+  }
+
+  private static Request request() {
+    return new Request("GET", "documents");
+  }
+
+  private static String export(Transport transport) throws IOException {
+    try (InputStream in = new ResumingStream(() -> transport.download(request()))) {
+      return new String(in.readAllBytes(), US_ASCII);
+    }
+  }
+
+  private record Reply(String text, boolean closes) {}
+
+  /** Its health is always good. */
+  private static final class Server implements AutoCloseable {
+    final AtomicInteger requests = new AtomicInteger();
+    volatile Reply usual;
+    private final Queue<Reply> planned = new ConcurrentLinkedQueue<>();
+    private final Queue<Socket> held = new ConcurrentLinkedQueue<>();
+    private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+
+    Server(String whole) throws IOException {
+      usual = new Reply(whole, true);
+      Thread.startVirtualThread(this::serve);
+    }
+
+    void next(Reply reply) {
+      planned.add(reply);
+    }
+
+    ClientSettings settings() {
+      return ClientSettings.of(List.of("http://127.0.0.1:" + listener.getLocalPort()), "token");
+    }
+
+    private void serve() {
+      while (!listener.isClosed()) {
+        try {
+          Socket caller = listener.accept();
+          held.add(caller);
+          var lines = new BufferedReader(new InputStreamReader(caller.getInputStream(), US_ASCII));
+          List<String> head = lines.lines().takeWhile(line -> !line.isEmpty()).toList();
+          Reply reply = new Reply(SIZED, true);
+          if (!head.isEmpty() && !head.getFirst().contains("/health")) {
+            requests.incrementAndGet();
+            reply = Objects.requireNonNullElse(planned.poll(), usual);
+          }
+          caller.getOutputStream().write(reply.text().getBytes(US_ASCII));
+          if (reply.closes()) {
+            caller.close();
+          }
+        } catch (IOException | UncheckedIOException callerHasGone) {
+          // The next one is served.
+        }
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      listener.close();
+      for (Socket socket : held) {
+        socket.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,113 @@
+"""Replies that break off or never come, and files that fill. No cluster is needed."""
+
+import io
+import json
+import socket
+import threading
+import time
+import unittest
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from typing import Any, BinaryIO, cast
+
+from spinecut import Client, SpinecutError
+
+BODY = b'{"documents":[]}'
+SIZED = b"HTTP/1.1 200 OK\r\nContent-Length: 16\r\n\r\n" + BODY
+CHUNKED = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n10\r\n" + BODY + b"\r\n0\r\n\r\n"
+
+
+@dataclass
+class Server:
+    """Sends the planned replies, and then the usual one. To None it says nothing."""
+
+    usual: bytes | None
+    url: str = ""
+    planned: list[bytes | None] = field(default_factory=list)
+    requests: list[bytes] = field(default_factory=list)
+
+
+@contextmanager
+def serving(usual: bytes | None) -> Iterator[Server]:
+    server = Server(usual)
+
+    def reply(caller: socket.socket) -> None:
+        with caller, caller.makefile("rb") as lines, suppress(OSError):
+            head = list(iter(lambda: lines.readline().strip(), b""))
+            if not head or b"/health" in head[0]:
+                caller.sendall(SIZED)
+                return
+            lengths = (int(line[15:]) for line in head if line.startswith(b"Content-Length:"))
+            server.requests.append(lines.read(next(lengths, 0)))
+            text = server.planned.pop(0) if server.planned else server.usual
+            if text is None:
+                lines.read()
+            else:
+                caller.sendall(text)
+
+    def accept() -> None:
+        with suppress(OSError):
+            while True:
+                threading.Thread(target=reply, args=(listener.accept()[0],), daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        server.url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        threading.Thread(target=accept, daemon=True).start()
+        yield server
+
+
+class SmallFile(io.RawIOBase):
+    """Takes three bytes at a time, as an unbuffered file may, until it is full."""
+
+    def __init__(self, room: int) -> None:
+        self.room = room
+        self.content = b""
+
+    def write(self, block: Any) -> int:
+        if len(self.content) >= self.room:
+            raise OSError("no space left")
+        self.content += block[:3]
+        return len(block[:3])
+
+
+class BrokenRepliesTest(unittest.TestCase):
+    def test_a_reply_that_is_cut_at_any_byte_is_asked_for_again(self) -> None:
+        for whole in SIZED, CHUNKED:
+            with serving(whole) as server:
+                client = Client([server.url] * 2, "token")
+                for cut in range(len(whole)):
+                    server.planned = [whole[:cut]]
+                    self.assertEqual(client.documents(), [], cut)
+                    server.planned = [whole[:cut]]
+                    client.export("d", out := io.BytesIO())
+                    self.assertEqual(out.getvalue(), BODY, cut)
+
+    def test_a_short_write_is_finished_or_reported(self) -> None:
+        with serving(SIZED) as server:
+            client = Client(server.url, "token")
+            client.export("d", cast(BinaryIO, roomy := SmallFile(100)))
+            self.assertEqual(roomy.content, BODY)
+            with self.assertRaisesRegex(SpinecutError, "CANNOT_WRITE"):
+                client.export("d", cast(BinaryIO, SmallFile(6)))
+
+    def test_a_missing_file_is_an_error_of_the_client(self) -> None:
+        with serving(SIZED) as server, self.assertRaisesRegex(SpinecutError, "CANNOT_READ"):
+            Client(server.url, "token").ingest("d", "no such file.xml")
+
+    def test_a_timeout_ends_the_call_and_no_retry_renews_it(self) -> None:
+        with serving(None) as server:
+            server.planned = [b""] * 3
+            start = time.monotonic()
+            with self.assertRaisesRegex(SpinecutError, "DEADLINE_EXCEEDED"):
+                Client(server.url, "token").query("d", "1", timeout=2)
+            self.assertLess(time.monotonic() - start, 12)
+            given = [json.loads(body)["timeoutMillis"] for body in server.requests]
+            self.assertLess(given[-1], given[0] - 20)
+
+    def test_a_connection_that_is_lost_without_a_reset_is_left(self) -> None:
+        with serving(SIZED) as server:
+            server.planned = [None]
+            start = time.monotonic()
+            self.assertEqual(Client(server.url, "token").documents(), [])
+            self.assertLess(time.monotonic() - start, 60)

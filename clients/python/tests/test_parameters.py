@@ -1,0 +1,26 @@
+"""Values of pandas, NumPy and Arrow as parameters."""
+
+import unittest
+
+import pandas as pd
+import pyarrow as pa
+
+from spinecut.parameters import to_json
+
+
+class ParametersTest(unittest.TestCase):
+    def test_columns_keep_their_values_and_order(self) -> None:
+        series = pd.Series([3, 1, 2])
+        keys = dict.fromkeys([3, 1, 2]).keys()
+        for column in series, series.to_numpy(), pa.chunked_array([[3], [1, 2]]), keys:
+            self.assertEqual(to_json(column), "[3,1,2]")
+
+    def test_a_short_float_is_sent_as_it_prints(self) -> None:
+        series = pd.Series([0.1], dtype="float32")
+        self.assertEqual(to_json([series, series.to_numpy(), series[0]]), "[[0.1],[0.1],0.1]")
+
+    def test_what_would_become_something_else_is_refused(self) -> None:
+        times = pd.to_datetime(["2024-01-01"]).to_numpy()
+        for value in pd.DataFrame({"id": [1]}), times, times[0], times - times, list(times):
+            with self.assertRaises(TypeError):
+                to_json(value)
