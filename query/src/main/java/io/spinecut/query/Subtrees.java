@@ -1,12 +1,15 @@
 package io.spinecut.query;
 
+import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.NodeTest;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.StoredCells;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
+import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.Iterator;
 import java.util.List;
@@ -55,6 +58,11 @@ public final class Subtrees implements PrimitiveIterator.OfLong {
       throw notElements("a value");
     }
     var subtrees = new Subtrees(table, shelf);
+    if (subtrees.batches.hasNext()) {
+      // Once the export has begun, an error could only cut it short.
+      var others = runner.apply(listing.within(Subtrees::withoutElements), new Page(0, 2)).answer();
+      ((Answer.Table) others).rows().forEach(row -> position(row.getFirst()));
+    }
     if (table.rows() > 1) {
       Query outermost = query.within(it -> call("count", call("outermost", it)));
       var count = (Answer.Scalar) runner.apply(outermost, Page.FIRST).answer();
@@ -67,6 +75,12 @@ public final class Subtrees implements PrimitiveIterator.OfLong {
       }
     }
     return subtrees;
+  }
+
+  private static Expr withoutElements(Expr nodes) {
+    var element = new NodeTest(NodeKind.ELEMENT, null);
+    var self = new Expr.Step(nodes.position(), Axis.SELF, element, List.of());
+    return new Expr.Filter(nodes.position(), nodes, call("empty", self));
   }
 
   private static Expr call(String function, Expr argument) {

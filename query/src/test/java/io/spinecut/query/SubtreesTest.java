@@ -86,6 +86,21 @@ class SubtreesTest {
   }
 
   @Test
+  void aLateAttributeIsRefusedBeforeAnyElementIsGiven() {
+    LocalDocument document =
+        ingest("<d>" + "<r/>".repeat(400_000) + "<z k='1'/></d>", Format.XML, 1 << 20);
+    var executor = new LocalExecutor(document.chunks());
+
+    assertThatThrownBy(() ->
+            Subtrees.select(
+                "//r | //z/@k",
+                Parameters.NONE,
+                new FolderShelf(folder),
+                (query, page) -> query.run(document.manifest(), page, executor)))
+        .hasMessageContaining("gives attribute nodes");
+  }
+
+  @Test
   void anErrorQuotesTheQueryAsWritten() {
     LocalDocument document = ingest("{\"k\":0}", Format.JSONL, 20);
 
