@@ -17,3 +17,7 @@ more, in `Link.Ranked.targets`: a path that goes on from position 3 of such a fo
 **Cost.** The check is one loop over a plan, once for each form of query. Very many independent conditions in one such path get `QUERY_TOO_COMPLEX`.
 
 **Tests.** `ExamplesTest`, in `composed.xml.xq`. On the last release three counts of conditional paths throw.
+
+**Afterwards.** The check also struck plans that had been right by luck. Below a path that is known to be empty, sort keys of words or groups were
+carried "from the parent", in operators that no row reaches. One such query had thrown on several chunks, and the others now gave 500. The way back
+along an empty route is now empty too (`Focus.back`, `Text.via`), and the sparse documents get composed queries.

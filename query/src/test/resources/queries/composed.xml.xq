@@ -69,3 +69,12 @@ max((//post/xs:date(@d), //post/xs:dateTime(@at)))  (: => error TYPE_ERROR :)
 
 (: A node's sorted children can be numbered. :)
 //thread/string-join(for $p at $i in (for $x in post order by $x/@lang return $x) return concat($i, $p/@lang))  (: => 1de2en; 1fr :)
+
+(: Rows that can't occur take no keys from words or groups. :)
+for $w in //post/tokenize(@text) where false() return //post/tokenize(@text)  (: => :)
+if (3 < 0) then (for $v in 1 group by $k := 'a' return tokenize('b a')) else ()  (: => :)
+
+(: NaN equals nothing, and is no bound. :)
+count(//*[number(@none) = ancestor::*/number(@none)])  (: => 0 :)
+//thread/(post/number(@v) = ../thread/post/number(@v))  (: => true; false :)
+//post/substring(@author, number(if (@s > 5) then 2 else ()))  (: => nn; ob;  :)

@@ -10,6 +10,7 @@ import io.spinecut.query.operator.order.ItemSet;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,34 @@ class LargeSetsTest {
             Answers.of(
                 "for $a in //a group by $g := 1 return string-length(string-join($a))", document))
         .isEqualTo("37780");
+  }
+
+  @Test
+  void wordsListsAndDatesThatHaveOneOwnerHaveNoLimit() {
+    StringBuilder xml = new StringBuilder("<r>");
+    for (int first : new int[] {5_000, 4_999}) {
+      xml.append("<h>");
+      for (int at = 0; at < 5_000; at++) {
+        xml.append("<p a='%d' k='%d' c='%d' t='w%2$d the'/>".formatted(first, at, first + at));
+      }
+      xml.append("</h>");
+    }
+    LocalDocument document =
+        LocalIngest.inMemory(xml + "</r>", IngestOptions.of(Format.XML).withChunkBytes(50_000));
+    Map.of(
+            "count(distinct-values($p/tokenize(@t)))", "5001; 5001",
+            "count(distinct-values(($p/@k, $p/@c)))", "10000; 9999",
+            "count(distinct-values(reverse($p/@k)))", "5000; 5000",
+            "$p/@k = $p/@c", "false; true",
+            "$p/from-unix-time(@k) = $p/from-unix-time(@c)", "false; true")
+        .forEach((use, expected) -> {
+          for (String owners :
+              List.of(
+                  "for $h in //h let $p := $h/p return ",
+                  "for $p in //p group by $a := $p/@a order by $a descending return ")) {
+            assertThat(Answers.of(owners + use, document)).as(owners + use).isEqualTo(expected);
+          }
+        });
   }
 
   private static void check(LocalDocument document, String query, boolean fits, long expected) {

@@ -167,6 +167,9 @@ final class StringFunctions {
           to < Text.MAX_BYTES / TextUse.LONGEST_CHARACTER
               ? text.use(context, TextUse.characters(from, to))
               : Strings.characters(text.whole(context), from, to);
+      // A literal may stand on only some rows, with NaN on the others.
+      Mask numbers = bounds.getFirst().valid().and(bounds.getLast().valid());
+      part = numbers.isAll() ? part : Strings.choose(numbers.operator(), part, Strings.EMPTY);
     } else {
       List<Operator<?>> arguments = new ArrayList<>(List.of(text.whole(context)));
       bounds.forEach(bound -> arguments.add(bound.operator()));

@@ -95,6 +95,10 @@ public final class Compilation {
     return form == AnswerForm.WHOLE_TABLE;
   }
 
+  public boolean mayGatherByKey() {
+    return sets == SetPlan.BY_KEY;
+  }
+
   /** Decides how to gather a sequence that can be gathered by key. */
   public boolean choosesToGatherByKey() {
     gathersByKey |= sets == SetPlan.BY_KEY;

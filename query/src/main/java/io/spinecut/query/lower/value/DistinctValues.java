@@ -118,6 +118,9 @@ public final class DistinctValues {
   }
 
   private static Amounts countBySets(Context context, Value atoms) {
+    if (KeyedValues.of(context, atoms) instanceof KeyedValues values) {
+      return values.countDistinct();
+    }
     return ValueSets.of(context, Dates.comparable(context, atoms))
         .checked(context, "distinct-values", ADVICE)
         .size();

@@ -7,6 +7,7 @@ import io.spinecut.query.lower.path.Link.Move;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Reach;
 import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.physical.Operator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +137,10 @@ public final class Focus {
   Route back(Mask starts, Route route) {
     if (!leadsBack(route)) {
       throw route.anyLink(Jump.class::isInstance) ? joinByValue() : joinByPath(route);
+    }
+    if (route.isEmpty() && starts.scope() != Operator.Scope.DOCUMENT) {
+      // Groups and parts are nobody's parents.
+      return Route.NOWHERE;
     }
     if (!route.isDownByLevels()) {
       return Route.SELF.then(new Move(Reach.ANCESTOR_OR_SELF, true)).keep(starts);

@@ -120,7 +120,7 @@ public final class GroupMembers {
             + " from either end, among its members or their children: write $p[1]/.. for ($p/..)[1]");
   }
 
-  private static List<Atom> adopted(Context rows, List<Atom> keys, Context owner) {
+  static List<Atom> adopted(Context rows, List<Atom> keys, Context owner) {
     return keys.stream().map(key -> (Atom) rows.adopt(key, owner.focus())).toList();
   }
 

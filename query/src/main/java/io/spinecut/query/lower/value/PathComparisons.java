@@ -147,6 +147,10 @@ final class PathComparisons {
         && OwnGroups.ofSingles(context, withoutNan(right)) instanceof OwnGroups others) {
       return own.meets(others);
     }
+    if (KeyedValues.of(context, withoutNan(left)) instanceof KeyedValues own
+        && KeyedValues.of(context, withoutNan(right)) instanceof KeyedValues others) {
+      return own.meets(others);
+    }
     ValueSets first = ValueSets.of(context, withoutNan(left));
     ValueSets second = ValueSets.of(context, withoutNan(right));
     String advice = "compare with one node, as in ancestor::a[1]/@id, or use 'group by'";
@@ -160,7 +164,10 @@ final class PathComparisons {
     return Mapping.map(
         context,
         atoms,
-        (_, item, _) -> item instanceof Numeric number ? number.where(number.nan().not()) : item);
+        (_, item, _) ->
+            ((Atom) item).here() instanceof Numeric number
+                ? number.where(number.nan().not())
+                : item);
   }
 
   /** Whether a value of the row in hand can be taken to the rows of the items. */

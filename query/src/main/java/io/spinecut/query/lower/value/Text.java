@@ -150,6 +150,9 @@ public sealed interface Text {
     if (route.moves().isEmpty() || isConstant()) {
       return this;
     }
+    if (route.isEmpty() && column().operator.scope() != Operator.Scope.DOCUMENT) {
+      return Text.of("");
+    }
     Column column = column();
     return new Column(
         Nearest.text(route, column.operator),
