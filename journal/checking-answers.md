@@ -119,3 +119,10 @@ At commit 50e4612, on a busy shared AMD EPYC VM, from seeds 0 and 5000.
 
 Against Saxon, 30,000 cases from seed 0 gave 26,942 equal, 2,194 left out, 693 with an error on either side, 171 too slow and
 none different. That run was on a slightly smaller query grammar.
+
+## Composed queries, and limits that are checked
+
+The random queries had missed a dozen wrong answers, because each rule of the grammar held one FLWOR expression. `composed.grammar` feeds them to one another.
+Its first runs found two gaps in the judge. The evaluator didn't give both nodes and values from one step, which the manual lists as a departure.
+And `Trial` had taken five error codes on trust; `Limits` now asks the evaluator, or the document, whether the limit was passed. Those checks are necessary
+conditions and no more: a long string anywhere in the document excuses `STRING_TOO_LONG`, and any long sequence of the query `TOO_MANY_ITEMS`.

@@ -31,7 +31,7 @@ public final class Evaluator {
   private final Map<Invocation, List<Object>> results = new HashMap<>();
   private int callNesting;
   private long workLeft;
-  private long largestJoin;
+  private @Nullable Peaks peaks;
 
   private record Invocation(String name, List<List<Object>> arguments) {}
 
@@ -65,11 +65,17 @@ public final class Evaluator {
     }
   }
 
-  /** The most characters that any one {@code string-join} of a query takes, without separators. */
-  public static long largestJoin(String query, TreeNode document) {
+  /** What a query meets, as far as it gets before any error. */
+  public static Peaks measure(String query, TreeNode document) {
     var evaluator = new Evaluator(Parser.parse(query), Long.MAX_VALUE);
-    var _ = evaluator.run(document);
-    return evaluator.largestJoin;
+    Peaks peaks = new Peaks();
+    evaluator.peaks = peaks;
+    try {
+      var _ = evaluator.run(document);
+      return peaks;
+    } catch (SpinecutException _) {
+      return peaks;
+    }
   }
 
   private List<Object> run(TreeNode document) {
@@ -111,6 +117,14 @@ public final class Evaluator {
 
   List<Object> value(Expr expr, Scope scope) {
     spend(1);
+    List<Object> value = dispatch(expr, scope);
+    if (peaks != null) {
+      peaks.noteValue(value);
+    }
+    return value;
+  }
+
+  private List<Object> dispatch(Expr expr, Scope scope) {
     return switch (expr) {
       case Expr.NumberLiteral number -> List.of(number.value());
       case Expr.StringLiteral string -> List.of(string.value());
@@ -185,7 +199,7 @@ public final class Evaluator {
     List<Object> origins = value(path.left(), scope);
     origins.forEach(Values::node);
     List<Object> items = map(origins, path.right(), scope);
-    return items.stream().anyMatch(TreeNode.class::isInstance)
+    return items.stream().allMatch(TreeNode.class::isInstance)
         ? Values.inDocumentOrder(items)
         : items;
   }
@@ -243,10 +257,8 @@ public final class Evaluator {
   }
 
   private List<Object> builtIn(String name, List<List<Object>> arguments, Scope scope) {
-    if (name.equals("string-join")) {
-      List<Object> items = Values.atomize(arguments.getFirst());
-      largestJoin =
-          Math.max(largestJoin, items.stream().mapToLong(it -> Values.string(it).length()).sum());
+    if (peaks != null && name.matches("string-join|distinct-values")) {
+      peaks.noteGathered(arguments.getFirst(), name.equals("string-join"));
     }
     return new Functions(arguments, scope).call(name);
   }
@@ -287,6 +299,10 @@ public final class Evaluator {
   private List<Object> compare(Expr.Comparison comparison, Scope scope) {
     List<Object> left = Values.atomize(value(comparison.left(), scope));
     List<Object> right = Values.atomize(value(comparison.right(), scope));
+    if (peaks != null) {
+      peaks.noteGathered(left, false);
+      peaks.noteGathered(right, false);
+    }
     if (!comparison.general()) {
       if (left.isEmpty() || right.isEmpty()) {
         return List.of();

@@ -64,6 +64,15 @@ final class Cases {
 
   /** A tree of any form, with values from one of the palettes, and queries of any form. */
   static Cases ofTree(long seed, List<Palette> palettes) {
+    return ofTree(seed, palettes, "query");
+  }
+
+  /** The same, with FLWOR expressions and recursions that are built on one another. */
+  static Cases ofComposed(long seed) {
+    return ofTree(seed, List.of(Palette.INTEGER, Palette.BLANK, Palette.DIRTY), "composed");
+  }
+
+  private static Cases ofTree(long seed, List<Palette> palettes, String sort) {
     SplittableRandom random = new SplittableRandom(seed);
     int kind = random.nextInt(20);
     Notation notation = kind < 13 ? Notation.XML : kind < 19 ? Notation.JSON : Notation.JSONL;
@@ -75,7 +84,7 @@ final class Cases {
             notation.toString(), large ? random.nextInt(30, 90) : random.nextInt(2, 20), random);
     Grammar queries = queryGrammar(notation);
     return new Cases(notation, new Source(documents, document, text -> text, queries))
-        .ask(random, () -> queries.derive("query", random.nextInt(1, large ? 4 : 8), random));
+        .ask(random, () -> queries.derive(sort, random.nextInt(1, large ? 4 : 8), random));
   }
 
   /** Records like real ones, and mostly everyday questions. */
@@ -117,7 +126,8 @@ final class Cases {
   }
 
   private static Grammar queryGrammar(boolean attributes) {
-    return new Grammar(List.of("queries.grammar"), fields(attributes), Map.of());
+    return new Grammar(
+        List.of("queries.grammar", "composed.grammar"), fields(attributes), Map.of());
   }
 
   /** The bindings of queries.grammar. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spinecut.reference.differential.Cases.Palette;
 import io.spinecut.reference.differential.Trial.Verdict;
 import io.spinecut.reference.evaluator.Evaluator;
+import io.spinecut.reference.evaluator.Outcome.Failure;
+import io.spinecut.reference.evaluator.TreeNode;
 import io.spinecut.reference.evaluator.TreeReader;
 import io.spinecut.reference.grammar.Derivation;
 import io.spinecut.synthetic.Notation;
@@ -31,12 +33,32 @@ class EngineAgainstEvaluatorTest {
 
   @Test
   void treesAgree() {
-    check("trees", 3_000, seed -> Cases.ofTree(seed, List.of(Palette.values())));
+    check("trees", 3_000, 0.06, seed -> Cases.ofTree(seed, List.of(Palette.values())));
   }
 
   @Test
   void recordsAgree() {
-    check("records", 1_500, Cases::ofRecords);
+    check("records", 1_500, 0.06, Cases::ofRecords);
+  }
+
+  @Test
+  void composedQueriesAgree() {
+    // Composing at random often goes past what is accepted.
+    check("composed queries", 2_000, 0.16, Cases::ofComposed);
+  }
+
+  @Test
+  void aLimitExcusesOnlyACaseThatIsPastIt() {
+    String document = "<r>" + "<p>x</p>".repeat(4_097) + "<q>y</q></r>";
+    TreeNode tree = TreeReader.read(document.getBytes(UTF_8), Notation.XML);
+    var overflow = new Failure("TOO_MANY_ITEMS", "string-join takes at most 4096 values");
+
+    assertThat(new Limits("/r/string-join(p)", tree).explain(overflow)).isTrue();
+    assertThat(new Limits("/r/string-join(q)", tree).explain(overflow)).isFalse();
+    for (String code :
+        List.of("STRING_TOO_LONG", "TOO_MANY_DIGITS", "TOO_MANY_GROUPS", "MISLEADING_PATH")) {
+      assertThat(new Limits("/r/string-join(p)", tree).explain(new Failure(code, ""))).isFalse();
+    }
   }
 
   @Test
@@ -53,20 +75,21 @@ class EngineAgainstEvaluatorTest {
     var cuts = List.of(Cut.of(text, Notation.XML, 1 << 20));
     Trial trial = new Trial(TreeReader.read(text, Notation.XML), cuts, Cases.MAX_WORK);
     String atLimit = "string-length(string-join(/r/p, ','))";
-    assertThat(Evaluator.largestJoin(atLimit, trial.tree())).isEqualTo(4_000_000);
+    assertThat(Evaluator.measure(atLimit, trial.tree()).joined()).isEqualTo(4_000_000);
     assertThat(trial.judge(atLimit).name()).isEqualTo(Trial.ANSWERED);
     assertThat(trial.judge("string-length(string-join(/r/*))").name())
         .isEqualTo(Trial.REFUSED + "RESULT_TOO_LARGE");
   }
 
-  private static void check(String title, int usual, LongFunction<Cases> cases) {
+  private static void check(
+      String title, int usual, double mostRefused, LongFunction<Cases> cases) {
     Tally tally = new Tally();
     Seeds.forCases(usual, seed -> check(cases.apply(seed), seed, tally));
     tally.conclude("The engine against the evaluator, on " + title);
     if (tally.total("") < usual) {
       return; // A replay of a few seeds is too short for shares to mean anything.
     }
-    assertThat(tally.share(Trial.REFUSED)).as("the share refused").isLessThan(0.06);
+    assertThat(tally.share(Trial.REFUSED)).as("the share refused").isLessThan(mostRefused);
     assertThat(tally.share(Trial.ANSWERED)).as("the share answered").isGreaterThan(0.6);
   }
 

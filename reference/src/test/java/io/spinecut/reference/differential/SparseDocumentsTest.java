@@ -75,7 +75,8 @@ class SparseDocumentsTest {
           SplittableRandom random = new SplittableRandom(seed);
           Grammar grammar = Cases.queryGrammar(seed % 2 == 0 ? Notation.XML : Notation.JSON);
           for (int i = 0; i < Cases.QUERIES; i++) {
-            String query = grammar.derive("query", random.nextInt(2, 8), random).toString();
+            String sort = seed % 3 == 2 ? "composed" : "query";
+            String query = grammar.derive(sort, random.nextInt(2, 8), random).toString();
             DOCUMENTS.forEach(document -> note(query, document.judge(query), tally));
           }
         });

@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -41,21 +40,6 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   private static final String OTHER_ERROR = "both raise an error, but not the same";
   private static final String FOLD_ERROR =
       "a recursion meets NaN, and fails as docs/folds.md allows";
-
-  /**
-   * Errors of a query that goes past a stated limit or is refused for this document. The evaluator
-   * has neither.
-   */
-  private static final Set<String> LIMITS =
-      Set.of(
-          "STRING_TOO_LONG",
-          "TOO_MANY_DIGITS",
-          "TOO_MANY_ITEMS",
-          "TOO_MANY_GROUPS",
-          "MISLEADING_PATH");
-
-  /** The characters that the manual allows in the rows that are joined. */
-  private static final int MAX_JOINED = 4_000_000;
 
   private static final int MAX_SHOWN = 300;
   private static final Pattern POSITION = Pattern.compile("position ([0-9]+)");
@@ -128,7 +112,7 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
       return new Verdict(SLOW, "");
     }
     if (actual instanceof Failure failure) {
-      if (LIMITS.contains(failure.code()) || joinsTooMuch(query, failure, expected)) {
+      if (new Limits(query.text(), tree).explain(failure)) {
         return new Verdict(REFUSED + failure.code(), both);
       }
       if (isNanInAFold(failure, expected)) {
@@ -161,12 +145,6 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
       return first.subList(0, shared).equals(second.subList(0, shared));
     }
     return one.equals(other);
-  }
-
-  private boolean joinsTooMuch(Query query, Failure actual, Outcome expected) {
-    return actual.code().equals(TOO_LARGE)
-        && expected instanceof Rows
-        && Evaluator.largestJoin(query.text(), tree) > MAX_JOINED;
   }
 
   private static String firstDifference(List<List<Cell>> expected, List<List<Cell>> given) {
