@@ -1,5 +1,6 @@
 package io.spinecut.tree;
 
+import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -11,6 +12,11 @@ import jdk.incubator.vector.VectorSpecies;
 public final class Needle implements WordTest {
   private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
   private static final byte CASE_BIT = 0x20;
+
+  /**
+   * How many bytes may be compared in vain for each one passed, before the search changes its way.
+   */
+  private static final int MOST_WASTE = 64;
 
   private final byte[] word;
   private final byte[] part;
@@ -63,6 +69,7 @@ public final class Needle implements WordTest {
     int middle = last / 2;
     int starts = to - last;
     int at = from;
+    long wasted = 0;
     for (; at < starts && at + last + BYTES.length() <= bytes.length; at += BYTES.length()) {
       VectorMask<Byte> alike =
           Vectors.equal(bytes, at, ignored, part[0])
@@ -73,12 +80,41 @@ public final class Needle implements WordTest {
         if (start >= starts || occursAt(bytes, start)) {
           return start < starts ? start : -1;
         }
+        wasted += part.length;
+        if (wasted > MOST_WASTE * ((long) start - from + part.length)) {
+          return findInLinearTime(bytes, start, to);
+        }
       }
     }
     while (at < starts && !((bytes[at] | ignored) == part[0] && occursAt(bytes, at))) {
       at++;
     }
     return at < starts ? at : -1;
+  }
+
+  /** Knuth, Morris and Pratt's search, for a long part in a text that nearly has it everywhere. */
+  private int findInLinearTime(byte[] bytes, int from, int to) {
+    Heap.expect((long) Integer.BYTES * part.length);
+    int[] borders = new int[part.length];
+    for (int at = 1; at < part.length; at++) {
+      borders[at] = extend(borders, borders[at - 1], part[at]);
+    }
+    for (int at = from, matched = 0; at < to; at++) {
+      matched = extend(borders, matched, bytes[at]);
+      if (matched == part.length) {
+        return at + 1 - matched;
+      }
+    }
+    return -1;
+  }
+
+  /** How much of the part's start a text ends in, given so much before its last byte. */
+  private int extend(int[] borders, int before, byte last) {
+    int matched = before;
+    while (matched > 0 && part[matched] != (last | ignored)) {
+      matched = borders[matched - 1];
+    }
+    return part[matched] == (last | ignored) ? matched + 1 : 0;
   }
 
   private boolean occursAt(byte[] bytes, int start) {
