@@ -3,6 +3,7 @@ package io.spinecut.cluster.exchange;
 import io.grpc.Channel;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.state.MemberStates;
+import io.spinecut.cluster.exchange.proto.Done;
 import io.spinecut.cluster.exchange.proto.ExchangeGrpc;
 import io.spinecut.cluster.exchange.proto.Exchanges;
 import io.spinecut.cluster.exchange.proto.Peers;
@@ -11,6 +12,7 @@ import io.spinecut.cluster.storage.Chore;
 import io.spinecut.query.exchange.ExchangeExecutor;
 import io.spinecut.query.exchange.ExchangeSettings;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,6 +74,18 @@ public final class Exchanger implements AutoCloseable {
             .filter(it -> !avoided.contains(it.getId()) && !isSuspect.test(it.getId()))
             .toList();
     return sound.isEmpty() ? all : sound;
+  }
+
+  /** Those of some workers that answer a ping in time. */
+  Set<String> answering(Set<String> ids, Duration patience) {
+    Map<String, Future<Done>> pings = new HashMap<>();
+    for (Member worker : workers()) {
+      if (ids.contains(worker.getId()) && !isSuspect.test(worker.getId())) {
+        pings.put(worker.getId(), SentFetch.ping(channels.apply(worker.getAddress()), patience));
+      }
+    }
+    pings.values().removeIf(ping -> !SentFetch.succeeds(ping));
+    return pings.keySet();
   }
 
   void open(long exchange) {

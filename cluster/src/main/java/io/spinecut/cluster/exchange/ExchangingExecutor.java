@@ -6,6 +6,7 @@ import io.spinecut.cluster.scheduler.Locations;
 import io.spinecut.query.exchange.ExchangeExecutor;
 import io.spinecut.query.exchange.ExchangeSettings;
 import io.spinecut.query.model.Superstep;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,6 +59,11 @@ final class ExchangingExecutor implements ExchangeExecutor {
     Map<String, String> addresses =
         exchanger.workers().stream().collect(Collectors.toMap(Member::getId, Member::getAddress));
     return holder -> addresses.getOrDefault(holder, "");
+  }
+
+  @Override
+  public Set<String> answering(Set<String> holders, Duration patience) {
+    return exchanger.answering(holders, patience);
   }
 
   @Override

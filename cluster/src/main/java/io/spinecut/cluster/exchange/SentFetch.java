@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -81,16 +82,19 @@ final class SentFetch extends ClientCall.Listener<Portion> {
     if (result.isDone()) {
       return;
     }
-    if (IntStream.range(0, PINGS).anyMatch(_ -> answers())) {
+    if (IntStream.range(0, PINGS)
+        .anyMatch(_ -> succeeds(ping(channel, patience.dividedBy(PINGS))))) {
       AFTER_A_WHILE.execute(this::watch);
     } else {
-      result.completeExceptionally(LostInput.error("silent for " + patience.toMillis() + " ms"));
+      result.completeExceptionally(
+          LostInput.unreachable("silent for " + patience.toMillis() + " ms"));
     }
   }
 
-  private boolean answers() {
+  /** Waits for a ping. */
+  static boolean succeeds(Future<Done> ping) {
     try {
-      var _ = ping(channel, patience.dividedBy(PINGS)).get();
+      var _ = ping.get();
       return true;
     } catch (ExecutionException e) {
       return false;
@@ -118,6 +122,6 @@ final class SentFetch extends ClientCall.Listener<Portion> {
     }
     SpinecutException error = RpcErrors.fromStatus(status.asRuntimeException(trailers));
     result.completeExceptionally(
-        error.code().equals("NODE_UNREACHABLE") ? LostInput.error(error.toString()) : error);
+        error.code().equals("NODE_UNREACHABLE") ? LostInput.unreachable(error.toString()) : error);
   }
 }

@@ -6,6 +6,7 @@ import io.spinecut.query.exchange.DriverAsker;
 import io.spinecut.query.exchange.ExchangeExecutor;
 import io.spinecut.query.exchange.ExchangeSettings;
 import io.spinecut.query.exchange.Inquiries;
+import io.spinecut.query.exchange.Losses;
 import io.spinecut.query.exchange.LostInput;
 import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.exchange.Receipt;
@@ -84,7 +85,7 @@ final class Exchange implements AutoCloseable {
 
   private final Map<Integer, List<Spread>> answers = new HashMap<>();
   private final Map<Integer, Integer> partitionsBySource = new HashMap<>();
-  private final Set<String> lostHolders = new HashSet<>();
+  private final Losses losses = new Losses();
   private Duration patience = FIRST_PATIENCE;
   private boolean opened;
 
@@ -136,8 +137,8 @@ final class Exchange implements AutoCloseable {
     return requireNonNull(executor);
   }
 
-  Set<String> lostHolders() {
-    return Set.copyOf(lostHolders);
+  Set<String> avoidedWorkers() {
+    return losses.avoided();
   }
 
   int nextSuperstep() {
@@ -363,7 +364,7 @@ final class Exchange implements AutoCloseable {
     } catch (LostInput loss) {
       return Wire.encode(out -> {
         out.writeBoolean(true);
-        Wire.writeString(out, loss.holder());
+        loss.report().write(out);
       });
     }
   }
@@ -377,7 +378,7 @@ final class Exchange implements AutoCloseable {
     Set<Integer> left = new TreeSet<>(tasks);
     for (int attempt = 1; !left.isEmpty(); attempt++) {
       if (attempt > MAX_ATTEMPTS) {
-        throw LostInput.error("workers keep losing the query's groups: " + lostHolders);
+        throw LostInput.error("workers keep losing the query's groups: " + losses.avoided());
       }
       // Making one table's runs again may show that some of another's are lost.
       for (int tries = 0; tables.get().stream().anyMatch(Spread::hasLost); tries++) {
@@ -387,14 +388,14 @@ final class Exchange implements AutoCloseable {
         tables.get().forEach(Spread::restore);
       }
       List<Integer> sent = List.copyOf(left);
-      Set<String> lost = new HashSet<>();
+      Set<LostInput.Report> reports = new HashSet<>();
       send.accept(
           sent,
           (at, output) -> {
             DataInput in = Wire.reader(output);
             try {
               if (in.readBoolean()) {
-                lost.add(Wire.readString(in));
+                reports.add(LostInput.Report.read(in));
               } else {
                 left.remove(sent.get(at));
                 outputs.read(sent.get(at), in);
@@ -403,8 +404,9 @@ final class Exchange implements AutoCloseable {
               throw new UncheckedIOException("a task's output is malformed", e);
             }
           });
-      if (!lost.isEmpty()) {
-        lostHolders.addAll(lost);
+      if (!reports.isEmpty()) {
+        Set<String> lost =
+            losses.judge(reports, holders -> executor().answering(holders, patience.dividedBy(2)));
         all.forEach(spread -> lost.forEach(spread::lose));
         patience = patience().multipliedBy(2);
       }

@@ -82,7 +82,7 @@ final class Round implements Spread.Stage {
     List<Superstep.Task> tasks =
         wanted.stream().map(partition -> new Superstep.Task(partition, input(partition))).toList();
     Superstep superstep = new Superstep(number, shared(again), tasks);
-    exchange.executor().streamPartitions(exchange.lostHolders(), superstep, receiver);
+    exchange.executor().streamPartitions(exchange.avoidedWorkers(), superstep, receiver);
   }
 
   private byte[] shared(boolean again) {

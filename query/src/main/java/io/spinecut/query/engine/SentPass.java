@@ -88,7 +88,7 @@ final class SentPass implements Spread.Stage {
   private void send(int superstep, List<Integer> wanted, boolean again, Receiver receiver) {
     Superstep some =
         new Superstep(superstep, shared(again), wanted.stream().map(tasks::get).toList());
-    exchange.executor().streamAvoiding(exchange.lostHolders(), some, again, receiver);
+    exchange.executor().streamAvoiding(exchange.avoidedWorkers(), some, again, receiver);
   }
 
   private byte[] shared(boolean again) {

@@ -2,6 +2,7 @@ package io.spinecut.query.exchange;
 
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
+import java.time.Duration;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
@@ -18,6 +19,11 @@ public interface ExchangeExecutor extends SuperstepExecutor.Streaming {
   /** What {@link Site.Peers} needs to reach each holder now. */
   default UnaryOperator<String> addresses() {
     return UnaryOperator.identity();
+  }
+
+  /** Those of some holders that answer this process within so long. */
+  default Set<String> answering(Set<String> holders, Duration patience) {
+    return Set.of();
   }
 
   /**

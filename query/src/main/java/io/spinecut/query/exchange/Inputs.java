@@ -44,7 +44,7 @@ public final class Inputs {
   private final int window;
 
   /** So that the superstep's other tasks here don't wait for a silent holder in their turn. */
-  private volatile @Nullable String lost;
+  private volatile LostInput.@Nullable Report lost;
 
   /** Reads what {@link Spread#writeHolders} wrote. */
   public Inputs(Ticket ticket, Site site, DataInput in) throws IOException {
@@ -61,8 +61,8 @@ public final class Inputs {
 
   /** Adds a partition's groups from every holder to a table, or throws {@link LostInput}. */
   public void addTo(GroupTable table, Buckets buckets, BooleanSupplier cancelled) {
-    if (lost instanceof String holder) {
-      throw new LostInput(holder);
+    if (lost instanceof LostInput.Report report) {
+      throw new LostInput(report);
     }
     List<Holder> others = new ArrayList<>(holders);
     others.removeIf(holder -> holder.name.equals(site.name()));
@@ -134,8 +134,9 @@ public final class Inputs {
       if (!cause.code().equals(LostInput.CODE)) {
         throw cause;
       }
-      lost = holder.name;
-      throw new LostInput(holder.name);
+      var report = new LostInput.Report(holder.name, site.name(), !LostInput.isUnreachable(cause));
+      lost = report;
+      throw new LostInput(report);
     }
   }
 }

@@ -10,8 +10,8 @@ public record Site(String name, RunStore runs, Peers peers) {
   @FunctionalInterface
   public interface Peers {
     /**
-     * What {@link RunStore#serve} gives on a holder. It fails with {@link LostInput#CODE} if that
-     * is out of reach, or shows no sign of life for so long. Cancelling it ends the call.
+     * What {@link RunStore#serve} gives on a holder. It fails with {@link LostInput#unreachable} if
+     * that is out of reach, or shows no sign of life for so long. Cancelling it ends the call.
      */
     CompletableFuture<byte[]> fetch(String address, byte[] request, Duration patience);
   }
