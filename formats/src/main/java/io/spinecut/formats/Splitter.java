@@ -20,6 +20,7 @@ import java.io.PushbackInputStream;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.input.TeeInputStream;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,13 @@ public final class Splitter {
    */
   public static Splitter open(
       InputStream source, Format format, byte @Nullable [] dtd, int sliceBytes) throws IOException {
+    return open(source, format, dtd, sliceBytes, _ -> {});
+  }
+
+  /** The same. {@code heap} hears what the prolog takes in all before it is used, and may throw. */
+  public static Splitter open(
+      InputStream source, Format format, byte @Nullable [] dtd, int sliceBytes, LongConsumer heap)
+      throws IOException {
     var peeked = new PushbackInputStream(source, XmlHeader.DECLARATION_BYTES);
     byte[] head = peeked.readNBytes(XmlHeader.DECLARATION_BYTES);
     peeked.unread(head);
@@ -96,8 +104,9 @@ public final class Splitter {
     var window = new Window(peeked, charset, Boundary.START);
     XmlHeader header = format == Format.XML ? null : XmlHeader.NONE;
     for (int wanted = FIRST_READ_BYTES; header == null; wanted *= 4) {
+      heap.accept(2L * wanted);
       window.fill(wanted);
-      header = XmlHeader.read(window.bytes, window.limit, !window.ended, charset, dtd);
+      header = XmlHeader.read(window.bytes, window.limit, !window.ended, charset, dtd, heap);
     }
     return new Splitter(window, new Prolog(format, charset, header), Boundary.START, sliceBytes);
   }

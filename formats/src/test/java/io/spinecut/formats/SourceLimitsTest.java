@@ -6,13 +6,17 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.tree.error.SpinecutException;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
@@ -83,6 +87,26 @@ class SourceLimitsTest {
             8 * MIB,
             EXPANSION,
             n -> doctype("<!ENTITY e '" + "x".repeat(n) + "'>", "&e;")),
+        new Limit(
+            "parameter entities",
+            XML,
+            16,
+            EXPANSION,
+            n -> doctype("<!ENTITY % p '" + " ".repeat(MIB) + "'>" + "%p;".repeat(n), "")),
+        new Limit(
+            "declared attributes",
+            XML,
+            10_000,
+            TOO_LONG,
+            n -> doctype("<!ATTLIST a" + each(n, " b%d CDATA #IMPLIED") + ">", "")),
+        new Limit(
+            "declarations' bytes",
+            XML,
+            24 * MIB / (16 * KIB + 15),
+            TOO_LONG,
+            n ->
+                doctype(
+                    "<!ATTLIST " + "a".repeat(16 * KIB) + each(n, " b%04d ID #IMPLIED") + ">", "")),
         new Limit("nesting", XML, 64, EXPANSION, SourceLimitsTest::nestedEntities));
   }
 
@@ -130,6 +154,42 @@ class SourceLimitsTest {
     assertThat(Arrays.mismatch(exported, source.getBytes(UTF_8))).isEqualTo(-1);
   }
 
+  /** The parser reports neither kind of reference. */
+  @Test
+  void parameterEntitiesCountInsideDeclarationsAndOtherEntities() {
+    String spaces = "<!ENTITY % p '" + " ".repeat(MIB) + "'>";
+    for (String uses :
+        List.of(
+            "<!ELEMENT r " + "%p;".repeat(17) + "ANY>",
+            "<!ENTITY % q '" + "&#37;p;".repeat(5) + "'><!ELEMENT r %q;%q;%q;%q; ANY>")) {
+      IngestOptions options = Outcome.whole(XML).withDtd((spaces + uses).getBytes(UTF_8));
+      assertThat(outcome("<r/>", options)).isEqualTo(EXPANSION);
+    }
+  }
+
+  @Test
+  void aSmallDtdThatExpandsAsksForItsMemoryFirst() {
+    String source =
+        doctype(
+            "<!ENTITY a '%s'><!ENTITY b '%s'><!ATTLIST r c CDATA '%s'>"
+                .formatted("x".repeat(KIB), "&a;".repeat(100), "&b;".repeat(100)),
+            "");
+    var in = new ByteArrayInputStream(source.getBytes(UTF_8));
+    LongConsumer heap =
+        bytes -> {
+          if (bytes > 8 * MIB) {
+            throw SpinecutException.invalid(TOO_LONG, "no memory");
+          }
+        };
+    assertThatThrownBy(() -> Splitter.open(in, XML, null, MIB, heap)).hasMessage("no memory");
+  }
+
+  @Test
+  void theEndOfAChainThatIsTooDeepMayStillBeUsed() {
+    assertThat(outcome(nestedEntities(100).replace("<r>&e1;", "<r>&e37;"), Outcome.whole(XML)))
+        .isEqualTo(READ);
+  }
+
   @Test
   void aDtdFile() {
     IntFunction<IngestOptions> withDtd =
@@ -168,8 +228,8 @@ class SourceLimitsTest {
           ByteBuffer.wrap(source).order(LITTLE_ENDIAN).putInt(20, (int) checksum.getValue());
           return Outcome.of(source, Outcome.whole(XML));
         };
-    assertThat(withDictionary.apply(29)).isEqualTo("(a)");
-    assertThat(withDictionary.apply(30)).startsWith("!TOO_LONG").contains("memory");
+    assertThat(withDictionary.apply(30)).isEqualTo("(a)");
+    assertThat(withDictionary.apply(31)).startsWith("!TOO_LONG").contains("memory");
   }
 
   private static String outcome(String source, IngestOptions options) {

@@ -52,7 +52,7 @@ public final class UploadRoutes {
     long length = Math.max(0, context.req().getContentLengthLong());
     Uploads.Request request = request(context, caller, context.pathParam("name"), length);
     InputStream body = source(context);
-    replySaved(context, uploads.put(request, dtd(context, body), body));
+    replySaved(context, withDtd(context, body, dtd -> uploads.put(request, dtd, body)));
   }
 
   private void begin(Context context, Caller caller) {
@@ -77,10 +77,12 @@ public final class UploadRoutes {
       throw SpinecutException.invalid("BAD_REQUEST", "'stop' must be greater than 'offset'");
     }
     InputStream body = source(context);
-    Json.reply(
-        context,
-        200,
-        json(uploads.send(caller.user(), id(context), offset, stop, dtd(context, body), body)));
+    UploadStatus status =
+        withDtd(
+            context,
+            body,
+            dtd -> uploads.send(caller.user(), id(context), offset, stop, dtd, body));
+    Json.reply(context, 200, json(status));
   }
 
   private InputStream source(Context context) throws IOException {
@@ -130,17 +132,26 @@ public final class UploadRoutes {
     return OptionalLong.of(Long.parseLong(version.group(1)));
   }
 
+  private interface DtdUser<T> {
+    T use(byte @Nullable [] dtd) throws IOException;
+  }
+
   /** An external DTD comes first in the body. */
-  private static byte @Nullable [] dtd(Context context, InputStream body) throws IOException {
+  private <T> T withDtd(Context context, InputStream body, DtdUser<T> user) throws IOException {
     OptionalLong length = Requests.number(context, "dtdBytes", Limits.MARKUP_BYTES);
     if (length.isEmpty()) {
-      return null;
+      return user.use(null);
     }
-    byte[] dtd = body.readNBytes((int) length.getAsLong());
-    if (dtd.length < length.getAsLong()) {
-      throw SpinecutException.invalid("BAD_REQUEST", "the body is shorter than 'dtdBytes'");
+    Runnable release = uploads.admitDtd(length.getAsLong());
+    try {
+      byte[] dtd = new byte[(int) length.getAsLong()];
+      if (body.readNBytes(dtd, 0, dtd.length) < dtd.length) {
+        throw SpinecutException.invalid("BAD_REQUEST", "the body is shorter than 'dtdBytes'");
+      }
+      return user.use(dtd);
+    } finally {
+      release.run();
     }
-    return dtd;
   }
 
   private static Routes.Handler draining(Routes.Handler handler) {

@@ -19,8 +19,10 @@ import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.proto.Block;
+import io.spinecut.formats.Prolog;
 import io.spinecut.formats.source.Bytes;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.Heap;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,8 +33,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /**
- * Serves an {@link IngestWorker} over gRPC. A call waits until its memory is free, and reads no
- * payload meanwhile, so the wait reaches the uploader through flow control.
+ * Serves an {@link IngestWorker} over gRPC. A call waits until its memory is free. A slice is sent
+ * only then, since the network would buffer megabytes of each that waits.
  */
 public final class IngestEndpoint implements BindableService {
   private static final int UNIT_BYTES = 256 << 10;
@@ -53,6 +55,11 @@ public final class IngestEndpoint implements BindableService {
     this.memory = new Semaphore(totalUnits, true);
   }
 
+  /** What a slice takes while it is on a worker. */
+  static long heapBytes(TokenizeRequest request) {
+    return request.getPayloadBytes() + Prolog.heapBytes(request.getProlog().size());
+  }
+
   private int reserve(long bytes) {
     int units = (int) Math.min(totalUnits, Math.ceilDiv(bytes + WORKING_BYTES, UNIT_BYTES));
     memory.acquireUninterruptibly(units);
@@ -62,10 +69,14 @@ public final class IngestEndpoint implements BindableService {
   @Override
   public ServerServiceDefinition bindService() {
     var tokenize = IngestGrpc.getTokenizeMethod();
+    var inTurn = IngestGrpc.getTokenizeInTurnMethod();
     return ServerServiceDefinition.builder(IngestGrpc.SERVICE_NAME)
         .addMethod(
             tokenize.toBuilder(BulkMessages.UNPARSED, tokenize.getResponseMarshaller()).build(),
             ServerCalls.asyncClientStreamingCall(IncomingSlice::new))
+        .addMethod(
+            inTurn.toBuilder(BulkMessages.UNPARSED, inTurn.getResponseMarshaller()).build(),
+            ServerCalls.asyncBidiStreamingCall(IncomingSlice::new))
         .addMethod(
             IngestGrpc.getExtractMethod(), ServerCalls.asyncServerStreamingCall(this::extract))
         .addMethod(IngestGrpc.getSealMethod(), ServerCalls.asyncUnaryCall(this::seal))
@@ -73,13 +84,15 @@ public final class IngestEndpoint implements BindableService {
         .build();
   }
 
-  /** Takes {@link SliceMessage}s, of which it parses only the first. */
+  /** Takes {@link SliceMessage}s, and parses them up to the request. */
   private final class IncomingSlice implements StreamObserver<InputStream> {
     private final StreamObserver<Product> reply;
     private TokenizeRequest request = TokenizeRequest.getDefaultInstance();
     private byte[] buffer = {};
     private int received;
     private int units;
+    private boolean hasRequest;
+    private boolean failed;
 
     IncomingSlice(StreamObserver<Product> reply) {
       this.reply = reply;
@@ -89,22 +102,41 @@ public final class IngestEndpoint implements BindableService {
 
     @Override
     public void onNext(InputStream message) {
-      if (units > 0) {
+      if (failed) {
+        return;
+      }
+      if (hasRequest) {
         received += BulkMessages.copy(message, buffer, received);
         return;
       }
       try {
-        request = SliceMessage.parseFrom(message).getRequest();
+        begin(SliceMessage.parseFrom(message));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
+      } catch (OutOfMemoryError e) {
+        failed = true;
+        release();
+        reply.onError(RpcErrors.toStatus(Heap.full()));
       }
-      int length = request.getPayloadBytes() + Bytes.PADDING;
-      units = reserve(length);
-      buffer = Buffers.SHARED.take(length);
+    }
+
+    private void begin(SliceMessage message) {
+      if (!message.hasRequest()) {
+        units = reserve(message.getClaimedBytes());
+        reply.onNext(Product.getDefaultInstance());
+        return;
+      }
+      request = message.getRequest();
+      hasRequest = true;
+      units = units > 0 ? units : reserve(heapBytes(request));
+      buffer = Buffers.SHARED.take(request.getPayloadBytes() + Bytes.PADDING);
     }
 
     @Override
     public void onCompleted() {
+      if (failed) {
+        return;
+      }
       try {
         Replies.unary(
             reply,

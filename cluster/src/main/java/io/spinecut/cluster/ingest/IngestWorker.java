@@ -22,6 +22,7 @@ import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.format.NodeDigest;
+import io.spinecut.tree.memory.Heap;
 import io.spinecut.tree.spine.ChunkPlan;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.spine.Run;
@@ -79,14 +80,18 @@ public final class IngestWorker {
    * @param read told once the buffer is of no more use, which is before the draft is synced
    */
   public Product tokenize(TokenizeRequest request, byte[] buffer, Runnable read) {
-    Prolog prolog = Prolog.fromBytes(request.getProlog().toByteArray());
     SourceSlice slice =
         SourceSlice.of(request.getContext().toByteArray(), buffer, request.getPayloadBytes());
     return produce(
         content ->
             store.write(request.getTarget(), FileName.Kind.DRAFT, slice.from().offset(), content),
-        out -> prolog.tokenize(slice, out, tiles).toBytes(),
+        out -> Heap.within(() -> prolog(request)).tokenize(slice, out, tiles).toBytes(),
         read);
+  }
+
+  private static Prolog prolog(TokenizeRequest request) {
+    Heap.expect(Prolog.heapBytes(request.getProlog().size()) / 2);
+    return Prolog.fromBytes(request.getProlog().toByteArray());
   }
 
   public void extract(ExtractRequest request, OutputStream out) {

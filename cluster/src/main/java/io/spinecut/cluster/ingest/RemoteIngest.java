@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.BlockingClientCall;
@@ -57,12 +58,15 @@ public final class RemoteIngest implements IngestService {
 
   @Override
   public Product tokenize(TokenizeRequest request, List<ByteBuffer> payload) {
-    BlockingClientCall<SliceMessage, Product> call =
+    var stub =
         IngestGrpc.newBlockingV2Stub(channel)
             .withDeadlineAfter(timeout.multipliedBy(PATIENCE))
-            .withOnReadyThreshold(WRITE_AHEAD_BYTES)
-            .tokenize();
+            .withOnReadyThreshold(WRITE_AHEAD_BYTES);
+    BlockingClientCall<SliceMessage, Product> call = stub.tokenizeInTurn();
     try {
+      if (!awaitTurn(call, request)) {
+        call = stub.tokenize();
+      }
       call.write(SliceMessage.newBuilder().setRequest(request).build());
       for (ByteBuffer page : payload) {
         giveWay.run();
@@ -78,6 +82,23 @@ public final class RemoteIngest implements IngestService {
     } catch (InterruptedException e) {
       call.cancel("interrupted", e);
       throw Concurrency.interrupted();
+    }
+  }
+
+  /** Returns false if the worker gives no turns, as during a rolling upgrade. */
+  private static boolean awaitTurn(
+      BlockingClientCall<SliceMessage, Product> call, TokenizeRequest request)
+      throws StatusException, InterruptedException {
+    try {
+      long bytes = IngestEndpoint.heapBytes(request);
+      call.write(SliceMessage.newBuilder().setClaimedBytes(bytes).build());
+      call.read();
+      return true;
+    } catch (StatusException e) {
+      if (e.getStatus().getCode() != Status.Code.UNIMPLEMENTED) {
+        throw e;
+      }
+      return false;
     }
   }
 

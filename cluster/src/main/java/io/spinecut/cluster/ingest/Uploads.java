@@ -16,6 +16,8 @@ import io.spinecut.formats.Prolog;
 import io.spinecut.formats.Splitter;
 import io.spinecut.formats.source.Boundary;
 import io.spinecut.formats.source.Compression;
+import io.spinecut.formats.source.Limits;
+import io.spinecut.formats.xml.XmlHeader;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
 import io.spinecut.tree.spine.Manifest;
@@ -66,6 +68,9 @@ public final class Uploads {
   private final Manifests manifests;
   private final RandomGenerator random;
   private final DecoderMemory decoders = DecoderMemory.forThisProcess();
+  private final DtdMemory prologs = new DtdMemory(Runtime.getRuntime().maxMemory() / 4);
+  private final DtdMemory dtdFiles =
+      new DtdMemory(Math.max(Limits.MARKUP_BYTES, Runtime.getRuntime().maxMemory() / 16));
 
   /** The uploads and exports of this coordinator together hold about {@code memoryBytes}. */
   public Uploads(
@@ -89,6 +94,13 @@ public final class Uploads {
 
   public Conversions conversions(String node) {
     return new Conversions(node, services, manifests);
+  }
+
+  /** Sets aside the memory for a DTD that is about to be received, until the result is run. */
+  public Runnable admitDtd(long bytes) {
+    DtdMemory.Share share = dtdFiles.share();
+    share.grow(bytes);
+    return share::close;
   }
 
   /**
@@ -190,8 +202,9 @@ public final class Uploads {
   private SavedWork receiveWhole(
       OpenUpload upload, int series, byte @Nullable [] dtd, RangeInput input) throws IOException {
     Receiver receiver = new Receiver(services, upload);
-    try (var _ = admit(receiver)) {
-      Splitter splitter = Splitter.open(input, upload.format(), dtd, receiver.sizes().most());
+    try (var _ = admit(receiver);
+        var heap = prologs.share()) {
+      Splitter splitter = open(upload, input, dtd, receiver.sizes().most(), heap);
       Checkpointer checkpointer = checkpointer(upload, series, splitter).startingSeries();
       try {
         receiver.receive(splitter, input, checkpointer);
@@ -329,12 +342,13 @@ public final class Uploads {
       throws IOException {
     SavedWork work = requireOpen(upload, checkpoints.load(upload));
     Receiver receiver = new Receiver(services, upload);
-    try (var _ = admit(receiver)) {
+    try (var _ = admit(receiver);
+        var heap = prologs.share()) {
       int most = receiver.sizes().most();
       Splitter splitter =
           input.check().start() == 0
-              ? start(upload, input, dtd, most)
-              : resume(work, prolog(upload, work), input, stop, most);
+              ? start(upload, input, dtd, most, heap)
+              : resume(work, prolog(upload, work, heap), input, stop, most);
       if (splitter != null) {
         splitter.stopNear(stop);
         splitter.stopAt(work.firstStartFrom(stop));
@@ -350,9 +364,20 @@ public final class Uploads {
 
   /** A body too short to be saved may leave out the DTD, to learn whether it is compressed. */
   private static Splitter start(
-      OpenUpload upload, RangeInput input, byte @Nullable [] dtd, int most) throws IOException {
-    Splitter splitter = Splitter.open(uncompressed(input), upload.format(), dtd, most);
+      OpenUpload upload, RangeInput input, byte @Nullable [] dtd, int most, DtdMemory.Share heap)
+      throws IOException {
+    Splitter splitter = open(upload, uncompressed(input), dtd, most, heap);
     requireDtd(upload, dtd);
+    return splitter;
+  }
+
+  private static Splitter open(
+      OpenUpload upload, InputStream input, byte @Nullable [] dtd, int most, DtdMemory.Share heap)
+      throws IOException {
+    Splitter splitter = Splitter.open(input, upload.format(), dtd, most, heap::grow);
+    // The splitter's window still has the prolog as it was written.
+    XmlHeader header = splitter.prolog().header();
+    heap.resize(2L * header.end() + Prolog.heapBytes(header.dtd().length()));
     return splitter;
   }
 
@@ -362,12 +387,12 @@ public final class Uploads {
     }
   }
 
-  private Prolog prolog(OpenUpload upload, SavedWork work) {
+  private Prolog prolog(OpenUpload upload, SavedWork work, DtdMemory.Share heap) {
     SavedProlog saved =
         work.prolog()
             .orElseThrow(
                 () -> work.lacking("START_NOT_SAVED", "send a range at offset 0 before any other"));
-    return checkpoints.prolog(upload, saved, _ -> {});
+    return checkpoints.prolog(upload, saved, heap::grow);
   }
 
   private static InputStream uncompressed(InputStream input) throws IOException {

@@ -24,7 +24,8 @@ public final class Compression {
   /** How many bytes {@link #isCompressed} wants to see. */
   public static final int SIGNATURE_BYTES = 8;
 
-  private static final int XZ_MEMORY_KIB = 128 << 10;
+  /** A dictionary of 128 MiB, and the rest of its decoder. */
+  private static final int XZ_MEMORY_KIB = 129 << 10;
 
   private static final int ZSTD_HEADER_BYTES = 18;
   private static final int ZSTD_USUAL_WINDOW_LOG = 27;

@@ -25,5 +25,14 @@ public final class Limits {
   /** The most that a DTD's default attributes add to one element. */
   public static final int DEFAULT_ATTRIBUTE_BYTES = 4 << 10;
 
+  /** The most characters that all references to parameter entities expand to. */
+  public static final int PARAMETER_EXPANSION_CHARS = 16 << 20;
+
+  /** The JDK's parser takes time by the square of one element's declared attributes. */
+  public static final int DECLARED_ATTRIBUTES = 10_000;
+
+  /** The most that a DTD's entities and attributes take as they are sent with each slice. */
+  public static final int DECLARED_BYTES = 24 << 20;
+
   private Limits() {}
 }

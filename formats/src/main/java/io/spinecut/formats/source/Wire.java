@@ -25,7 +25,7 @@ public final class Wire {
 
   /** Reads a message's fields. */
   public interface Reader<T> {
-    T read(DataInput in) throws IOException;
+    T read(DataInputStream in) throws IOException;
   }
 
   private Wire() {}

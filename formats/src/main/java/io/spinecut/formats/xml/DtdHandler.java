@@ -2,6 +2,7 @@ package io.spinecut.formats.xml;
 
 import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Malformed;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.Locale;
@@ -31,11 +32,31 @@ abstract class DtdHandler extends DefaultHandler2 {
   private static final Map<String, Integer> PARSER_LIMITS =
       Map.of(
           "jdk.xml.entityExpansionLimit", 100_000,
-          "jdk.xml.totalEntitySizeLimit", Limits.MARKUP_BYTES,
           "jdk.xml.maxGeneralEntitySizeLimit", Limits.MARKUP_BYTES,
           "jdk.xml.maxParameterEntitySizeLimit", Limits.MARKUP_BYTES,
           "jdk.xml.elementAttributeLimit", 0,
           "jdk.xml.maxXMLNameLimit", Limits.NAME_BYTES);
+
+  /** How the JDK's messages begin, for too many references and for too much text in entities. */
+  private static final String TOO_MANY_REFERENCES = "JAXP00010001";
+
+  private static final String TOO_MUCH_TEXT = "JAXP00010004";
+
+  /** The refusal of declarations that may be well-formed, but are past a limit. */
+  static final class PastLimit extends SAXParseException {
+    private static final long serialVersionUID = 1;
+
+    final String code;
+
+    /** Whether a larger allowance for the text of entities would get further. */
+    final boolean wantsAllowance;
+
+    PastLimit(String code, SAXParseException at, boolean wantsAllowance) {
+      super(at.getMessage(), null, at.getSystemId(), at.getLineNumber(), at.getColumnNumber());
+      this.code = code;
+      this.wantsAllowance = wantsAllowance;
+    }
+  }
 
   private final String supplied;
   private @Nullable Locator locator;
@@ -45,8 +66,12 @@ abstract class DtdHandler extends DefaultHandler2 {
     this.supplied = supplied;
   }
 
-  /** Parses a prolog that ends with its DOCTYPE and has no XML declaration. */
-  final void parse(String prolog) throws SAXParseException {
+  /**
+   * Parses a prolog that ends with its DOCTYPE and has no XML declaration.
+   *
+   * @param allowance the most characters in entities, and in what they add to defaults
+   */
+  final void parse(String prolog, int allowance) throws SAXParseException {
     try {
       XMLReader reader = SAXParserFactory.newDefaultInstance().newSAXParser().getXMLReader();
       reader.setProperty(XMLConstants.ACCESS_EXTERNAL_DTD, "");
@@ -55,13 +80,20 @@ abstract class DtdHandler extends DefaultHandler2 {
       for (Map.Entry<String, Integer> limit : PARSER_LIMITS.entrySet()) {
         reader.setProperty(limit.getKey(), limit.getValue().toString());
       }
+      reader.setProperty("jdk.xml.totalEntitySizeLimit", Integer.toString(allowance));
       reader.setContentHandler(this);
       reader.setDTDHandler(this);
       reader.setErrorHandler(this);
       reader.setEntityResolver(this);
       reader.parse(source(prolog + "<x/>", XmlHeader.SYSTEM_ID));
     } catch (SAXParseException e) {
-      throw e;
+      String message = String.valueOf(e.getMessage());
+      boolean tooMuch = message.startsWith(TOO_MUCH_TEXT);
+      throw tooMuch || message.startsWith(TOO_MANY_REFERENCES)
+          ? new PastLimit("ENTITY_EXPANSION", e, tooMuch)
+          : e;
+    } catch (SpinecutException noMemory) {
+      throw noMemory;
     } catch (ParserConfigurationException e) {
       throw new IllegalStateException(e);
     } catch (SAXException | IOException | RuntimeException | StackOverflowError e) {
@@ -76,6 +108,10 @@ abstract class DtdHandler extends DefaultHandler2 {
   /** An error at the place that the parser has reached. */
   final SAXParseException refusal(String cause) {
     return new SAXParseException(cause, locator);
+  }
+
+  final PastLimit pastLimit(String code, String cause) {
+    return new PastLimit(code, refusal(cause), false);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.spinecut.formats.xml;
 
+import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Malformed;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -32,7 +33,7 @@ final class LostReferences extends DtdHandler {
   /** The arguments are those of a DTD that has been parsed without an error. */
   static void refuseAny(String prolog, String supplied) throws SAXParseException {
     if (AMPERSAND.matcher(prolog).find() || AMPERSAND.matcher(supplied).find()) {
-      new LostReferences(marked(supplied)).parse(marked(prolog));
+      new LostReferences(marked(supplied)).parse(marked(prolog), Limits.MARKUP_BYTES);
     }
   }
 

@@ -12,6 +12,7 @@ import io.spinecut.formats.source.Utf8;
 import io.spinecut.tree.bits.Characters;
 import io.spinecut.tree.error.SpinecutException;
 import java.nio.charset.Charset;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
 
   /** The XML declaration lies within this many bytes. */
   public static final int DECLARATION_BYTES = 1024;
+
+  /** What bytes take while they are turned into text. */
+  private static final int HEAP_PER_BYTE = 8;
 
   static final String SYSTEM_ID = "spinecut:document";
 
@@ -51,11 +55,17 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
    * Reads the header from the first bytes of a source, which are followed by zero padding.
    *
    * @param more whether more bytes can be had
+   * @param heap hears how much of the heap a DTD takes in all, before it is used, and may throw
    * @return null if more bytes are needed
    * @throws SpinecutException if the declaration or a DTD is malformed
    */
   public static @Nullable XmlHeader read(
-      byte[] bytes, int length, boolean more, Charset charset, byte @Nullable [] externalDtd) {
+      byte[] bytes,
+      int length,
+      boolean more,
+      Charset charset,
+      byte @Nullable [] externalDtd,
+      LongConsumer heap) {
     var locator = new Locator(bytes, 0, length, Boundary.START, charset);
     int limit = Math.min(length, Limits.MARKUP_BYTES);
     boolean canWait = more && length < Limits.MARKUP_BYTES;
@@ -65,7 +75,8 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
       return null;
     }
     if (start >= limit || !Bytes.startsWith(bytes, start, "<!DOCTYPE")) {
-      return new XmlHeader(declarationEnd, -1, declarationEnd, merge(Dtd.NONE, "", externalDtd));
+      return new XmlHeader(
+          declarationEnd, -1, declarationEnd, merge(Dtd.NONE, "", externalDtd, heap));
     }
     int open = findOutsideLiterals(bytes, start, limit, '[', '>');
     int close = bytes[open] == '[' ? findOutsideLiterals(bytes, open, limit, ']', ']') : open;
@@ -82,9 +93,9 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
       requireUtf8(bytes, declarationEnd, limit, locator);
       throw locator.error(start, "MALFORMED_DTD", "the DOCTYPE doesn't end").toException();
     }
-    Dtd internal = readInternal(bytes, declarationEnd, end, locator);
+    Dtd internal = readInternal(bytes, declarationEnd, end, locator, heap);
     String subset = close > open ? new String(bytes, open + 1, close - open - 1, UTF_8) : "";
-    return new XmlHeader(declarationEnd, start, end, merge(internal, subset, externalDtd));
+    return new XmlHeader(declarationEnd, start, end, merge(internal, subset, externalDtd, heap));
   }
 
   private static int declarationEnd(byte[] bytes, int limit, Locator locator) {
@@ -146,11 +157,13 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
     }
   }
 
-  private static Dtd readInternal(byte[] bytes, int from, int to, Locator locator) {
+  private static Dtd readInternal(
+      byte[] bytes, int from, int to, Locator locator, LongConsumer heap) {
     requireUtf8(bytes, from, to, locator);
+    heap.accept((long) HEAP_PER_BYTE * (to - from));
     String prolog = new String(bytes, from, to - from, UTF_8);
     try {
-      return DtdReader.read(prolog);
+      return DtdReader.read(prolog, heap);
     } catch (SAXParseException e) {
       // Inside a parameter entity the parser counts lines of that entity, which are no use here.
       int index = SYSTEM_ID.equals(e.getSystemId()) ? indexOf(prolog, e) : prolog.length() - 1;
@@ -169,15 +182,17 @@ public record XmlHeader(int declarationEnd, int doctypeStart, int end, Dtd dtd) 
     return Math.clamp(lineStart + error.getColumnNumber() - 1L, 0, text.length() - 1);
   }
 
-  private static Dtd merge(Dtd internal, String subset, byte @Nullable [] externalDtd) {
+  private static Dtd merge(
+      Dtd internal, String subset, byte @Nullable [] externalDtd, LongConsumer heap) {
     if (externalDtd == null) {
       return internal;
     }
     if (externalDtd.length > Limits.MARKUP_BYTES) {
       throw SpinecutException.invalid("TOO_LONG", "The DTD file is larger than 16 MiB");
     }
+    heap.accept((long) HEAP_PER_BYTE * externalDtd.length);
     try {
-      return DtdReader.read(subset, DtdFile.text(externalDtd));
+      return DtdReader.read(subset, DtdFile.text(externalDtd), heap);
     } catch (SAXParseException e) {
       throw SpinecutException.invalid(
           DtdReader.codeOf(e), "Line " + e.getLineNumber() + " of the DTD file: " + e.getMessage());

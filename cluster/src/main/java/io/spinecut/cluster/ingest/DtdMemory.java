@@ -1,0 +1,64 @@
+package io.spinecut.cluster.ingest;
+
+import io.spinecut.tree.error.SpinecutException;
+
+/**
+ * The heap in which a coordinator's uploads read and hold their DTDs. Reading one can take forty
+ * times its size. An upload that is alone may take twice what several share.
+ */
+final class DtdMemory {
+  /** An upload's own buffers cover this much, so a usual DTD never waits for a large one. */
+  private static final long FREE_BYTES = 1 << 20;
+
+  private final long sharedBytes;
+  private long used;
+
+  DtdMemory(long sharedBytes) {
+    this.sharedBytes = sharedBytes;
+  }
+
+  /** What one upload holds, until it is closed. */
+  final class Share implements SliceMemory.Held {
+    private long held;
+
+    /** Holds at least this much, or throws. */
+    void grow(long bytes) {
+      if (bytes > held) {
+        resize(bytes);
+      }
+    }
+
+    /** Holds this much, or throws. */
+    void resize(long bytes) {
+      long wanted = bytes > FREE_BYTES ? bytes : 0;
+      if (wanted > 2 * sharedBytes) {
+        throw SpinecutException.invalid(
+            "TOO_LONG",
+            "the DTD takes over "
+                + (2 * sharedBytes >> 20)
+                + " MiB of memory, which is more than this coordinator can spare; leave out the"
+                + " declarations that the document doesn't use, or give coordinators more heap");
+      }
+      synchronized (DtdMemory.this) {
+        long others = used - held;
+        if (wanted > held && others > 0 && others + wanted > sharedBytes) {
+          throw new SpinecutException(
+              SpinecutException.Kind.OVERLOADED,
+              "TOO_MANY_TRANSFERS",
+              "this coordinator has no memory for another large DTD");
+        }
+        used = others + wanted;
+        held = wanted;
+      }
+    }
+
+    @Override
+    public void close() {
+      resize(0);
+    }
+  }
+
+  Share share() {
+    return new Share();
+  }
+}

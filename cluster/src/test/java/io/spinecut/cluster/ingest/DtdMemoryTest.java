@@ -1,0 +1,27 @@
+package io.spinecut.cluster.ingest;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+
+class DtdMemoryTest {
+  private static final long MB = 1 << 20;
+
+  private final DtdMemory memory = new DtdMemory(10 * MB);
+
+  @Test
+  void aLargeDtdWaitsForOthersAndASmallOneNeverDoes() {
+    try (var large = memory.share();
+        var other = memory.share()) {
+      large.grow(20 * MB);
+      other.grow(MB);
+      assertThatThrownBy(() -> other.grow(2 * MB)).hasMessageContaining("another large DTD");
+      large.resize(8 * MB);
+      other.grow(2 * MB);
+    }
+    try (var alone = memory.share()) {
+      alone.grow(20 * MB);
+      assertThatThrownBy(() -> alone.grow(21 * MB)).hasMessageContaining("over 20 MiB");
+    }
+  }
+}
