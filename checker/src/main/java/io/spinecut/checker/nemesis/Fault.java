@@ -37,7 +37,13 @@ public enum Fault {
   /** Every write waits, while the processes run on. */
   HUNG_DISK(true),
   /** Every write, and every read that isn't cached, fails while the processes run on. */
-  FAILING_DISK(true);
+  FAILING_DISK(true),
+  /** The same, until the other machines have three copies of everything. */
+  DEAD_DISK(true),
+  /** Some of a running worker's files keep their names, but can't be opened. */
+  UNOPENABLE_FILES(false),
+  /** A worker restarts with well-formed chunks under the names of others of the same length. */
+  WRONG_FILES(false);
 
   private final boolean needsIsolation;
 
@@ -59,7 +65,12 @@ public enum Fault {
 
   /** Whether copies go missing or bad before the cluster can know it. */
   boolean spoilsCopies() {
-    return this == WIPE || this == ROLL_BACK || this == FLIP_WORKER_BITS;
+    return this == WIPE
+        || this == ROLL_BACK
+        || this == FLIP_WORKER_BITS
+        || this == DEAD_DISK
+        || this == UNOPENABLE_FILES
+        || this == WRONG_FILES;
   }
 
   boolean hitsAll() {

@@ -65,7 +65,9 @@ final class Injector {
       case MOVE_VOTER -> operator.moveVoter(machine);
       case RESTART -> operator.restart(machine);
       case HUNG_DISK -> hangDisk(machine);
-      case FAILING_DISK -> failDisk(machine);
+      case FAILING_DISK, DEAD_DISK -> failDisk(machine);
+      case UNOPENABLE_FILES -> FileFaults.makeUnopenable(machine, new Random(random.nextLong()));
+      case WRONG_FILES -> FileFaults.swapChunks(machine);
     };
   }
 

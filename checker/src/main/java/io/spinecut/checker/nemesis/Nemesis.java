@@ -145,8 +145,22 @@ public final class Nemesis {
     boolean isLong = blows.stream().anyMatch(blow -> blow.fault() == Fault.LONG_PAUSE);
     Thread.sleep(random.nextLong(2_000, 10_000) + (isLong ? 63_000 : 0));
     // A change of members goes on while the other fault lasts, but need not end before it does.
-    blows.sort(Comparator.comparing(blow -> blow.fault().changesMembers()));
+    blows.sort(
+        Comparator.comparing((Blow blow) -> blow.fault().changesMembers())
+            .thenComparing(blow -> blow.fault() == Fault.DEAD_DISK));
+    List<Machine> sound = new ArrayList<>(rig.machines());
+    blows.stream()
+        .filter(it -> it.fault() == Fault.DEAD_DISK)
+        .map(Blow::machine)
+        .forEach(sound::remove);
     for (Blow blow : blows) {
+      if (blow.fault() == Fault.DEAD_DISK) {
+        Deadline.await(
+            history,
+            Promise.BACK_TO_THREE_COPIES,
+            "beside the dead disk of " + blow.machine(),
+            () -> shortage(sound));
+      }
       Injector.Injected injected = blow.injected();
       injected.repair().run();
       String target = blow.fault().hitsAll() ? "all" : blow.machine().toString();
@@ -172,17 +186,22 @@ public final class Nemesis {
   }
 
   private Optional<String> shortage() throws IOException, InterruptedException {
+    Optional<String> shortage = shortage(rig.machines());
+    // The cluster's own word covers the versions that the clients don't track.
+    return shortage.isPresent() ? shortage : rig.api().risk(rig.machines().getFirst().url());
+  }
+
+  private Optional<String> shortage(List<Machine> machines)
+      throws IOException, InterruptedException {
     Shelf shelf = workload.shelf();
-    String url = rig.machines().getFirst().url();
+    String url = machines.getFirst().url();
     Map<Saved, Saved> stored = new LinkedHashMap<>();
     for (Saved saved : shelf.versions()) {
       stored.put(saved, shelf.isInherited(saved) ? rig.api().described(url, saved) : saved);
     }
-    Copies copies = new Copies(rig.machines());
+    Copies copies = new Copies(machines);
     stored.keySet().retainAll(shelf.versions());
-    Optional<String> shortage = copies.shortage(List.copyOf(stored.values()));
-    // The cluster's own word covers the versions that the clients don't track.
-    return shortage.isPresent() ? shortage : rig.api().risk(url);
+    return copies.shortage(List.copyOf(stored.values()));
   }
 
   private Optional<String> trouble(long repaired) throws IOException, InterruptedException {

@@ -45,10 +45,11 @@ public final class Copies {
     }
   }
 
-  /** A worker's chunks and manifests. */
+  /** A worker's chunks and manifests, but for those that can't be opened. */
   public static List<Path> storedFiles(Machine machine) throws IOException {
     return files(machine.worker().dir()).stream()
         .filter(file -> STORED.matcher(file.getFileName().toString()).matches())
+        .filter(Files::isRegularFile)
         .toList();
   }
 
