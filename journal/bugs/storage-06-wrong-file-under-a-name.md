@@ -15,10 +15,12 @@ index compared at each task, which catches a file overwritten in place. Sealing 
 The report's fix was not enough. A column's values are followed by their own CRC-32C, and a CRC-32C over such a part is a constant. Two chunks with the same
 numbers in another order differ only in those parts and in the CRC-32 that ends the index. With one's body and the other's index, the file
 matched its name, so the scrub passed it for ever and repairs copied it. That CRC-32 was written but never read. The scrub and every copy now check it.
+The first version of that check took the word to be there in every chunk of format 3. The format makes it optional, so the scrub would have set aside all three
+copies of a sound chunk without one. It now reads the index to its end before it condemns a file.
 
 **Still open:** a query that reads such a mixed file before the scrub does takes the foreign values. Checking the whole file on first use would
 turn a cold query that reads one column into one that reads everything, and would still miss damage that comes later. The real fix is a chunk
-format in which a part's checksum is tied to its file.
+format in which a part's checksum is tied to its file. `WorkerStoreTest.anotherChunksValuesAreNotReadByAQuery` shows it, and is expected to fail.
 
 **Cost.** The index is read twice more when a chunk is first mapped, and four bytes at each task. The scrub and each copy take a second checksum over cached pages.
 

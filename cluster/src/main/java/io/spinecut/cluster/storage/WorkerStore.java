@@ -10,6 +10,8 @@ import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.file.BlobFile;
 import io.spinecut.tree.file.StoredFormat;
+import io.spinecut.tree.format.v3.ChunkFile;
+import io.spinecut.tree.write.Draft;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -396,6 +398,7 @@ public final class WorkerStore implements AutoCloseable {
         file.kind() == FileName.Kind.DRAFT ? StoredFormat.DRAFT : StoredFormat.CHUNK);
   }
 
+  /** Damage that the CRC-32C in a name is blind to. */
   private boolean hasForeignParts(String path, FileName file) {
     if (file.kind() != FileName.Kind.CHUNK && file.kind() != FileName.Kind.DRAFT) {
       return false;
@@ -407,9 +410,14 @@ public final class WorkerStore implements AutoCloseable {
       throw unopened(path, e);
     }
     try (mapping) {
-      return readMapping(blobs(mapping, file)::hasForeignParts);
-    } catch (SpinecutException unreadable) {
-      return true;
+      BlobFile blobs = blobs(mapping, file);
+      return readMapping(() ->
+          blobs.contradictsIdentity()
+              && (file.kind() == FileName.Kind.DRAFT
+                  ? Draft.of(blobs.bytes()).hasIdentity()
+                  : ChunkFile.open(blobs.bytes()).hasIdentity()));
+    } catch (SpinecutException e) {
+      return e.kind() == CORRUPT;
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A user whose results fill their share of the disks, which is made small here. */
 class ClusterResultSpaceTest {
@@ -24,8 +25,8 @@ class ClusterResultSpaceTest {
           .map(words -> "<a k='" + words.collect(Collectors.joining()) + "'/>")
           .collect(Collectors.joining("", "<r>", "</r>"));
 
-  private static TestCluster start(Path dir) {
-    System.setProperty(USER_BYTES, "2800000");
+  private static TestCluster start(Path dir, long userBytes) {
+    System.setProperty(USER_BYTES, Long.toString(userBytes));
     try {
       return new TestCluster(dir);
     } finally {
@@ -42,8 +43,22 @@ class ClusterResultSpaceTest {
   }
 
   @Test
+  @ExpectedToFail("record/04: with the user's share full, a sorted table's late pages are refused")
+  void aLatePageOfASortedTableNeedsNoRoom(@TempDir Path dir) {
+    try (TestCluster cluster = start(dir, 1)) {
+      ApiUser admin = cluster.admin("c1");
+      admin.ingest("d", NOISE);
+      String query = "for $a in //a order by string($a/@k) return concat($a/@k, $a/@k)";
+      admin
+          .put("/v1/queries/q?wait=60000", Map.of("document", "d", "query", query, "limit", 1))
+          .expect(200);
+      admin.get("/v1/queries/q?offset=59999&wait=60000").expect(200);
+    }
+  }
+
+  @Test
   void isRefusedRetryablyAndHindersNobodyElse(@TempDir Path dir) {
-    try (TestCluster cluster = start(dir)) {
+    try (TestCluster cluster = start(dir, 2_800_000)) {
       cluster.admin("c1").ingest("d", NOISE);
       ApiUser greedy = cluster.newUser("c1", "greedy", "read");
       String values = "//a/string(@k)";

@@ -36,6 +36,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a coordinator believes about the cluster may be old, and decides nothing about a result. */
 class StoredResultsTest {
@@ -129,9 +131,10 @@ class StoredResultsTest {
     assertThat(results.find(NAME)).isPresent();
   }
 
-  @Test
-  void rowsAreLostWhenEveryHolderSaysSo() {
-    keeper.failure = "NO_COPY";
+  @ParameterizedTest
+  @ValueSource(strings = {"NO_COPY", "DISK_FAILED"})
+  void rowsAreLostWhenEveryHolderSaysSo(String failure) {
+    keeper.failure = failure;
 
     assertRefused("RESULT_LOST", () -> read(results));
     assertThat(results.find(NAME)).isEmpty();

@@ -13,6 +13,7 @@ import io.spinecut.tree.Chunk;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.format.NodeDigest;
 import io.spinecut.tree.spine.SpinePlan;
 import io.spinecut.tree.write.Draft;
 import java.io.ByteArrayInputStream;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -37,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** On the real file system. */
 final class WorkerStoreTest {
@@ -168,11 +171,7 @@ final class WorkerStoreTest {
   @Test
   void anotherChunksValuesAreNeitherKeptByTheScrubNorCopied() throws IOException {
     byte[] own = sealedChunk(values(1));
-    byte[] twin = sealedChunk(values(2));
-    assertThat(twin).hasSameSizeAs(own);
-    int indexStart = own.length - 4 - Bytes.getInt(own, own.length - 4);
-    byte[] mixed = own.clone();
-    System.arraycopy(twin, 0, mixed, 0, indexStart);
+    byte[] mixed = withBodyOf(sealedChunk(values(2)), own);
     FileName file = store.write(target, FileName.Kind.CHUNK, 1, out -> out.write(own));
     assertThat(mixed).isNotEqualTo(own);
     assertThat(FileName.of(FileName.Kind.CHUNK, 1, mixed)).isEqualTo(file);
@@ -181,6 +180,47 @@ final class WorkerStoreTest {
     assertThat(store.check(target.getHolding(), file, _ -> {})).isTrue();
     Files.write(chunkPath(file), mixed);
     assertThat(store.check(target.getHolding(), file, _ -> {})).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("storage/06: a query reads another chunk's values until the scrub finds them")
+  void anotherChunksValuesAreNotReadByAQuery() throws IOException {
+    byte[] own = sealedChunk(values(1));
+    FileName file = store.write(target, FileName.Kind.CHUNK, 1, out -> out.write(own));
+    Files.write(chunkPath(file), withBodyOf(sealedChunk(values(2)), own));
+    assertThatThrownBy(
+            () -> {
+              try (OpenChunk opened = store.open("ab", 1, file.checksum())) {
+                var _ = NodeDigest.of(opened.bytes(), () -> {});
+              }
+            })
+        .isInstanceOf(SpinecutException.class);
+  }
+
+  @Test
+  void aFileWhoseIndexHasNoSecondChecksumIsSound() throws IOException {
+    Map<FileName.Kind, byte[]> files =
+        Map.of(FileName.Kind.CHUNK, content, FileName.Kind.DRAFT, tokenize("<a/>").bytes);
+    files.forEach((kind, with) -> {
+      int start = indexStart(with);
+      byte[] without = Arrays.copyOf(with, with.length - 4);
+      Bytes.setInt(without, without.length - 4, without.length - 4 - start);
+      Bytes.setInt(without, start, Bytes.checksum(without, start + 4, without.length - 4));
+      FileName file = FileName.of(kind, 1, without);
+      store.write(target, file, out -> out.write(without));
+      assertThat(store.check(target.getHolding(), file, _ -> {})).isTrue();
+    });
+  }
+
+  private static byte[] withBodyOf(byte[] twin, byte[] own) {
+    assertThat(twin).hasSameSizeAs(own);
+    byte[] mixed = own.clone();
+    System.arraycopy(twin, 0, mixed, 0, indexStart(own));
+    return mixed;
+  }
+
+  private static int indexStart(byte[] file) {
+    return file.length - 4 - Bytes.getInt(file, file.length - 4);
   }
 
   /** The same numbers in another order. */

@@ -45,11 +45,16 @@ public record BlobFile(MemorySegment bytes, StoredFormat format) {
     return readInt(bytes.byteSize() - TRAILER_BYTES - Integer.BYTES);
   }
 
+  /** Whether an index that has been read to the end of its content has an identity after that. */
+  public static boolean endsWithIdentity(ByteReader index) {
+    return index.array().length - index.position() == Integer.BYTES;
+  }
+
   /**
-   * Whether a file that has the right CRC32C holds a part of some other file all the same, with
-   * that part's own checksum. It reads every byte. Older formats have no such parts.
+   * Whether the {@link #identity}, if that is one, is not of these bytes. The file then holds a
+   * part of some other file, with that part's own checksum. Older formats have no such parts.
    */
-  public boolean hasForeignParts() {
+  public boolean contradictsIdentity() {
     if (bytes.byteSize() < HEADER_BYTES || header() != format.outwardly().header()) {
       return false;
     }

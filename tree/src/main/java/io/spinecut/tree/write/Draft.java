@@ -27,6 +27,7 @@ public final class Draft {
   private final List<Block> opens;
   private final TileForest middle;
   private final Census census;
+  private final boolean hasIdentity;
 
   private Draft(BlobFile file) {
     this.file = file;
@@ -36,6 +37,12 @@ public final class Draft {
     opens = Block.readAll(file, index);
     middle = TileForest.read(index);
     census = Census.read(index);
+    hasIdentity = BlobFile.endsWithIdentity(index);
+  }
+
+  /** Whether its index ends with an {@linkplain BlobFile#identity identity}, which is optional. */
+  public boolean hasIdentity() {
+    return hasIdentity;
   }
 
   static void writeIndex(

@@ -18,6 +18,7 @@ public final class ChunkFile implements Chunk {
   private final List<Piece> pieces = new ArrayList<>();
 
   private final MemorySegment bytes;
+  private final boolean hasIdentity;
 
   private ChunkFile(MemorySegment bytes) {
     this.bytes = bytes;
@@ -29,6 +30,12 @@ public final class ChunkFile implements Chunk {
       pieces.add(piece);
       synopses = piece.endOfSynopses();
     }
+    hasIdentity = BlobFile.endsWithIdentity(index);
+  }
+
+  /** Whether its index ends with an {@linkplain BlobFile#identity identity}, which is optional. */
+  public boolean hasIdentity() {
+    return hasIdentity;
   }
 
   /** Reads only the index. The bytes must stay mapped while the chunk is in use. */
