@@ -91,6 +91,16 @@ class ClusterResultsTest {
   }
 
   @Test
+  void aNumberThatIsCutShortIsStillJson() {
+    first.send("PUT", "/v1/documents/long?format=json", "[" + "7".repeat(300) + "]").expect(201);
+    first.query("long", "long", "/json/_").expect(200);
+
+    var line = new ApiUser.Reply(200, rows(first, "long", "format=jsonl&whole=false"));
+
+    assertThat(line.json().path("value").textValue()).endsWith("7…");
+  }
+
+  @Test
   void aSlowQueryStoresItsRowsInTheRunThatGivesItsFirstPage() {
     AtomicBoolean released = new AtomicBoolean();
     cluster.fault = (_, cancelled) -> await(() -> released.get() || cancelled.getAsBoolean());

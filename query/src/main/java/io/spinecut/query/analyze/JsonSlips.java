@@ -192,6 +192,10 @@ final class JsonSlips {
 
   private void checkLiteral(Expr expr, String otherwise) {
     int position = expr.position();
+    if (isLiteral(expr) && text.startsWith("$", position)) {
+      // A parameter's value is no slip of the query's author.
+      return;
+    }
     switch (expr) {
       case Expr.Filter filter -> checkLiteral(filter.base(), otherwise);
       case Expr.StringLiteral(_, String value) -> checkKey(position, value, "a string", otherwise);

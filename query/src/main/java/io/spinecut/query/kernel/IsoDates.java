@@ -63,11 +63,16 @@ public final class IsoDates {
     nanos = 0;
     boolean hasTime = skip('T') || skip(' ');
     if (hasTime) {
-      seconds += 3600L * twoDigits(23) + 60L * twoDigitsAfter(':', 59);
+      long time = 3600L * twoDigits(24) + 60L * twoDigitsAfter(':', 59);
       if (skip(':')) {
-        seconds += twoDigits(59);
+        time += twoDigits(59);
         nanos = skip('.') ? fraction() : 0;
       }
+      // 24:00:00 is the next day's start.
+      if (time >= 86_400) {
+        malformed |= time > 86_400 || nanos > 0 || (year == 9999 && month == 12 && day == 31);
+      }
+      seconds += time;
     }
     hasZone = at < end;
     offset = hasZone ? offsetMinutes(hasTime) : 0;

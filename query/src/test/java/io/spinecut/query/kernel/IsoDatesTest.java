@@ -6,8 +6,11 @@ import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.ResolverStyle;
 import java.util.List;
 import java.util.Random;
 import java.util.regex.Matcher;
@@ -70,9 +73,12 @@ class IsoDatesTest {
         return null;
       }
       String zone = match.group(match.group(2) == null ? 4 : 3);
+      // Only the smart style takes 24:00, and it would also take the 31st of any month.
+      var smart = DateTimeFormatter.ISO_LOCAL_DATE_TIME.withResolverStyle(ResolverStyle.SMART);
+      LocalDate date = LocalDate.parse(match.group(1));
       Instant instant =
           LocalDateTime.parse(
-                  match.group(1) + "T" + (match.group(2) == null ? "00:00" : match.group(2)))
+                  date + "T" + (match.group(2) == null ? "00:00" : match.group(2)), smart)
               .toInstant(ZoneOffset.of(zone == null ? "Z" : zone.replace("UTC", "Z")));
       return BigDecimal.valueOf(instant.getEpochSecond())
           .add(BigDecimal.valueOf(instant.getNano(), 9))

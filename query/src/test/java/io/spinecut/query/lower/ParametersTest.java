@@ -56,6 +56,14 @@ class ParametersTest {
   }
 
   @Test
+  void aValueThatSpellsAKeyIsNoSlip() {
+    for (String unset : List.of("empty($v)", "$v = 'all'", "not($v)")) {
+      String query = DECLARE + "count(/json/_[%s or w = $v])".formatted(unset);
+      assertThat(Answers.of(query, Map.of("v", "s"), JSON)).isEqualTo("0");
+    }
+  }
+
+  @Test
   void aLongListAnswersAndFailsAsTheSameLiteralsDo() {
     List<String> queries =
         List.of(

@@ -65,7 +65,10 @@ final class Functions {
           dated(atom -> Moment.of(atom).map(moment -> moment.part(name)));
       case "xs:boolean" ->
           cast(
-              Untyped::asBoolean,
+              value ->
+                  value.type() == JsonType.NUMBER
+                      ? value.asNumber().map(number -> Values.truth(List.of(number)))
+                      : value.asBoolean(),
               atom ->
                   atom instanceof String text
                       ? Values.castToBoolean(text)

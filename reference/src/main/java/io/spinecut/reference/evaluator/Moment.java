@@ -60,9 +60,12 @@ record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime) {
     boolean hasTime = parts.group(3) != null;
     String zone = parts.group(hasTime ? 4 : 2);
     try {
+      String time = hasTime ? parts.group(3) : "00:00";
       return Optional.of(
           new Moment(
-              LocalDateTime.parse(parts.group(1) + "T" + (hasTime ? parts.group(3) : "00:00")),
+              time.matches("24:[0:.]+") && !parts.group(1).equals("9999-12-31")
+                  ? LocalDateTime.parse(parts.group(1) + "T00:00").plusDays(1)
+                  : LocalDateTime.parse(parts.group(1) + "T" + time),
               zone == null ? null : ZoneOffset.of(zone.replace("UTC", "Z")),
               hasTime));
     } catch (DateTimeException _) {

@@ -30,7 +30,10 @@ public final class NodeParts {
     return kind.bytes()[kind.start()] == 'e';
   }
 
-  /** What the text is if this is a JSON scalar, with a number as it was spelled, or else NODE. */
+  /**
+   * What the text is if this is a JSON scalar, with a number as it was spelled, or else NODE. A
+   * number that is cut short is only a string.
+   */
   public CellKind valueKind() {
     if (jsonType.isBlank()) {
       return CellKind.NODE;
@@ -39,7 +42,10 @@ public final class NodeParts {
     return switch (type[jsonType.start()]) {
       case 's' -> CellKind.STRING;
       case 'b' -> CellKind.BOOLEAN;
-      case 'n' -> type[jsonType.start() + 2] == 'm' ? CellKind.NUMBER : CellKind.EMPTY;
+      case 'n' ->
+          type[jsonType.start() + 2] != 'm'
+              ? CellKind.EMPTY
+              : cut.isTrue() ? CellKind.STRING : CellKind.NUMBER;
       default -> CellKind.NODE;
     };
   }

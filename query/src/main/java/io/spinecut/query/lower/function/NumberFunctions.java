@@ -106,8 +106,11 @@ public final class NumberFunctions {
           case INTEGER_DIVIDE -> a.both(Arithmetic::quotient, divisor(context, a, b));
           case MODULO -> a.both(Arithmetic::remainder, divisor(context, a, b));
         };
-    return new Numeric(
-        result, left.nan().and(right.present()).or(right.nan().and(left.present())), Unit.NUMBER);
+    Mask nan = left.nan().and(right.present()).or(right.nan().and(left.present()));
+    if (operator == Expr.Operator.INTEGER_DIVIDE) {
+      context.check(nan, "NOT_A_NUMBER", "idiv gives an integer, so it can't take NaN");
+    }
+    return new Numeric(result, nan, Unit.NUMBER);
   }
 
   private static Amounts divisor(Context context, Amounts dividend, Amounts divisor) {

@@ -12,6 +12,7 @@ import io.spinecut.query.lower.value.Atom.Unit;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.TextUse;
+import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Profile;
 import java.util.ArrayList;
 import java.util.List;
@@ -188,8 +189,13 @@ public final class Atoms {
 
   /** A cast to a Boolean. */
   public static Truth castToTruth(Context context, Atom atom) {
-    return atom instanceof Textual text
-        ? Coercions.truth(context, text)
-        : new Truth(truth(context, atom), atom.present());
+    if (!(atom instanceof Textual text)) {
+      return new Truth(truth(context, atom), atom.present());
+    }
+    Textual number = Coercions.ofType(text, JsonType.NUMBER);
+    Truth others = Coercions.truth(context, text.where(number.present().not()));
+    return number.present().isNone()
+        ? others
+        : (Truth) orElse(others, new Truth(truth(context, number), number.present()));
   }
 }

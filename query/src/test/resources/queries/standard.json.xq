@@ -1,0 +1,6 @@
+/json/(n | one | zero | s)/xs:boolean(.) (: => true; true; false; true :)
+xs:boolean(/json/x) (: => error TYPE_ERROR :)
+xs:dateTime(/json/t) (: => 2026-02-01T00:00:00 :)
+xs:dateTime('2026-01-31T24:00:01') (: => error NOT_A_DATE :)
+number(/json/x) idiv 1 (: => error NOT_A_NUMBER :)
+count(/json/*[number(.) > 1][number(.) idiv 2 = 1]) (: => 1 :)
