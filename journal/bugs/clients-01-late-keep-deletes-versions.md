@@ -19,4 +19,4 @@ A stale revision in a ticket only causes a refusal, so taking one needs no log e
 
 **Cost.** One more round trip for each such command. Under steady ingest, `rm` and `keep` begin again if a commit falls in the milliseconds between ticket and command. The remembered result works in any format. The condition needs format 3.
 
-**Test.** `MandatesTest.aLateCopyOfARetention…` and `aLateUndo…`, `TicketedCallTest`, `ClusterAccessTest.aChangeUnderATicket…`.
+**Test.** `MandatesTest.aLateCopyOfARetention…` and `aLateUndo…`, `TicketedCallTest`, `ClusterAccessTest.aChangeUnderATicket…`. The checker had counted a request without a reply as free to act at any later time, so it saw nothing. `check races` now sends late copies, and compares the versions with a model.

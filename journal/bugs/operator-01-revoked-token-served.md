@@ -15,4 +15,4 @@ Waiting look-ups now share a failure as they share a success. Otherwise each wou
 
 **Cost.** While the catalog is away, `whoami` and polls of a running query wait for it too. A stale coordinator adds up to 50 ms to a request, and at most 20 log entries a second. The second check needs format 3.
 
-**Test.** `CatalogViewTest.aViewThatHasNotBeenFollowed…`, `MandatesTest.aRevokedTokenChangesNothing`.
+**Test.** `CatalogViewTest.aViewThatHasNotBeenFollowed…`, `MandatesTest.aRevokedTokenChangesNothing`. The checker had let a coordinator serve a revoked token until it first refused it. It now also fails any use over 10 s after the revocation.

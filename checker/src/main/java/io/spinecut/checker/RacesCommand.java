@@ -8,6 +8,7 @@ import io.spinecut.checker.load.Ask;
 import io.spinecut.checker.load.Client;
 import io.spinecut.checker.load.Deadline;
 import io.spinecut.checker.load.Doomed;
+import io.spinecut.checker.load.Latecomers;
 import io.spinecut.checker.load.Saved;
 import io.spinecut.checker.load.Twins;
 import io.spinecut.checker.model.Question;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Races that need no fault, and that the load of {@code faults} meets only now and then. */
-@Command(name = "races", description = "Race uploads under one ID, and queries with a removal.")
+@Command(name = "races", description = "Race uploads, queries, removals and their late copies.")
 final class RacesCommand extends RecordingCommand {
   private static final String HEAVY = "heavy";
   private static final String OVERTAKEN = "overtaken";
@@ -47,6 +48,7 @@ final class RacesCommand extends RecordingCommand {
       Client client = new Client(rig.api(), random);
       Twins twins = new Twins(rig.api(), "twins", 1);
       Doomed doomed = new Doomed(rig.api(), "doomed");
+      Latecomers latecomers = new Latecomers(rig.api(), "latecomers");
       for (int round = 0; round < rounds && well; round++) {
         well =
             Deadline.observe(
@@ -56,6 +58,7 @@ final class RacesCommand extends RecordingCommand {
                 Deadline.LIMIT,
                 () -> {
                   doomed.take(client, random);
+                  latecomers.take(client, random);
                   for (int i = 0; i < UPLOADS; i++) {
                     twins.take(client, random);
                     client.upload("late", recipe(8_000));

@@ -10,16 +10,20 @@ import java.util.Random;
 import java.util.Set;
 
 /**
- * Makes, uses and revokes tokens, one request at a time. A coordinator may hear of a revocation
- * late, but once it knows, no fault may make it forget.
+ * Makes, uses and revokes tokens, one request at a time. A coordinator may hear of a revocation a
+ * little late, but no fault may have it serve the token long after, or make it forget.
  */
 final class Guests {
   private static final int RECENT = 8;
+
+  /** Longer than a deposed leader can go on serving the feed of tokens. */
+  private static final long LATEST_USE_MICROS = 10_000_000;
 
   private static final class Guest {
     final String id;
     final Api api;
     final Set<String> toldCoordinators = new HashSet<>();
+    long refusedFromMicros = Long.MAX_VALUE;
 
     Guest(String id, Api api) {
       this.id = id;
@@ -50,6 +54,8 @@ final class Guests {
       Reply reply = client.administer("DELETE", "/tokens/" + guest.id, Map.of());
       if (observe(reply.succeeded(), "revoking " + guest.id + ": " + reply)) {
         guest.toldCoordinators.add(reply.coordinator());
+        guest.refusedFromMicros =
+            Math.min(guest.refusedFromMicros, reply.end() + LATEST_USE_MICROS);
       }
     } else if (choice == 2) {
       Reply reply = client.persist(url -> guest.api.call(url, "GET", "/admin/tokens", Map.of()));
@@ -73,8 +79,11 @@ final class Guests {
   private void visit(Client client, Guest guest) throws InterruptedException {
     Reply reply = client.persist(url -> guest.api.call(url, "GET", "/queries", Map.of()));
     boolean refused = guest.isRevoked() && reply.status() == 401;
+    boolean mayServe =
+        !guest.toldCoordinators.contains(reply.coordinator())
+            && reply.start() < guest.refusedFromMicros;
     observe(
-        refused || (reply.succeeded() && !guest.toldCoordinators.contains(reply.coordinator())),
+        refused || (reply.succeeded() && mayServe),
         guest.id + ", known to be revoked by " + guest.toldCoordinators + ": " + reply);
     if (refused) {
       guest.toldCoordinators.add(reply.coordinator());

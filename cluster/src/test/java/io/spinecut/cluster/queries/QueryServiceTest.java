@@ -31,6 +31,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A coordinator shows no final outcome but the ledger's. Its attempts here get as far as looking
@@ -108,6 +109,18 @@ class QueryServiceTest {
     assertRetryable(() -> submit(TEXT));
     catalog.removeDocument("doc");
     pause(Duration.ofMinutes(9));
+
+    meanwhile = this::answerElsewhere;
+    assertAnswered(submit(TEXT));
+  }
+
+  @Test
+  @ExpectedToFail("known/4: a fault of over ten minutes ends a query whose version was removed")
+  void aFaultOfAnyLengthCostsOnlyARetryThoughRetentionTookTheVersion() {
+    pinElsewhere(TEXT);
+    ingest(catalog, "doc");
+    catalog.setRetention("doc", 1);
+    pause();
 
     meanwhile = this::answerElsewhere;
     assertAnswered(submit(TEXT));

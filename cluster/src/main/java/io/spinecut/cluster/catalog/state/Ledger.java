@@ -125,6 +125,7 @@ final class Ledger {
             .setFingerprint(fingerprint)
             .setVersion(documents.resolve(request.getDocument(), request.getRequestedVersion()))
             .setPinnedAt(timeline.wallMillis())
+            .setOrder(timeline.isGuarded() ? timeline.nextQueryOrder() : 0)
             .setEpoch(timeline.epoch())
             .build();
     history.put(StringValue.of(entry.getId()), historyKey(entry));
@@ -174,7 +175,8 @@ final class Ledger {
   }
 
   private static String[] historyKey(QueryEntry entry) {
-    String newestFirst = Table.ordered(Long.MAX_VALUE - Math.max(0, entry.getPinnedAt()));
+    long order = entry.getOrder() != 0 ? entry.getOrder() : Math.max(0, entry.getPinnedAt());
+    String newestFirst = Table.ordered(Long.MAX_VALUE - order);
     return new String[] {entry.getUser(), newestFirst, entry.getId()};
   }
 }

@@ -99,6 +99,12 @@ final class Timeline {
     return counters.setRevision(revision() + 1).getRevision();
   }
 
+  /** Rises with each call, whatever the wall clock does, and follows that where it can. */
+  long nextQueryOrder() {
+    long order = Math.max(counters.getQueryOrder() + 1, wallMillis());
+    return counters.setQueryOrder(order).getQueryOrder();
+  }
+
   /** The wall time of the latest restore from a backup or accepted loss, or 0. */
   long epoch() {
     return counters.getEpoch();

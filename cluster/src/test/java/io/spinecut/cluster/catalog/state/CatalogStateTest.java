@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.catalog.proto.BackupPage;
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The state machine below the client: repeats, clocks, restores and determinism. */
 class CatalogStateTest {
@@ -103,10 +105,7 @@ class CatalogStateTest {
   @Test
   void aSecondRestoreNumbersAboveADocumentThatGotManyVersionsASecond() {
     apply(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT));
-    MemoryStore backup = new MemoryStore();
-    pages(store).stream()
-        .flatMap(page -> page.getEntriesList().stream())
-        .forEach(entry -> backup.put(entry.getKey(), entry.getValue()));
+    CatalogState again = restoredCopy();
     state.markRestored();
     long last = 0;
     for (int version = 0; version < 100; version++) {
@@ -114,12 +113,51 @@ class CatalogStateTest {
       last = apply(commitOf("u" + version)).getVersions(0).getNumber();
     }
 
-    CatalogState again = new CatalogState(backup);
-    again.markRestored();
     Command.Stamp aSecondLater = stamp(2, 0, WALL + 1_000);
     again.apply(open("a", "doc", "", 1_000).setStamp(aSecondLater).build());
     assertThat(again.apply(commitOf("a").setStamp(aSecondLater).build()).getVersions(0).getNumber())
         .isGreaterThan(last);
+  }
+
+  @Test
+  void theHistoryHasTheNewestQueryFirstThoughTheClockWentBack() {
+    apply(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT));
+    apply(open("a", "doc", "", 1_000));
+    apply(commitOf("a"));
+    apply(pinOf("earlier"));
+    stamp = stamp(1, 1, WALL - 86_400_000);
+    apply(pinOf("later"));
+    assertThat(apply(Command.newBuilder().setListQueries(USER)).getQueriesList())
+        .extracting(QueryEntry::getId)
+        .containsExactly("later", "earlier");
+  }
+
+  @Test
+  @ExpectedToFail("known/12: after a restore, an ID from a clock that ran ahead is taken as new")
+  void aRestoreRefusesAnIdThatWasUsedSinceTheBackupWhateverItsClientsClockSaid() {
+    apply(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT));
+    apply(open("a", "doc", "", 1_000));
+    apply(commitOf("a"));
+    CatalogState restored = restoredCopy();
+    Command.Builder pin = pinOf(uuid(WALL + 60_000));
+    apply(pin);
+
+    Result again = restored.apply(pin.setStamp(stamp(2, 0, WALL + 1_000)).build());
+    assertThat(again.getRefusal().getCode()).isEqualTo("ID_PREDATES_RESTORE");
+  }
+
+  private CatalogState restoredCopy() {
+    MemoryStore backup = new MemoryStore();
+    pages(store).stream()
+        .flatMap(page -> page.getEntriesList().stream())
+        .forEach(entry -> backup.put(entry.getKey(), entry.getValue()));
+    CatalogState restored = new CatalogState(backup);
+    restored.markRestored();
+    return restored;
+  }
+
+  private static Command.Builder pinOf(String id) {
+    return Command.newBuilder().setPin(Command.Pin.newBuilder().setQuery(query(id, "doc")));
   }
 
   @Test
