@@ -139,7 +139,7 @@ public final class ApiServer implements AutoCloseable {
       config.staticFiles.add(CONSOLE, Location.CLASSPATH);
     }
     config.routes.exception(Exception.class, ErrorReplies::send);
-    config.routes.exception(HttpResponseException.class, ErrorReplies::send);
+    config.routes.exception(HttpResponseException.class, guard::refuse);
   }
 
   private ServerConnector connector(Server server, HttpConfiguration http) {

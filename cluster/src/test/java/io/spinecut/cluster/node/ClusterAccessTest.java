@@ -198,6 +198,7 @@ class ClusterAccessTest {
     eve.query("failed", "words", "sum(//@w)").expect(400);
     eve.get("/v1/queries/failed").expect(400);
     eve.get("/v1/queries/failed/rows").expect(400);
+    eve.send("PATCH", "/v1/documents/audited", "").expect(404);
     eve.delete("/v1/documents/audited").expect(200);
 
     List<JsonNode> events = new ArrayList<>();
@@ -219,6 +220,7 @@ class ClusterAccessTest {
             "PUT /v1/queries/failed 400",
             "GET /v1/queries/failed 400",
             "GET /v1/queries/failed/rows 400",
+            "PATCH /v1/documents/audited 404",
             "DELETE /v1/documents/audited 200");
     assertThat(events.get(1).path("query").asText()).isEqualTo(text);
     try (Stream<Path> files = Files.walk(cluster.dir.resolve("c1"))) {
