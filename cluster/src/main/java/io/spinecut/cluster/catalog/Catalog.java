@@ -145,9 +145,9 @@ public interface Catalog extends AutoCloseable {
 
   /**
    * Replaces each group that still equals what the change expects, skips the others, and returns
-   * the placement as it then is. A change is also skipped if it adds a disk that no live worker
-   * has, or drops a live copy and leaves live copies on fewer than {@link Conventions#COPIES}
-   * machines.
+   * the placement as it then is. A change is also skipped if it assigns a draining worker, adds a
+   * disk that no live worker has, or drops a live copy and leaves live copies on fewer than {@link
+   * Conventions#COPIES} machines.
    */
   Placement changePlacement(String uploadId, List<GroupChange> changes);
 

@@ -5,6 +5,7 @@ import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -42,6 +43,13 @@ public record Health(
         underReplicated += machines < Conventions.COPIES ? group.getChunks() : 0;
         unavailable += machines == 0 ? group.getChunks() : 0;
         disksInUse.addAll(group.getDisksList());
+        // One that is being filled becomes a holder when that ends, even if it is draining by then.
+        for (long disk : group.getJoinedMap().keySet()) {
+          if (!disksInUse.contains(disk)
+              && view.holder(disk).filter(it -> !MemberStates.isDead(it)).isPresent()) {
+            disksInUse.add(disk);
+          }
+        }
       }
     }
     long writable =

@@ -51,7 +51,7 @@ public final class CatalogState {
     history = new History(store);
     feed = new ChangeFeed(store, timeline);
     members = new Members(store, timeline, feed);
-    placements = new Placements(store, members, feed);
+    placements = new Placements(store, timeline, members, feed);
     documents = new Documents(store, timeline, placements, uploadRecords);
     uploads = new Uploads(store, timeline, placements, documents, uploadRecords);
     ledger = new Ledger(store, timeline, documents);

@@ -13,11 +13,13 @@ import java.util.Optional;
 
 /** Where the copies are, and the rule that no change gives up a copy that is needed. */
 final class Placements {
+  private final Timeline timeline;
   private final Members members;
   private final ChangeFeed feed;
   private final Table<Placement> placements;
 
-  Placements(Store store, Members members, ChangeFeed feed) {
+  Placements(Store store, Timeline timeline, Members members, ChangeFeed feed) {
+    this.timeline = timeline;
     this.members = members;
     this.feed = feed;
     placements = new Table<>(store, "placement", Placement.parser());
@@ -60,10 +62,20 @@ final class Placements {
     if (placement.getGroupsList().stream()
         .flatMap(group -> group.getDisksList().stream())
         .distinct()
-        .flatMap(disk -> members.liveHolder(disk).stream())
-        .anyMatch(MemberStates::isDraining)) {
+        .anyMatch(this::drains)) {
       throw SpinecutException.unavailable("PLACEMENT_STALE", "A copy is on a draining worker.");
     }
+  }
+
+  private boolean drains(long disk) {
+    return members.liveHolder(disk).filter(MemberStates::isDraining).isPresent();
+  }
+
+  /** Only a plan that was made before the drain does so. */
+  private boolean assignsDraining(GroupChange change) {
+    return timeline.isGuarded()
+        && change.getReplacement().getJoinedMap().keySet().stream()
+            .anyMatch(disk -> !change.getExpected().containsJoined(disk) && drains(disk));
   }
 
   Placement put(Placement placement) {
@@ -88,6 +100,7 @@ final class Placements {
       if (group >= 0
           && group < builder.getGroupsCount()
           && builder.getGroups(group).equals(change.getExpected())
+          && !assignsDraining(change)
           && live.allows(change.getExpected(), change.getReplacement())) {
         builder.setGroups(group, change.getReplacement());
       }
