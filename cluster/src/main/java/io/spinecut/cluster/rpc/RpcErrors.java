@@ -5,6 +5,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
+import io.spinecut.tree.memory.Heap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 
@@ -34,7 +35,8 @@ public final class RpcErrors {
 
   /**
    * What the service threw. A failure of the call itself (refused, reset, cancelled, late) is the
-   * retryable {@code NODE_UNREACHABLE}, and anything else is {@code INTERNAL}.
+   * retryable {@code NODE_UNREACHABLE}, a heap that ran out is retryable too, and anything else is
+   * {@code INTERNAL}.
    */
   public static SpinecutException fromStatus(Throwable failure) {
     Throwable cause = failure;
@@ -44,6 +46,10 @@ public final class RpcErrors {
     }
     if (cause instanceof SpinecutException error) {
       return error;
+    }
+    if (cause instanceof OutOfMemoryError) {
+      SpinecutException full = Heap.full();
+      return new SpinecutException(full.kind(), full.code(), cause.toString(), cause);
     }
     Status status = Status.fromThrowable(cause);
     Metadata trailers = Status.trailersFromThrowable(cause);

@@ -8,10 +8,10 @@ public final class Scratch {
   private static final ThreadLocal<Scratch> OF_THREAD = ThreadLocal.withInitial(Scratch::new);
 
   /** Arrays that last as long as the open tile. */
-  public final Pool kept = new Pool();
+  public final Pool kept = new Pool(this::leaveThread);
 
   /** Arrays that last from a mark to its release. */
-  public final Pool temporary = new Pool();
+  public final Pool temporary = new Pool(this::leaveThread);
 
   /** Takes back everything lent to this thread's last tile. */
   public static Scratch forNewTile() {
@@ -19,6 +19,11 @@ public final class Scratch {
     scratch.kept.reset();
     scratch.temporary.reset();
     return scratch;
+  }
+
+  /** Leaves the arrays to the open tile, so that they go with it. The thread may open no other. */
+  private void leaveThread() {
+    OF_THREAD.remove();
   }
 
   /**
@@ -49,10 +54,12 @@ public final class Scratch {
     /** The shelf of each array that is lent. */
     private byte[] stack = new byte[64];
 
+    private final Runnable whenTooLarge;
     private int used;
     private long retainedBytes;
 
-    Pool() {
+    Pool(Runnable whenTooLarge) {
+      this.whenTooLarge = whenTooLarge;
       Arrays.fill(shelves, EMPTY);
     }
 
@@ -85,10 +92,6 @@ public final class Scratch {
     private void reset() {
       used = 0;
       Arrays.fill(lent, 0);
-      if (retainedBytes > MAX_RETAINED_BYTES) {
-        Arrays.fill(shelves, EMPTY);
-        retainedBytes = 0;
-      }
     }
 
     private Object take(int type, int length) {
@@ -119,6 +122,9 @@ public final class Scratch {
         longer[count] = array;
         shelves[shelf] = longer;
         retainedBytes += bytes;
+        if (retainedBytes > MAX_RETAINED_BYTES) {
+          whenTooLarge.run();
+        }
       }
     }
   }

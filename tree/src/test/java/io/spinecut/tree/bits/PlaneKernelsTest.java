@@ -63,7 +63,7 @@ class PlaneKernelsTest {
     assertThat(Arrays.copyOf(rows, count)).isEqualTo(kept);
     if (bits <= Integer.SIZE) {
       int[] ints = new int[count + 128];
-      kernels.unpack(planes, (int) base, ints, new Scratch.Pool());
+      kernels.unpack(planes, (int) base, ints, new Scratch.Pool(() -> {}));
       kernels.keep(chosen, planes.words(), ints);
       assertThat(Arrays.copyOf(ints, count))
           .isEqualTo(
