@@ -40,7 +40,9 @@ public class SmallHeapTest {
     "strings, (QUERY_)?OUT_OF_MEMORY",
     "long-string, " + REFUSED,
     "parts, " + REFUSED,
-    "fits-alone, 400000"
+    "fits-alone, 400000",
+    // Each column has a few rows of the tile, and numbers of many limbs.
+    "sparse-numbers, 300"
   })
   void aQueryIsAnsweredOrRefusedAndTheNextOneRuns(String trial, String expected)
       throws IOException, InterruptedException {
@@ -72,6 +74,12 @@ public class SmallHeapTest {
     switch (arguments[0]) {
       case "operators" -> run(source, 100_000, small, products(300));
       case "fits-alone" -> run(source, 400_000, small, products(60));
+      case "sparse-numbers" ->
+          run(
+              source,
+              60_000,
+              at -> "<a><m%1$d>3.1e-%2$d</m%1$d></a>".formatted(at % 101, 1 + at % 300),
+              "count(distinct-values(/r/a/*))");
       case "groups" ->
           run(
               source,

@@ -36,7 +36,7 @@ final class SpelledNumbers {
   private int @Nullable [] unpackedChoices;
   private int loneChoices;
 
-  /** By limb and row. */
+  /** By limb and slot: a tile may have many columns, each with a few of its rows. */
   private long @Nullable [][] unpacked;
 
   private int loneReads;
@@ -173,19 +173,39 @@ final class SpelledNumbers {
   }
 
   private long unscaled(int limb, int slot) {
-    int row = header.values() == numbers.rows() ? slot : slots.valueRows()[slot];
     if (unpacked == null) {
       List<StoredLimb> limbs = numbers.limbs();
       if (++loneReads <= MAX_LONE_READS * limbs.size()) {
-        return limbs.get(limb).get(row);
+        return limbs.get(limb).get(isFull() ? slot : slots.valueRows()[slot]);
       }
       unpacked = new long[limbs.size()][];
       for (int each = 0; each < unpacked.length; each++) {
-        unpacked[each] = scratch.kept.longs(numbers.rows());
-        limbs.get(each).unscaled(unpacked[each]);
+        unpacked[each] = unpack(limbs.get(each));
       }
     }
-    return unpacked[limb][row];
+    return unpacked[limb][slot];
+  }
+
+  private long[] unpack(StoredLimb limb) {
+    long[] bySlot = scratch.kept.longs(header.values());
+    if (isFull()) {
+      limb.unscaled(bySlot);
+      return bySlot;
+    }
+    int[] rows = slots.valueRows();
+    int mark = scratch.temporary.mark();
+    long[] byRow = scratch.temporary.longs(numbers.rows());
+    limb.unscaled(byRow);
+    for (int slot = 0; slot < header.values(); slot++) {
+      bySlot[slot] = byRow[rows[slot]];
+    }
+    scratch.temporary.release(mark);
+    return bySlot;
+  }
+
+  /** Whether every row has a value, so that slots are rows. */
+  private boolean isFull() {
+    return header.values() == numbers.rows();
   }
 
   private int spelling(int slot) {
