@@ -129,6 +129,9 @@ final class Requests {
       throw bad("the body is past a limit: " + e.getOriginalMessage());
     } catch (JsonProcessingException e) {
       throw bad("the body is not JSON: " + e.getOriginalMessage());
+    } catch (NumberFormatException e) {
+      throw SpinecutException.invalid(
+          "TOO_MANY_DIGITS", "the exponent of a number in the body is too large");
     }
     if (!body.isObject()) {
       throw bad("the body must be a JSON object");

@@ -56,13 +56,17 @@ final class Leases implements AutoCloseable {
           executions.forget(execution);
         }
       } else if (now - execution.startNanos > execution.timeout.toNanos()) {
-        String message = "the query took longer than " + execution.timeout.toMillis() + " ms";
-        executions.fail(execution, SpinecutException.unavailable("DEADLINE_EXCEEDED", message));
+        executions.fail(execution, pastDeadline(execution.timeout));
       } else if (execution.renewedNanos < now - interval.toNanos()) {
         execution.renewedNanos = Long.MAX_VALUE;
         Thread.ofVirtual().name("query-lease").start(() -> renew(execution));
       }
     }
+  }
+
+  static SpinecutException pastDeadline(Duration timeout) {
+    return SpinecutException.unavailable(
+        "DEADLINE_EXCEEDED", "the query took longer than " + timeout.toMillis() + " ms");
   }
 
   private void renew(Execution execution) {

@@ -4,7 +4,6 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
-import io.spinecut.cluster.exchange.Pin;
 import io.spinecut.cluster.queries.Execution.Key;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.results.StoredResults;
@@ -18,9 +17,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -147,22 +146,17 @@ public final class QueryService implements AutoCloseable {
     return new SpinecutException(Kind.NOT_FOUND, "NO_SUCH_QUERY", "you have no query '" + id + "'");
   }
 
-  /** Waits its turn like any query, but has no ID. The caller holds the version. */
-  public Query.Result answerUnrecorded(String user, Version version, Query query, Page page) {
+  /**
+   * Waits its turn like any query, but has no ID. The caller has just held the version.
+   *
+   * @param abandoned is polled on the caller's thread; if it says so, the query stops
+   */
+  public Query.Result answerUnrecorded(
+      String user, Version version, Query query, Page page, BooleanSupplier abandoned) {
     Admission.Ticket ticket = admission.enter(user);
     try {
-      return ticket
-          .turn
-          .thenApplyAsync(_ -> evaluator.open(user + "/export", version), drivers)
-          .thenApplyAsync(
-              opened -> {
-                opened.executor().chargeTo(user);
-                return opened.run(query, page, Pin.NOT_NEEDED);
-              },
-              drivers)
-          .join();
-    } catch (CompletionException e) {
-      throw RpcErrors.fromStatus(e);
+      return new Unrecorded(catalog, version, abandoned)
+          .answer(user, ticket, evaluator, drivers, query, page);
     } finally {
       admission.leave(ticket);
     }

@@ -30,13 +30,23 @@ public final class ResultGuard {
   /** Runs a query that uses this executor. */
   <T> T watch(ClusterExecutor executor, Supplier<T> query) {
     running.add(executor);
+    long allocated = Heap.allocatedByThisThread();
     try {
       return query.get();
     } catch (SpinecutException e) {
-      throw Heap.isFull(e) && isOnlyLargeOne(executor) ? Heap.blame() : e;
+      throw Heap.isFull(e) ? explain(executor, allocated) : e;
     } finally {
       running.remove(executor);
     }
+  }
+
+  /** A query that has received little may still have filled the heap, by its own thread's work. */
+  private SpinecutException explain(ClusterExecutor executor, long allocatedBefore) {
+    SpinecutException own = Heap.blame(allocatedBefore);
+    if (isOnlyLargeOne(executor)) {
+      return Heap.blame();
+    }
+    return running.size() == 1 ? own : Heap.full();
   }
 
   /** Beside another large query it may well fit, if it is tried again. */

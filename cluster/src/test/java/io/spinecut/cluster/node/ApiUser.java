@@ -6,10 +6,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 
@@ -87,6 +89,16 @@ record ApiUser(HttpClient http, URI url, String token) {
   /** Doesn't wait. */
   Reply submit(String id, String document, String text) {
     return put("/v1/queries/" + id + "?wait=0", Map.of("document", document, "query", text));
+  }
+
+  /** Sends a request in ASCII, and leaves the connection to the caller. */
+  Socket begin(String method, String path, String body) throws IOException {
+    Socket socket = new Socket(url.getHost(), url.getPort());
+    String request =
+        "%s %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(method, path, url.getAuthority(), token, body.length(), body);
+    socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+    return socket;
   }
 
   Reply send(String method, String path, String body) {

@@ -101,6 +101,32 @@ class ClusterResultsTest {
   }
 
   @Test
+  void theSelectionOfAnExportStopsWhenItsClientHangsUp() throws IOException {
+    AtomicBoolean began = new AtomicBoolean();
+    AtomicBoolean stopped = new AtomicBoolean();
+    cluster.fault =
+        (_, cancelled) -> {
+          began.set(true);
+          await(cancelled);
+          stopped.set(true);
+        };
+    try (var _ = first.begin("POST", "/v1/export", "{\"document\":\"comb\",\"query\":\"//b\"}")) {
+      await(began::get);
+    }
+
+    await(() -> first.get("/v1/status").expect(200).at("/queries/running").asInt() == 0);
+    await(stopped::get);
+  }
+
+  @Test
+  void aParameterWhoseExponentOverflowsIsRefused() {
+    String body = "{\"document\":\"comb\",\"query\":\"$p\",\"parameters\":{\"p\":1e-2147483648}}";
+
+    assertThat(first.send("PUT", "/v1/queries/tiny", body).refusal(400))
+        .isEqualTo("TOO_MANY_DIGITS");
+  }
+
+  @Test
   void aSlowQueryStoresItsRowsInTheRunThatGivesItsFirstPage() {
     AtomicBoolean released = new AtomicBoolean();
     cluster.fault = (_, cancelled) -> await(() -> released.get() || cancelled.getAsBoolean());

@@ -13,8 +13,10 @@ import io.spinecut.cluster.scheduler.TaskService;
 import io.spinecut.cluster.security.TestIdentity;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.Heap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +47,36 @@ class ResultGuardTest {
               });
 
       assertThat(results).hasSize(2);
+    }
+  }
+
+  @Test
+  void blamesAQueryThatFillsTheHeapWithoutTheWorkers() {
+    ResultGuard guard = new ResultGuard(_ -> true);
+    try (Dispatcher dispatcher =
+        new Dispatcher(
+            _ -> {
+              throw new AssertionError("no task is sent");
+            },
+            HedgePolicy.DEFAULT,
+            guard::arrived)) {
+      ClusterExecutor executor = dispatcher.executor("local", new OnOneWorker("upload"));
+      Supplier<Boolean> greedy =
+          () -> {
+            Heap.expect(Runtime.getRuntime().maxMemory());
+            return true;
+          };
+      Supplier<Boolean> bystander =
+          () -> {
+            throw Heap.full();
+          };
+
+      assertThatThrownBy(() -> guard.watch(executor, greedy))
+          .isInstanceOfSatisfying(
+              SpinecutException.class, error -> assertThat(Heap.isTooLarge(error)).isTrue());
+      assertThatThrownBy(() -> guard.watch(executor, bystander))
+          .isInstanceOfSatisfying(
+              SpinecutException.class, error -> assertThat(Heap.isFull(error)).isTrue());
     }
   }
 
