@@ -6,9 +6,10 @@
 
 **Cause.** To spell a column's numbers, the reader unpacked each limb into a long for every row of the tile, and kept it until the tile closed. 128 columns of 35 limbs took over 2 GB.
 
-**Fix.** A limb is unpacked into a temporary array, and only the values of the column's own rows are kept. Their number is bounded when a tile is written.
-Each limb that only some numbers hold still keeps a bit for each row, which is a sixty-fourth of what it kept.
+**What failed.** Keeping each limb by the column's values instead of by rows. Every limb still had a long for each value, though a number holds only two or three of the 35, and a mask of all rows. The test still ran out of its 128 MB.
 
-**Cost.** One more copy of each value of a column that not all rows have. Not timed.
+**Fix.** A limb is unpacked as it is stored, with a value for each number that holds it, and is found by a ranked mask of the column's numbers.
+
+**Cost.** A rank for each value read from a limb that only some numbers hold. Not timed.
 
 **Test.** `SmallHeapTest`, the trial `sparse-numbers`.

@@ -35,11 +35,8 @@ final class SpelledNumbers {
   private @Nullable Planes choices;
   private int @Nullable [] unpackedChoices;
   private int loneChoices;
-
-  /** By limb and slot: a tile may have many columns, each with a few of its rows. */
-  private long @Nullable [][] unpacked;
-
-  private int loneReads;
+  private @Nullable RankedMask holders;
+  private long reads;
   private byte @Nullable [] texts;
   private @Nullable LongNumerals numerals;
 
@@ -173,39 +170,17 @@ final class SpelledNumbers {
   }
 
   private long unscaled(int limb, int slot) {
-    if (unpacked == null) {
-      List<StoredLimb> limbs = numbers.limbs();
-      if (++loneReads <= MAX_LONE_READS * limbs.size()) {
-        return limbs.get(limb).get(isFull() ? slot : slots.valueRows()[slot]);
-      }
-      unpacked = new long[limbs.size()][];
-      for (int each = 0; each < unpacked.length; each++) {
-        unpacked[each] = unpack(limbs.get(each));
-      }
-    }
-    return unpacked[limb][slot];
+    List<StoredLimb> limbs = numbers.limbs();
+    int row = header.values() == numbers.rows() ? slot : slots.valueRows()[slot];
+    int nth = numbers.count() == header.values() ? slot : numbersBefore(row);
+    return limbs.get(limb).get(row, nth, ++reads > (long) MAX_LONE_READS * limbs.size());
   }
 
-  private long[] unpack(StoredLimb limb) {
-    long[] bySlot = scratch.kept.longs(header.values());
-    if (isFull()) {
-      limb.unscaled(bySlot);
-      return bySlot;
+  private int numbersBefore(int row) {
+    if (holders == null) {
+      holders = new RankedMask(numbers.holders(), numbers.rows(), scratch.kept);
     }
-    int[] rows = slots.valueRows();
-    int mark = scratch.temporary.mark();
-    long[] byRow = scratch.temporary.longs(numbers.rows());
-    limb.unscaled(byRow);
-    for (int slot = 0; slot < header.values(); slot++) {
-      bySlot[slot] = byRow[rows[slot]];
-    }
-    scratch.temporary.release(mark);
-    return bySlot;
-  }
-
-  /** Whether every row has a value, so that slots are rows. */
-  private boolean isFull() {
-    return header.values() == numbers.rows();
+    return holders.before(row);
   }
 
   private int spelling(int slot) {

@@ -20,6 +20,12 @@ final class StoredLimb implements Limb {
   private @Nullable Planes planes;
   private long @Nullable [] holders;
 
+  /** Which of the column's numbers hold it. */
+  private @Nullable RankedMask members;
+
+  /** By place. */
+  private long @Nullable [] unpacked;
+
   StoredLimb(ColumnNumbers column, LimbHeader header, int offset) {
     this.column = column;
     this.header = header;
@@ -85,6 +91,42 @@ final class StoredLimb implements Limb {
     return Bits.get(holders(), row)
         ? minimum() + planes().get(places == rows ? row : Bits.rank(holders(), row))
         : 0;
+  }
+
+  /**
+   * The same for a row that has the column's nth number. It keeps nothing for the other rows: a
+   * tile may have hundreds of sparse columns, with dozens of limbs each.
+   *
+   * @param many whether so many are read that it pays to unpack all
+   */
+  long get(int row, int nth, boolean many) {
+    int holder = nth;
+    if (!isDense()) {
+      RankedMask held = members();
+      if (!Bits.get(held.mask, nth)) {
+        return 0;
+      }
+      holder = held.before(nth);
+    }
+    int place = places == rows ? row : holder;
+    if (unpacked == null) {
+      if (!many) {
+        return minimum() + planes().get(place);
+      }
+      unpacked = column.scratch().kept.longs(places);
+      planes().unpack(minimum(), unpacked);
+    }
+    return unpacked[place];
+  }
+
+  private RankedMask members() {
+    if (members == null) {
+      Scratch.Pool kept = column.scratch().kept;
+      long[] mask = kept.mask(column.count());
+      RowSets.read(planes().bytes(), 0, header.holders(), column.count(), mask);
+      members = new RankedMask(mask, column.count(), kept);
+    }
+    return members;
   }
 
   @Override
