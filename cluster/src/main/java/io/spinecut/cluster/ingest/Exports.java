@@ -35,6 +35,9 @@ public final class Exports {
   /** The walk goes back to a chunk for the closes of its pieces, as a rule to a recent one. */
   private static final int KEPT_CHUNKS = 4;
 
+  /** About what the open tile takes once it is unpacked, however small its chunk is. */
+  private static final long TILE_BYTES = 4 << 20;
+
   private final Services services;
   private final Peers peers;
   private final Manifests manifests;
@@ -91,7 +94,7 @@ public final class Exports {
   }
 
   private static long readerBytes(Manifest manifest) {
-    return (KEPT_CHUNKS + 1)
+    return TILE_BYTES + (KEPT_CHUNKS + 1)
         * IntStream.range(0, manifest.chunkCount()).mapToLong(manifest::chunkBytes).max().orElse(0);
   }
 

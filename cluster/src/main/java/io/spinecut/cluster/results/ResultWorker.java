@@ -3,6 +3,7 @@ package io.spinecut.cluster.results;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.BindableService;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.results.proto.Bytes;
 import io.spinecut.cluster.results.proto.GetRequest;
@@ -34,6 +35,9 @@ public final class ResultWorker implements Keeping, BindableService, AutoCloseab
   private final ResultSpace space;
   private final Shelves shelves;
   private final ExecutorService mergers;
+
+  /** A reply waits outside the heap until its caller reads it, and the JVM limits that as well. */
+  private final Room replies = new Room(Runtime.getRuntime().maxMemory() / 8);
 
   /** The channels must not give way to queries: tasks wait for what goes through them. */
   public ResultWorker(WorkerStore store, Channels channels, int threads) {
@@ -99,7 +103,15 @@ public final class ResultWorker implements Keeping, BindableService, AutoCloseab
 
           @Override
           public void get(GetRequest request, StreamObserver<Bytes> reply) {
-            Replies.unary(reply, () -> wrap(ResultWorker.this.get(request)));
+            Replies.unary(
+                reply,
+                () -> {
+                  Room.Place place = replies.enter(request.getLength());
+                  var call = (ServerCallStreamObserver<Bytes>) reply;
+                  call.setOnCloseHandler(place::close);
+                  call.setOnCancelHandler(place::close);
+                  return wrap(ResultWorker.this.get(request));
+                });
           }
 
           @Override

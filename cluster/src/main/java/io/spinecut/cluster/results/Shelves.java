@@ -16,8 +16,10 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -31,6 +33,10 @@ final class Shelves implements Shelf.Opener {
   /** How one call ended. */
   record Reply<T>(Keeper keeper, @Nullable T value, @Nullable SpinecutException failure) {}
 
+  /** What one node may have asked a worker for, and not yet received. */
+  private static final long READING_BYTES = 8 << 20;
+
+  private final Map<Long, Room> readingByDisk = new ConcurrentHashMap<>();
   private final Function<String, Channel> channels;
   private final long ownDisk;
   private final @Nullable Keeping own;
@@ -60,6 +66,13 @@ final class Shelves implements Shelf.Opener {
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("unreadable address of a shelf", e);
     }
+  }
+
+  /** Waits until a worker may be asked for so many more bytes. */
+  Room.Place turnToRead(Keeper keeper, int bytes) {
+    return readingByDisk
+        .computeIfAbsent(keeper.getDisk(), _ -> new Room(READING_BYTES))
+        .enter(bytes);
   }
 
   /** The same workers: this one first, and those in doubt or thought dead last. */

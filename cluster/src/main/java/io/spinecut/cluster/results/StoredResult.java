@@ -40,14 +40,23 @@ public final class StoredResult {
   }
 
   public Answer.Table page(long offset, int limit) {
-    return results.guard(
-        name, files, () -> StoredCells.page(table, results.shelfOf(files), offset, limit));
+    try (var _ = results.readers().page(table.bytesToReadABlock())) {
+      return results.guard(
+          name, files, () -> StoredCells.page(table, results.shelfOf(files), offset, limit));
+    }
   }
 
   /** Writes some rows. If this throws, the caller must not pass off what it wrote as whole. */
   public void write(TableFormat format, long offset, long limit, OutputStream out)
       throws IOException {
-    Iterator<Buffer> texts = table.read(results.shelfOf(files), offset, limit, format::rows);
+    try (var download = results.readers().download(name.user(), table.bytesToReadABlock())) {
+      write(
+          table.read(results.shelfOf(files), offset, limit, download.blocksAhead, format::rows),
+          out);
+    }
+  }
+
+  private void write(Iterator<Buffer> texts, OutputStream out) throws IOException {
     long renewedNanos = System.nanoTime();
     while (texts.hasNext()) {
       Buffer text = results.guard(name, files, texts::next);

@@ -44,6 +44,7 @@ public final class StoredResults {
   private final Catalog catalog;
   private final CatalogView view;
   private final Shelves shelves;
+  private final Readers readers = new Readers(Runtime.getRuntime().maxMemory());
   private final Duration scratchKept = ResultSettings.fromSystemProperties().scratchLease();
 
   /** Loading a result renews its lease, so this is also how often that happens. */
@@ -261,6 +262,10 @@ public final class StoredResults {
   public boolean hopeFor(ResultName name) {
     lost.invalidate(name);
     return recordIn(present(name)).filter(record -> renew(record.getFiles())).isPresent();
+  }
+
+  Readers readers() {
+    return readers;
   }
 
   /** For reading. */

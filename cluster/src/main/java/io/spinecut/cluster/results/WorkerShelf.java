@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -137,6 +138,7 @@ final class WorkerShelf implements Shelf {
             .filter(
                 it -> file.disks().contains(it.getDisk()) || file.lasting() && !it.getThoughtDead())
             .toList();
+    AtomicReference<byte[]> first = new AtomicReference<>();
     List<Reply<byte[]>> replies = new ArrayList<>();
     for (List<Keeper> keepers : List.of(likely, others)) {
       replies.addAll(
@@ -144,7 +146,15 @@ final class WorkerShelf implements Shelf {
               shelves.bestFirst(keepers),
               1,
               READ_PATIENCE,
-              (_, worker) -> checked(extent, worker.get(request))));
+              (keeper, worker) -> {
+                try (var _ = shelves.turnToRead(keeper, extent.length())) {
+                  // Another worker may have replied while this call waited.
+                  if (first.get() == null) {
+                    first.set(checked(extent, worker.get(request)));
+                  }
+                  return Objects.requireNonNull(first.get());
+                }
+              }));
       if (!values(replies).isEmpty()) {
         return values(replies).getFirst();
       }

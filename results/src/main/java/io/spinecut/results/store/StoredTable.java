@@ -18,14 +18,16 @@ public final class StoredTable {
   /** A table up to this size is inside its index, and has no files. */
   private static final int CARRIED_BYTES = 512 << 10;
 
-  /** How many blocks one reader has in hand. */
-  private static final int BLOCKS_AHEAD = 8;
+  /** How many blocks one reader has in hand, unless it asks for fewer. */
+  public static final int BLOCKS_AHEAD = 8;
 
   private final List<Column> columns;
   private final List<Block> blocks;
 
   /** For each block, and then for the end. */
   private final long[] firstRows;
+
+  private final long bytesToReadABlock;
 
   private StoredTable(List<Column> columns, List<Block> blocks) {
     this.columns = columns;
@@ -34,6 +36,12 @@ public final class StoredTable {
     for (int at = 0; at < blocks.size(); at++) {
       firstRows[at + 1] = firstRows[at] + blocks.get(at).rows();
     }
+    long names = columns.stream().mapToLong(column -> column.name().length()).sum();
+    bytesToReadABlock =
+        blocks.stream()
+            .mapToLong(block -> block.length() + 3L * block.size() + 2 * names * block.rows())
+            .max()
+            .orElse(0);
   }
 
   /**
@@ -88,6 +96,14 @@ public final class StoredTable {
     return blocks.stream().mapToLong(Block::length).sum();
   }
 
+  /**
+   * About the most memory that a block takes: packed, unpacked, and as text in a buffer that has
+   * doubled. The text may name the columns in every row.
+   */
+  public long bytesToReadABlock() {
+    return bytesToReadABlock;
+  }
+
   public boolean hasFiles() {
     return !new Run(blocks).isCarried();
   }
@@ -110,12 +126,18 @@ public final class StoredTable {
    * Reads up to {@code limit} rows from {@code offset} on, and converts several batches at a time.
    */
   public <T> Iterator<T> read(Shelf shelf, long offset, long limit, Function<Batch, T> convert) {
+    return read(shelf, offset, limit, BLOCKS_AHEAD, convert);
+  }
+
+  /** The same with so many blocks in hand, beside the one that was last given out. */
+  public <T> Iterator<T> read(
+      Shelf shelf, long offset, long limit, int blocksAhead, Function<Batch, T> convert) {
     long end = offset + Math.clamp(rows() - offset, 0, limit);
     int first = Searches.first(blocks.size(), at -> firstRows[at + 1] > offset);
     int past = end == offset ? first : Searches.first(blocks.size(), at -> firstRows[at] >= end);
     return new Ahead<>(
         IntStream.range(first, past).iterator(),
-        BLOCKS_AHEAD,
+        blocksAhead,
         at -> convert.apply(blocks.get(at).read(shelf, firstRows[at]).within(offset, end)));
   }
 

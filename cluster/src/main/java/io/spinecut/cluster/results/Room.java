@@ -1,0 +1,49 @@
+package io.spinecut.cluster.results;
+
+import io.spinecut.cluster.storage.Concurrency;
+import io.spinecut.tree.error.SpinecutException;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** So many bytes, which short work waits for in turn. Work that needs more has them alone. */
+final class Room {
+  private static final int UNIT_BYTES = 1 << 10;
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** Closing it again is harmless. */
+  interface Place extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  private final int units;
+  private final Semaphore free;
+
+  Room(long bytes) {
+    units = Math.toIntExact(bytes / UNIT_BYTES);
+    free = new Semaphore(units, true);
+  }
+
+  /** Throws a retryable error if its turn is long in coming. */
+  Place enter(long bytes) {
+    int wanted = Math.clamp(Math.ceilDiv(bytes, UNIT_BYTES), 1, units);
+    try {
+      if (!free.tryAcquire(wanted, PATIENCE.toNanos(), TimeUnit.NANOSECONDS)) {
+        throw full();
+      }
+    } catch (InterruptedException e) {
+      throw Concurrency.interrupted();
+    }
+    AtomicInteger held = new AtomicInteger(wanted);
+    return () -> free.release(held.getAndSet(0));
+  }
+
+  static SpinecutException full() {
+    return new SpinecutException(
+        SpinecutException.Kind.OVERLOADED,
+        "TOO_MANY_TRANSFERS",
+        "too many rows are being read at once; try again later");
+  }
+}
