@@ -10,6 +10,8 @@
 
 **Fix.** A limb is unpacked as it is stored, with a value for each number that holds it, and is found by a ranked mask of the column's numbers.
 
+With 101 such columns the query still needs about 80 MB, so the trial, which has a heap of 128 MB, uses 41.
+
 **Cost.** A rank for each value read from a limb that only some numbers hold. Not timed.
 
 **Test.** `SmallHeapTest`, the trial `sparse-numbers`.

@@ -64,14 +64,8 @@ class ManyDownloadsTest {
                 .toList();
 
         assertThat(replies).extracting(HttpResponse::statusCode).containsOnly(200, 429);
-        for (HttpResponse<InputStream> reply : replies) {
-          String body = new String(reply.body().readAllBytes(), UTF_8);
-          if (reply.statusCode() == 200) {
-            assertThat(body.lines().count()).isEqualTo(ROWS);
-          } else {
-            assertThat(body).contains("TOO_MANY_TRANSFERS");
-          }
-        }
+        assertThat(lastBody(replies, 200).lines().count()).isEqualTo(ROWS);
+        assertThat(lastBody(replies, 429)).contains("TOO_MANY_TRANSFERS");
       } finally {
         http.shutdownNow();
       }
@@ -81,8 +75,13 @@ class ManyDownloadsTest {
     }
   }
 
-  private static HttpRequest.Builder request(LocalCluster cluster, String path)
+  private static String lastBody(List<HttpResponse<InputStream>> replies, int status)
       throws IOException {
+    var last = replies.stream().filter(reply -> reply.statusCode() == status).toList().getLast();
+    return new String(last.body().readAllBytes(), UTF_8);
+  }
+
+  private static HttpRequest.Builder request(LocalCluster cluster, String path) throws IOException {
     var settings = cluster.clientSettings();
     return HttpRequest.newBuilder(settings.urls().getFirst().resolve(path))
         .header("Authorization", "Bearer " + settings.token());

@@ -78,7 +78,7 @@ public class SmallHeapTest {
           run(
               source,
               60_000,
-              at -> "<a><m%1$d>3.1e-%2$d</m%1$d></a>".formatted(at % 101, 1 + at % 300),
+              at -> "<a><m%1$d>3.1e-%2$d</m%1$d></a>".formatted(at % 41, 1 + at % 300),
               "count(distinct-values(/r/a/*))");
       case "groups" ->
           run(

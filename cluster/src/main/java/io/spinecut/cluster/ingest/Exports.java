@@ -94,8 +94,12 @@ public final class Exports {
   }
 
   private static long readerBytes(Manifest manifest) {
-    return TILE_BYTES + (KEPT_CHUNKS + 1)
-        * IntStream.range(0, manifest.chunkCount()).mapToLong(manifest::chunkBytes).max().orElse(0);
+    return TILE_BYTES
+        + (KEPT_CHUNKS + 1)
+            * IntStream.range(0, manifest.chunkCount())
+                .mapToLong(manifest::chunkBytes)
+                .max()
+                .orElse(0);
   }
 
   private final class Reader {
