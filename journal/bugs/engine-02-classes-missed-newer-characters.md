@@ -10,5 +10,5 @@
 `PatternsAgainstSaxonTest` now draws patterns, and holds the engine against the evaluator and Saxon in every use.
 
 The evaluator had its own mistakes: Java's `\s`, `\d` and folding of categories, and no `replace`. It now writes every token out for Java's
-matcher. In 6,000 cases it never differed from the engine. Saxon-HE 13.1 differed from both in 20. By hand, each was its own fault, of four
-kinds that the test lists and leaves to the evaluator alone.
+matcher. In 6,000 cases it never differed from the engine. Saxon-HE 13.1 differed from both in 20. They fell into four
+kinds, in which we read the standard against it, and that the test lists and leaves to the evaluator alone.

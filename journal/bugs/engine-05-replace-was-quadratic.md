@@ -19,5 +19,7 @@ Work on the coordinator, such as a pattern on a parameter, doesn't hear a cancel
 That differs from the JDK's in `ΑΣ-Β`. We first took Saxon's differences as support for that rule, but it has no final sigma at all.
 
 **Cost.** A value with a match is now read whole, even for its first word. One character, a run of one class and a plain word keep their own ways.
+In single runs of `eval` on 160 MB of words, on a busy machine, `replace(., ',\s*', '')` went from 8.9 CPU seconds to 11.0, and
+`replace(., '(\w+), (\w+)', '$2 $1')` from 34.4 to 10.8. About 8 of each are the ingest.
 
 **Tests.** `PatternsTest.allMatchesTakeLinearTime` and `aCancelIsHeardWithinOneValue`, `RegexesTest.longTextsAreTracedInBlocks`, `TextChangesTest.caseChangesInLinearTime`.
