@@ -56,7 +56,7 @@ public final class CatalogState {
     uploads = new Uploads(store, timeline, placements, documents, uploadRecords);
     ledger = new Ledger(store, timeline, documents);
     tokens = new TokenTable(store, timeline, feed);
-    mandates = new Mandates(timeline, members, placements, documents, tokens);
+    mandates = new Mandates(timeline, members, placements, documents, uploads, tokens);
     requests = new Table<>(store, "request", Result.parser());
   }
 

@@ -14,6 +14,7 @@ final class Mandates {
   private final Members members;
   private final Placements placements;
   private final Documents documents;
+  private final Uploads uploads;
   private final TokenTable tokens;
 
   Mandates(
@@ -21,11 +22,13 @@ final class Mandates {
       Members members,
       Placements placements,
       Documents documents,
+      Uploads uploads,
       TokenTable tokens) {
     this.timeline = timeline;
     this.members = members;
     this.placements = placements;
     this.documents = documents;
+    this.uploads = uploads;
     this.tokens = tokens;
   }
 
@@ -41,10 +44,11 @@ final class Mandates {
       throw Refusals.tokenInvalid();
     }
     switch (command.getActionCase()) {
-      case REMOVE ->
-          checkDocument(
-              mandate, command.getRemove().getDocument(), command.getRemove().getNumber());
-      case SET_RETENTION -> checkDocument(mandate, command.getSetRetention().getDocument(), 0);
+      case REMOVE -> checkRemoval(mandate, command.getRemove());
+      case SET_RETENTION -> {
+        String name = command.getSetRetention().getDocument();
+        checkUnchanged(mandate, name, documents.changedRevision(name));
+      }
       case SET_MEMBER_STATE -> unchangedMember(mandate, command.getSetMemberState().getId());
       case REMOVE_MEMBER ->
           MemberStates.checkRetired(
@@ -53,12 +57,12 @@ final class Mandates {
     }
   }
 
-  /** The number is 0 for the whole document. */
-  private void checkDocument(Mandate mandate, String name, long number) {
+  private void checkRemoval(Mandate mandate, Command.VersionName removal) {
+    String name = removal.getDocument();
     long changed =
-        number == 0
-            ? documents.changedRevision(name)
-            : documents.resolve(name, number).getCommittedRevision();
+        removal.getNumber() == 0
+            ? Math.max(documents.changedRevision(name), uploads.begunRevision(name))
+            : documents.resolve(name, removal.getNumber()).getCommittedRevision();
     checkUnchanged(mandate, name, changed);
   }
 

@@ -80,7 +80,7 @@ final class Uploads {
       keys.put(StringValue.of(wanted.getId()), key);
     }
     open.put(StringValue.of(wanted.getId()), wanted.getDocument(), wanted.getId());
-    return renew(wanted.toBuilder().setState(Upload.State.OPEN).setAttempt(1).build());
+    return renew(begun(wanted.toBuilder().setState(Upload.State.OPEN).setAttempt(1)));
   }
 
   private Upload lengthened(Upload known, Upload wanted) {
@@ -144,6 +144,14 @@ final class Uploads {
     close(existing(id), Upload.State.ABORTED);
   }
 
+  /** The revision at which one of the document's open uploads was last begun or resumed, or 0. */
+  long begunRevision(String document) {
+    return open.values(document).stream()
+        .mapToLong(id -> existing(id.getValue()).getBegunRevision())
+        .max()
+        .orElse(0);
+  }
+
   /** Removes a document and aborts its open uploads. */
   List<Version> removeDocument(String name) {
     List<StringValue> ids = open.values(name);
@@ -171,7 +179,15 @@ final class Uploads {
       resumed.setIfMatch(wanted.getIfMatch());
     }
     checkMatch(resumed.build());
-    return renew(resumed.build());
+    return renew(begun(resumed));
+  }
+
+  /** Notes an attempt, which overtakes every removal of its document that was asked for before. */
+  private Upload begun(Upload.Builder upload) {
+    if (timeline.isGuarded() && !upload.getDocument().equals(Conventions.RESULTS)) {
+      upload.setBegunRevision(timeline.nextRevision());
+    }
+    return upload.build();
   }
 
   private Upload renew(Upload upload) {

@@ -2,6 +2,8 @@ package io.spinecut.cluster.catalog.state;
 
 import static io.spinecut.cluster.catalog.Samples.USER;
 import static io.spinecut.cluster.catalog.Samples.assertRefused;
+import static io.spinecut.cluster.catalog.Samples.begin;
+import static io.spinecut.cluster.catalog.Samples.commit;
 import static io.spinecut.cluster.catalog.Samples.ingest;
 import static io.spinecut.cluster.catalog.Samples.registerWorkers;
 import static io.spinecut.cluster.catalog.Samples.worker;
@@ -12,6 +14,7 @@ import io.spinecut.cluster.catalog.InProcessCatalog;
 import io.spinecut.cluster.catalog.proto.Mandate;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.security.Tokens;
 import java.time.Duration;
@@ -53,6 +56,19 @@ class MandatesTest {
     assertRefused(Refusals.OVERTAKEN, () -> givenUp.removeDocument("doc"));
     assertRefused(Refusals.OVERTAKEN, () -> givenUp.removeVersion("doc", 3));
     assertThat(versions()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void itAlsoSparesAnUploadThatIsBegunOrResumedAfterIt() {
+    Catalog beforeTheBeginning = withTicket();
+    begin(catalog, "doc", "key");
+    assertRefused(Refusals.OVERTAKEN, () -> beforeTheBeginning.removeDocument("doc"));
+    Catalog beforeTheResume = withTicket();
+    Upload resumed = begin(catalog, "doc", "key");
+    assertRefused(Refusals.OVERTAKEN, () -> beforeTheResume.removeDocument("doc"));
+
+    withTicket().removeDocument("doc");
+    assertRefused("UPLOAD_CLOSED", () -> commit(catalog, resumed));
   }
 
   @Test
