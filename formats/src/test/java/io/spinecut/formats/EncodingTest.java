@@ -64,7 +64,14 @@ class EncodingTest {
     "ISO-8859-10, de f3 af bd ff, ÞóŊ―ĸ",
     "latin8, a1 d0 f0 ff, ḂŴŵÿ",
     "macintosh, 8e a5, é•",
-    "x-mac-cyrillic, 80 e0, Аа",
+    "x-mac-roman, db, €",
+    "x-mac-cyrillic, a2 e0 b6 ff, Ґаґ€",
+    "x-mac-ukrainian, a2 ff, Ґ€",
+    "x-mac-icelandic, de db, Þ€",
+    "x-mac-romanian, af df db, Șț€",
+    "x-mac-croatian, a9 db, Š€",
+    "x-mac-greek, a1 9c, Γ€",
+    "x-mac-turkish, bd da, ΩĞ",
     "ISO-8859-8-I, e0, א",
     "cp932, 87 40, ①"
   })

@@ -60,17 +60,20 @@ public final class Encodings {
   public static @Nullable Charset named(String name) {
     String lower = name.toLowerCase(Locale.ROOT);
     return switch (lower.replaceFirst("^iso[-_]?8859[-_]", "iso-8859-")) {
-      case "iso-8859-10", "iso-ir-157", "latin6", "l6", "csisolatin6" -> LatinCharset.NORDIC;
-      case "iso-8859-14", "iso-ir-199", "latin8", "l8", "iso-celtic" -> LatinCharset.CELTIC;
+      case "iso-8859-10", "iso-ir-157", "latin6", "l6", "csisolatin6" -> TableCharset.NORDIC;
+      case "iso-8859-14", "iso-ir-199", "latin8", "l8", "iso-celtic" -> TableCharset.CELTIC;
       case "iso-8859-6-e", "iso-8859-6-i" -> Charset.forName("ISO-8859-6");
       case "iso-8859-8-e", "iso-8859-8-i" -> Charset.forName("ISO-8859-8");
       case "cp932" -> Charset.forName("windows-31j");
-      case "macintosh", "mac", "csmacintosh" -> Charset.forName("x-MacRoman");
+      case "macintosh", "mac", "csmacintosh", "x-mac-roman" -> Charset.forName("x-MacRoman");
       case "x-mac-ce" -> Charset.forName("x-MacCentralEurope");
-      case "x-mac-icelandic" -> Charset.forName("x-MacIceland");
-      case "x-mac-romanian" -> Charset.forName("x-MacRomania");
-      case "x-mac-ukrainian" -> Charset.forName("x-MacUkraine");
-      default -> Charset.forName(lower.replaceFirst("^x-mac-", "x-mac"), null);
+      case "x-mac-cyrillic", "x-mac-ukrainian" -> TableCharset.MAC_CYRILLIC;
+      case "x-mac-icelandic" -> TableCharset.MAC_ICELANDIC;
+      case "x-mac-romanian" -> TableCharset.MAC_ROMANIAN;
+      case "x-mac-croatian" -> TableCharset.MAC_CROATIAN;
+      case "x-mac-greek" -> TableCharset.MAC_GREEK;
+      case "x-mac-turkish" -> TableCharset.MAC_TURKISH;
+      default -> Charset.forName(name, null);
     };
   }
 
