@@ -2,6 +2,7 @@ package io.spinecut.cluster.storage;
 
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
@@ -46,6 +47,7 @@ public final class Census {
     List<Member> members = peers.view().members();
     boolean urgent =
         revision != seenRevision
+            || members.stream().anyMatch(this::isUnheard)
             || latest.files().values().stream().anyMatch(it -> it.settled() && it.isShort());
     long rest =
         urgent
@@ -57,6 +59,12 @@ public final class Census {
       var _ = take(members, Survey.ofDrafts(members, peers), peers);
       seenRevision = revision;
     }
+  }
+
+  private boolean isUnheard(Member member) {
+    return member.getRole() == Member.Role.WORKER
+        && !MemberStates.isDead(member)
+        && !latest.answered().contains(member.getDiskId());
   }
 
   /** Completes a survey of these members with the names of their files. */
@@ -85,14 +93,15 @@ public final class Census {
             });
           });
     }
-    boolean anyAbsent =
-        members.stream().filter(it -> it.getRole() == Member.Role.WORKER).count() > answered.size();
+    boolean calm =
+        answered.equals(latest.answered())
+            && Spread.machines(survey.receivers()) >= Conventions.COPIES;
     Set<Long> draining =
         members.stream()
             .filter(MemberStates::isDraining)
             .map(Member::getDiskId)
             .collect(Collectors.toSet());
-    var found = new OpenFiles(sightings(holders, anyAbsent, peers), draining, answered);
+    var found = new OpenFiles(sightings(holders, calm, peers), draining, answered);
     listings = listed;
     latest = found;
     return found;
@@ -137,11 +146,15 @@ public final class Census {
     return Optional.of(folders);
   }
 
-  /** A new file that is short has time to be copied, and less if a loss could be the reason. */
+  /**
+   * A new file that is short has time to be copied, but only in a calm: the same disks have
+   * answered as last time, and there is room for three copies. Otherwise it may be old, or stay
+   * short.
+   */
   private Map<OpenFiles.File, OpenFiles.Sighting> sightings(
-      Map<OpenFiles.File, List<Member>> holders, boolean anyAbsent, Peers peers) {
+      Map<OpenFiles.File, List<Member>> holders, boolean calm, Peers peers) {
     long now = peers.concurrency().nanoTime();
-    Duration grace = anyAbsent ? peers.settings().healInterval() : peers.settings().repairDelay();
+    Duration grace = calm ? peers.settings().healInterval() : Duration.ZERO;
     Map<OpenFiles.File, OpenFiles.Sighting> before = latest.files();
     Map<OpenFiles.File, OpenFiles.Sighting> sightings = new LinkedHashMap<>();
     holders.forEach((file, workers) -> {

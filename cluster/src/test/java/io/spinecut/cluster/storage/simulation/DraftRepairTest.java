@@ -8,8 +8,11 @@ import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an open upload has saved outlives the three workers that it was saved on. */
 final class DraftRepairTest {
@@ -66,6 +69,23 @@ final class DraftRepairTest {
     workers.getFirst().start();
     stage.healPatiently();
     assertThat(workers.subList(3, 6)).allMatch(it -> Stage.paths(it, "holdings/").isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyLostInAPowerCutIsARiskAtOnce(boolean coordinatorIsBackFirst) {
+    stage.coordinator.kill();
+    workers.forEach(Worker::kill);
+    workers.getFirst().disk.restore(new SimulatedDisk.Snapshot(Map.of()));
+    stage.coordinator.start();
+    if (coordinatorIsBackFirst) {
+      stage.pass();
+    }
+    workers.forEach(Worker::start);
+    stage.pass();
+    assertThat(stage.coordinator.openFiles().underReplicated(_ -> true)).isPositive();
+    stage.healPatiently();
+    assertThat(stage.coordinator.openFiles().underReplicated(_ -> true)).isZero();
   }
 
   private void lose(Worker worker) {

@@ -14,8 +14,10 @@ import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.SealRequest;
 import io.spinecut.cluster.ingest.proto.TokenizeRequest;
 import io.spinecut.cluster.storage.Backlog;
+import io.spinecut.cluster.storage.Census;
 import io.spinecut.cluster.storage.Healer;
 import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.OpenFiles;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.StorageService;
 import io.spinecut.cluster.storage.StorageSettings;
@@ -245,6 +247,7 @@ public final class SimulatedCluster implements AutoCloseable {
   public final class Coordinator extends Node {
     private @Nullable Uploads uploads;
     private @Nullable Healer healer;
+    private @Nullable Census census;
     private @Nullable Conversions conversions;
 
     Coordinator(String id) {
@@ -257,6 +260,10 @@ public final class SimulatedCluster implements AutoCloseable {
 
     Conversions conversions() {
       return Objects.requireNonNull(conversions);
+    }
+
+    OpenFiles openFiles() {
+      return Objects.requireNonNull(census).latest();
     }
 
     public Healer healer() {
@@ -282,6 +289,7 @@ public final class SimulatedCluster implements AutoCloseable {
               manifests,
               new Random(scheduler.random.nextLong()),
               64 << 20);
+      census = peers.census();
       healer = new Healer(id, peers, manifests);
       conversions = uploads.conversions(id);
       view.refresh();
