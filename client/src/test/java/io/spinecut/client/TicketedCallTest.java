@@ -60,6 +60,18 @@ class TicketedCallTest {
     }
   }
 
+  @Test
+  void keepsItsTicketIfACoordinatorOfAnEarlierReleaseRefusesIt() throws IOException {
+    var error = Map.of("code", "BAD_REQUEST", "message", "unknown parameter 'ticket'; expected");
+    Reply older = new Reply(400, JsonObject.write(Map.of("error", error)));
+    try (var server = issuingTickets((self, _) -> self.requests.size() == 2 ? older : OK)) {
+      new SpinecutClient(settings(server)).remove("d");
+      assertThat(server.requests.subList(1, server.requests.size()))
+          .hasSize(2)
+          .containsOnly(new Seen("DELETE", "/v1/documents/d?ticket=t1", ""));
+    }
+  }
+
   /** A ticket has the number of the request that took it. */
   private static FakeCoordinator issuingTickets(FakeCoordinator.Script changes) throws IOException {
     return new FakeCoordinator((self, request) ->
