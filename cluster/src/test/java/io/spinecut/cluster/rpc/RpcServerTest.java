@@ -3,6 +3,7 @@ package io.spinecut.cluster.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -25,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RpcServerTest {
   private final AtomicInteger served = new AtomicInteger();
@@ -64,6 +66,31 @@ class RpcServerTest {
       assertThat(error).hasMessage("naïve\nmessage");
       assertThat(error.code()).isEqualTo("BAD_THING");
       assertThat(error.kind()).isEqualTo(SpinecutException.Kind.INVALID);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("known/15: a reply that is too large to take counts as a node out of reach")
+  void aReplyOverTheLimitIsNotWorthAnotherTry() {
+    int limit = 1 << 10;
+    var service =
+        new TasksGrpc.TasksImplBase() {
+          @Override
+          public void fetch(Part request, StreamObserver<Part> observer) {
+            ByteString bytes = ByteString.copyFrom(new byte[2 * limit]);
+            Replies.unary(observer, () -> Part.newBuilder().setBytes(bytes).build());
+          }
+        };
+    try (RpcServer server = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(service));
+        Channels channels = new Channels(TestIdentity.NODE)) {
+      var caller =
+          TasksGrpc.newBlockingStub(channels.get(server.address()))
+              .withMaxInboundMessageSize(limit);
+
+      SpinecutException error =
+          RpcErrors.fromStatus(catchThrowable(() -> caller.fetch(Part.getDefaultInstance())));
+
+      assertThat(error.retryable()).as(error.getMessage()).isFalse();
     }
   }
 
