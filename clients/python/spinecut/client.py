@@ -29,8 +29,8 @@ _WAIT_MILLIS = 1000
 _PAGE_ROWS = 10_000
 # Lets the cluster say that the time is up, and stop the query.
 _TIMEOUT_GRACE_SECONDS = 1.0
-# Before these replies the cluster may have to store a document or run a query.
-_INGEST_SILENCE_SECONDS = 60.0
+# Before these replies the cluster may have to run a query, or unpack a little into a lot.
+_INGEST_SILENCE_SECONDS = 3_600.0
 _SLOWEST_INGEST_BYTES_A_SECOND = 100_000
 _DOWNLOAD_SILENCE_SECONDS = 60.0
 _SUBTREES_SILENCE_SECONDS = 3_600.0

@@ -1,24 +1,19 @@
 """Writes a request's JSON, with the values of a query's external variables."""
 
 import json
+import sys
 from collections.abc import Iterable, Mapping
 from decimal import Decimal
 from numbers import Real
-from typing import Any, cast
+from typing import Any
 
 Parameters = Mapping[str, object]
 
 
 def to_json(value: object) -> str:
     """Unlike `json.dumps`, keeps every digit of a Decimal, and takes sets and pandas columns."""
-    if getattr(value, "ndim", 1) > 1:
-        raise TypeError(f"a parameter can't be a whole {type(value).__name__}: give one column")
-    if getattr(getattr(value, "dtype", None), "kind", "") in ("m", "M"):
-        raise TypeError("a parameter can't be a time: give strings, and cast them in the query")
-    if getattr(getattr(value, "dtype", None), "name", "") in ("float16", "float32"):
-        # As a double, a float32's 0.1 would be 0.10000000149011612, and equal nothing.
-        digits = cast(Any, value).astype(str).tolist()
-        value = [*map(Decimal, digits)] if isinstance(digits, list) else Decimal(digits)
+    if hasattr(value, "__array__") and "numpy" in sys.modules:
+        value = _checked(value, sys.modules["numpy"].asarray(value))
     for conversion in ("tolist", "to_pylist", "as_py"):
         if hasattr(value, conversion):
             value = getattr(value, conversion)()
@@ -37,3 +32,16 @@ def to_json(value: object) -> str:
         # A set's order differs between runs, and an ID is pinned to one order.
         return "[" + ",".join(sorted(items) if isinstance(value, (set, frozenset)) else items) + "]"
     raise TypeError(f"a parameter can't be a {type(value).__name__}")
+
+
+def _checked(value: object, array: Any) -> object:
+    """Looks at a column or a value of any library by way of its NumPy array."""
+    if array.ndim > 1:
+        raise TypeError(f"a parameter can't be a whole {type(value).__name__}: give one column")
+    if array.dtype.kind in ("m", "M"):
+        raise TypeError("a parameter can't be a time: give strings, and cast them in the query")
+    if array.dtype.name not in ("float16", "float32"):
+        return value
+    # As a double, a float32's 0.1 would be 0.10000000149011612, and equal nothing.
+    numbers = [int(each) if float(each).is_integer() else Decimal(str(each)) for each in array.flat]
+    return numbers if array.ndim else numbers[0]

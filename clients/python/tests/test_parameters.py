@@ -18,6 +18,9 @@ class ParametersTest(unittest.TestCase):
     def test_a_short_float_is_sent_as_it_prints(self) -> None:
         series = pd.Series([0.1], dtype="float32")
         self.assertEqual(to_json([series, series.to_numpy(), series[0]]), "[[0.1],[0.1],0.1]")
+        for column in series.convert_dtypes(), pa.array(series), pd.Index(series):
+            self.assertEqual(to_json(column), "[0.1]")
+        self.assertEqual(to_json(pd.Series([123456792], dtype="float32")), "[123456792]")
 
     def test_what_would_become_something_else_is_refused(self) -> None:
         times = pd.to_datetime(["2024-01-01"]).to_numpy()

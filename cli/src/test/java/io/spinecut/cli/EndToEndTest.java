@@ -104,6 +104,23 @@ class EndToEndTest {
   }
 
   @Test
+  void aCopyThatHasRunNeverStandsForTheOriginal() throws IOException, InterruptedException {
+    shell().withInput("<r/>").output("ingest", "precious", "-");
+    shell().output("down");
+    String copy = folder.resolve("a copy that runs").toString();
+    assertThat(new ProcessBuilder("cp", "-a", dir().toString(), copy).start().waitFor()).isZero();
+    try {
+      shell().output("up", "--dir", copy, QUICK_START);
+    } finally {
+      new NodeGroup(Path.of(copy)).kill();
+    }
+    shell().output("up", QUICK_START);
+
+    assertThat(shell().error(WRONG_INPUT, "rm", "precious", "--dir", copy)).contains("token");
+    assertThat(shell().output("ls")).contains("precious");
+  }
+
+  @Test
   void upIsAllItTakesAfterTwoCatalogFoldersAreLostWhileTheClusterIsDown() throws IOException {
     shell().withInput("<r><a/></r>").output("ingest", "lasting", "-");
     shell().output("down");

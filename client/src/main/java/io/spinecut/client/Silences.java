@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
  * How long a connection may stand still, in nanoseconds. A coordinator's health says nothing about
  * one connection to it, which a proxy or a power cut may have lost without a reset.
  *
- * @param second shorter in tests
+ * @param second of a connection that stands still; shorter in tests
  */
 record Silences(Duration second) {
   static final Silences USUAL = new Silences(Duration.ofSeconds(1));
@@ -20,7 +20,7 @@ record Silences(Duration second) {
 
   /** Of a coordinator that fails its probes, before work that is costly to repeat is given up. */
   long ofCostly() {
-    return seconds(10);
+    return Duration.ofSeconds(10).toNanos();
   }
 
   /** Once a reply has begun, it comes as fast as it is read. */

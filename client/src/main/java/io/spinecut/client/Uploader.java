@@ -46,6 +46,9 @@ final class Uploader {
   /** If nothing of a longer range is saved, it lies inside one value, and no overrun will help. */
   private static final long LONGEST_SLICE_BYTES = 128 << 20;
 
+  /** What a compressed source is given time for, since kilobytes can unpack to gigabytes. */
+  private static final long UNPACKED_BYTES = 4L << 30;
+
   /** Enough to tell a compressed source, and too little to be saved. */
   private static final long PROBE_BYTES = 32;
 
@@ -192,7 +195,7 @@ final class Uploader {
     withBody(request, 0, END, sentBytes).once();
     for (Retries retries = retries(); ; ) {
       try {
-        return new DocumentVersion(transport.call(request));
+        return new DocumentVersion(transport.callOn(UNPACKED_BYTES, request));
       } catch (ApiException e) {
         retries.allow(e, 0);
       }

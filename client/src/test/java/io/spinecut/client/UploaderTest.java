@@ -121,6 +121,24 @@ class UploaderTest {
     assertThatThrownBy(() -> List.of(1, 2).forEach(_ -> retries.allow(broken, 0))).isSameAs(broken);
   }
 
+  @Test
+  void aSmallCompressedSourceMayTakeLongToStore() throws IOException {
+    try (var server =
+        new FakeCoordinator((_, request) -> {
+          if (request.target().startsWith("/v1/documents")) {
+            Thread.sleep(2_000);
+            return new Reply(201, "{\"version\":7}");
+          }
+          return request.method().equals("PUT") ? error(400, "COMPRESSED_SOURCE", false) : OPEN;
+        })) {
+      var settings = ClientSettings.of(List.of(server.url()), "token");
+      var transport = new Transport(settings, new Silences(Duration.ofMillis(20)));
+      Upload upload = Upload.of("d", "jsonl", Source.of(new ByteArrayInputStream(new byte[9])));
+
+      assertThat(Uploader.send(transport, Duration.ZERO, upload, _ -> {}).version()).isEqualTo(7);
+    }
+  }
+
   private static FakeCoordinator failingOnce(Callable<?> meanwhile) throws IOException {
     AtomicInteger ranges = new AtomicInteger();
     return answeringRanges(_ -> {

@@ -38,6 +38,10 @@ public final class LocalCluster {
   private static final int VOTERS = 5;
   private static final String HOST = "127.0.0.1";
   private static final String BOOTSTRAPPED = "config/bootstrapped";
+
+  /** A copied folder has the original's ports, so only a token of its own tells them apart. */
+  private static final String SHARES_TOKEN = "run/shares-token";
+
   private static final Duration STALLED_AFTER = Duration.ofMinutes(3);
 
   private static final long MANY_NODES = 1_000_000;
@@ -75,13 +79,18 @@ public final class LocalCluster {
       define();
       group.avoidMixingBuilds();
       requireOwnPorts();
+      Path copied = group.dir().resolve(SHARES_TOKEN);
+      if (Files.exists(ClusterFile.in(group.dir())) && ClusterFile.isCopied(group.dir())) {
+        Files.writeString(copied, "");
+      }
       Files.deleteIfExists(ClusterFile.stoppedMark(group.dir()));
       List<NodeProcess> started = start(group.nodes());
       if (!isNew) {
         LostVoters.reseat(group, started);
       }
-      if (!isNew && isTokenRefused()) {
+      if (!isNew && (isTokenRefused() || Files.exists(copied))) {
         renewToken();
+        Files.deleteIfExists(copied);
       }
       awaitReady();
       if (plan.warmup() && !isNew) {

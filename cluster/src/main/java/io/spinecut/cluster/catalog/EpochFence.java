@@ -14,8 +14,10 @@ import io.grpc.StatusRuntimeException;
 import io.spinecut.cluster.catalog.proto.CatalogWitnessGrpc;
 import io.spinecut.cluster.catalog.proto.Mark;
 import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.storage.proto.StorageGrpc;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node from serving the coordinators of another catalog. A backup holds every member's
@@ -26,6 +28,9 @@ import java.util.Objects;
 public final class EpochFence implements ClientInterceptor, ServerInterceptor {
   private static final Metadata.Key<String> EPOCH =
       Metadata.Key.of("spinecut-epoch", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** A catalog of the first format has no epochs to show. */
+  private static final String UNKNOWN = "unknown";
 
   private final Witness witness;
 
@@ -40,22 +45,16 @@ public final class EpochFence implements ClientInterceptor, ServerInterceptor {
       @Override
       public void start(Listener<R> replies, Metadata headers) {
         Mark seen = witness.seen();
-        if (seen.getLineage() != 0) {
-          headers.put(EPOCH, Long.toString(seen.getEpoch()));
-        }
+        headers.put(EPOCH, seen.getLineage() == 0 ? UNKNOWN : Long.toString(seen.getEpoch()));
         super.start(replies, headers);
       }
     };
   }
 
-  /** Workers name no epoch, as they call each other only at a coordinator's request. */
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    String epoch = headers.get(EPOCH);
-    if (epoch == null
-        || CatalogWitnessGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName())
-        || witness.isIn(Long.parseLong(epoch))) {
+    if (admits(call.getMethodDescriptor(), headers.get(EPOCH))) {
       return next.startCall(call, headers);
     }
     StatusRuntimeException refusal =
@@ -65,5 +64,18 @@ public final class EpochFence implements ClientInterceptor, ServerInterceptor {
                 "its 'catalog' setting leads to another catalog, from before or after a restore"));
     call.close(refusal.getStatus(), Objects.requireNonNull(refusal.getTrailers()));
     return new ServerCall.Listener<>() {};
+  }
+
+  /**
+   * Workers name no epoch, as they call each other only at a coordinator's request. Nor does a
+   * coordinator of an older release, which may therefore delete nothing.
+   */
+  private boolean admits(MethodDescriptor<?, ?> method, @Nullable String epoch) {
+    if (epoch == null) {
+      return !method.getFullMethodName().equals(StorageGrpc.getDropMethod().getFullMethodName());
+    }
+    return epoch.equals(UNKNOWN)
+        || CatalogWitnessGrpc.SERVICE_NAME.equals(method.getServiceName())
+        || witness.isIn(Long.parseLong(epoch));
   }
 }

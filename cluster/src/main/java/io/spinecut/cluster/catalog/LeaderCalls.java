@@ -106,8 +106,17 @@ final class LeaderCalls {
         continue;
       }
       List<String> named = outcome.reply.getVotersList().stream().map(Peer::getAddress).toList();
+      if (outcome.reply.hasResult() && !isOwn(outcome, named)) {
+        // It stays among those waited for, and so is not asked again.
+        lastFailure =
+            "; "
+                + outcome.address
+                + " leads a catalog that was restored on other machines. To follow it, name them in"
+                + " the 'catalog' setting and restart";
+        continue;
+      }
       if (outcome.reply.hasResult()) {
-        addresses.hearFromLeader(named);
+        addresses.hearOfSeats(named);
         leader = new Sighting(outcome.address, sightings.incrementAndGet());
         return outcome.reply.getResult();
       }
@@ -122,6 +131,13 @@ final class LeaderCalls {
       }
     }
     throw unavailable("no leader answered in " + patience.toMillis() + " ms" + lastFailure);
+  }
+
+  /** The leader of an older release names no voters. */
+  private boolean isOwn(Outcome outcome, List<String> named) {
+    long epoch = outcome.reply.getResult().getMark().getEpoch();
+    return addresses.isOwn(
+        epoch, named.isEmpty() && addresses.seats().isEmpty() ? addresses.likely() : named);
   }
 
   /** Whether it is this call's turn to ask every voter. */

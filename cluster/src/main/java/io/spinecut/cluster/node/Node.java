@@ -45,12 +45,14 @@ public final class Node implements AutoCloseable {
   /** Completes with the reason if the node can no longer work. */
   private final CompletableFuture<String> failure = new CompletableFuture<>();
 
+  private final Witness witness;
   private final VoterAddresses voters;
   private @Nullable ApiServer api;
   private Worker.@Nullable Started worker;
 
   private Node(NodeConfig config) {
-    voters = new VoterAddresses(config.catalogAddresses());
+    witness = new Witness(config.id(), config.dir().resolve("witness"));
+    voters = new VoterAddresses(config.catalogAddresses(), witness);
   }
 
   /**
@@ -128,7 +130,6 @@ public final class Node implements AutoCloseable {
     NodeIdentity identity = NodeIdentity.load(config.secrets());
     occupy(config.dir());
     Channels channels = parts.add(new Channels(identity));
-    Witness witness = new Witness(config.id(), config.dir().resolve("witness"));
     parts.add(new Chore("witness", Witness.SAVE_INTERVAL, Witness.SAVE_INTERVAL, witness::save));
     OwnVoter own = null;
     if (config.role() == NodeConfig.Role.CATALOG) {
@@ -144,7 +145,7 @@ public final class Node implements AutoCloseable {
       addFirstToken(config.secrets().resolve(ClusterSecrets.ADMIN_TOKEN_HASH), catalog);
     }
     testify(catalog);
-    checkRumours(witness, catalog);
+    checkRumours(catalog);
     if (config.role() == NodeConfig.Role.WORKER) {
       worker = Worker.start(config, identity, link, failure::complete, faults, parts);
     }
@@ -168,7 +169,7 @@ public final class Node implements AutoCloseable {
   }
 
   /** Asks this node's own catalog whenever a caller says that it has been restored. */
-  private void checkRumours(Witness witness, Catalog catalog) {
+  private void checkRumours(Catalog catalog) {
     Runnable check =
         () -> {
           try {

@@ -89,7 +89,7 @@ final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
           if (request.getTakenForOlder()) {
             registered = false;
           }
-          link.voters().hearOf(request.getVotersList());
+          link.voters().hearOfSeats(request.getVotersList());
           return heartbeat.get().toBuilder().setBoot(boot).build();
         });
   }

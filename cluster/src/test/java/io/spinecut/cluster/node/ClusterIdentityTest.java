@@ -1,6 +1,7 @@
 package io.spinecut.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.spinecut.cluster.catalog.CatalogAdmin;
@@ -8,6 +9,8 @@ import io.spinecut.cluster.catalog.consensus.Voter;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.FreePorts;
 import io.spinecut.cluster.security.NodeIdentity;
+import io.spinecut.cluster.storage.proto.DropRequest;
+import io.spinecut.cluster.storage.proto.StorageGrpc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +44,42 @@ class ClusterIdentityTest {
 
       assertThat(TestCluster.WORKERS).noneMatch(id -> node(drill, id, "state").equals("up"));
       assertThat(admin.query("after", "doc", "count(//b)").answer()).isEqualTo("2");
+    }
+  }
+
+  @Test
+  void aBackupThatIsTriedOutWhereAVoterOnceWasIsNotFollowed() throws IOException {
+    try (TestCluster cluster = new TestCluster(dir);
+        Channels channels = channels()) {
+      NodeConfig live = cluster.config("c1", Map.of());
+      voters(live, channels).backup(dir.resolve("backup"));
+      String former = "c9@127.0.0.1:" + FreePorts.next();
+      String both = "c1@" + live.catalogAddresses().getFirst() + "," + former;
+      cluster.start("q2", Map.of("catalog", both));
+      ApiUser admin = cluster.admin("q2");
+      TestCluster.await(() -> admin.get("/v1/documents").status() == 200);
+      NodeConfig spare = cluster.config("c9", Map.of("catalog", former));
+      Voter.restore(Node.voterConfig(spare), dir.resolve("backup"));
+      cluster.start("c9", Map.of("catalog", former));
+      voters(spare, channels).newAdminToken();
+
+      cluster.stop("c1");
+      assertThat(admin.get("/v1/documents").status()).isEqualTo(503);
+      cluster.start("c1", Map.of());
+
+      TestCluster.await(() -> admin.get("/v1/documents").status() == 200);
+    }
+  }
+
+  @Test
+  void aCoordinatorOfAnOlderReleaseDeletesNothing() {
+    try (TestCluster cluster = new TestCluster(dir);
+        Channels channels = channels()) {
+      String address = node(cluster.admin("q1"), "w1", "address");
+      var worker = StorageGrpc.newBlockingStub(channels.get(address));
+
+      assertThatThrownBy(() -> worker.drop(DropRequest.getDefaultInstance()))
+          .hasMessageContaining("another catalog");
     }
   }
 
