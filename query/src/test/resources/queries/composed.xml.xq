@@ -78,3 +78,16 @@ if (3 < 0) then (for $v in 1 group by $k := 'a' return tokenize('b a')) else () 
 count(//*[number(@none) = ancestor::*/number(@none)])  (: => 0 :)
 //thread/(post/number(@v) = ../thread/post/number(@v))  (: => true; false :)
 //post/substring(@author, number(if (@s > 5) then 2 else ()))  (: => nn; ob;  :)
+
+(: Sums go through two groupings. :)
+for $p in //post group by $a := $p/@author, $k := $p/@kind group by $a
+return [$a, count($p/@s), sum($p/@s)]  (: => ann, 2, 11; bob, 1, 10 :)
+
+(: A node of a dropped group isn't serialized, so nothing is inside it. :)
+for $e in //* group by $n := name($e) where $n = 'post' return count($e/serialize(.))  (: => 3 :)
+
+(: A step that gives only nodes gives each once, in document order, whatever else it might have given. :)
+count(//post/(.., 0)[1]), sum(//post/(../@views, 0)[1])  (: => 2; 11 :)
+string-join(reverse(//post)/(@id, 'x')[1]), string-join(reverse(//post)/(@none, 'x')[1])  (: => 123; xxx :)
+count((for $p in //post order by $p/@lang return $p)/(.., 0)[1])  (: => 2 :)
+for $p in //post group by $k := $p/@kind return sum($p/(../@views, 0)[1])  (: => 1; 10 :)

@@ -29,3 +29,9 @@ declare function local:f($n) { if ($n/*) then local:f($n/*[1]) != local:f($n/*[l
 local:f(/r/a[1]), count(//*/local:f(.)), count(//*[local:f(.) = false()])  (: => false; 4; 3 :)
 declare function local:f($n) { if ($n/*) then local:f($n/*[last()]) eq true() else $n/@on eq 'y' };
 //*[*]/[name(), local:f(.)]  (: => r, ; a, true; b,  :)
+
+(: Several nodes may stand where one number does, if only one of them gives any. :)
+declare function local:f($n) { if ($n/b) then 1 + $n/*/(if (self::b) then local:f(.) else ()) else 0 };
+local:f(/*)  (: => 1 :)
+declare function local:f($n) { if ($n/b) then 1 + $n/*/(if (self::a) then local:f(.) else ()) else 0 };
+local:f(/*)  (: => error MORE_THAN_ONE :)

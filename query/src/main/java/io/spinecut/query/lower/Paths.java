@@ -9,6 +9,7 @@ import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.ItemTypes;
 import io.spinecut.query.lower.value.Mapping;
+import io.spinecut.query.lower.value.MixedSteps;
 import io.spinecut.query.lower.value.NodeSets;
 import io.spinecut.query.lower.value.SortKey;
 import io.spinecut.query.lower.value.Value;
@@ -122,27 +123,31 @@ final class Paths {
   }
 
   private Value slash(Context context, Value left, Right right) {
+    Value each = united(context, left, right);
+    if (!(left instanceof Members members)) {
+      return result(context, each);
+    }
+    return ItemTypes.isNodes(each)
+        ? each
+        : MixedSteps.of(
+            context,
+            each,
+            nodes -> {
+              Context rows = members.enter(context);
+              return asPath(rows, members, NodeSets.nodes(rows, ((Members) nodes).body()));
+            });
+  }
+
+  /** A set if the right side gives only nodes. Otherwise what it gives for each item in turn. */
+  private Value united(Context context, Value left, Right right) {
     if (left instanceof Members members) {
-      Value body = members.body();
       Context rows = members.enter(context);
       Value each =
-          slash(
+          united(
               rows,
-              body,
+              members.body(),
               (inner, self) -> right.at(inner.withItem(self, Mapping.UNKNOWN_PLACE), self));
-      if (!ItemTypes.isNodes(each)) {
-        return members.with(each);
-      }
-      boolean overlapping =
-          members.overlapping() || !(members.single() || (isOwn(rows, body) && isOwn(rows, each)));
-      return new Members(
-          members.grouping(),
-          each,
-          members.groups(),
-          members.order(),
-          overlapping,
-          List.of(SortKey.DOCUMENT_ORDER),
-          members.single());
+      return ItemTypes.isNodes(each) ? asPath(rows, members, each) : members.with(each);
     }
     Value each =
         Mapping.map(
@@ -152,16 +157,35 @@ final class Paths {
               Nodes self = NodeSets.nodes(inner, item);
               return right.at(inner.withItem(self, place), self);
             });
-    return result(context, each);
+    return ItemTypes.isNodes(each) ? NodeSets.nodes(context, each) : each;
+  }
+
+  /** A group's set of the nodes that its members give. */
+  private static Members asPath(Context rows, Members members, Value nodes) {
+    boolean overlapping =
+        members.overlapping()
+            || !(members.single() || (isOwn(rows, members.body()) && isOwn(rows, nodes)));
+    return new Members(
+        members.grouping(),
+        nodes,
+        members.groups(),
+        members.order(),
+        overlapping,
+        List.of(SortKey.DOCUMENT_ORDER),
+        members.single());
   }
 
   /** Values come in the order of the left side, with its duplicates. Nodes come as a set. */
   private static Value result(Context context, Value each) {
-    return ItemTypes.isNodes(each) ? NodeSets.nodes(context, each) : each;
+    return ItemTypes.isNodes(each)
+        ? NodeSets.nodes(context, each)
+        : MixedSteps.of(context, each, nodes -> NodeSets.nodes(context, nodes));
   }
 
   /** A path drops duplicates, which a group's sum can do only if no two members share a node. */
   private static boolean isOwn(Context members, Value nodes) {
-    return nodes instanceof Nodes(Route route, _) && members.focus().leadsBack(route);
+    return nodes instanceof Members inner
+        ? isOwn(inner.enter(members), inner.body())
+        : nodes instanceof Nodes(Route route, _) && members.focus().leadsBack(route);
   }
 }

@@ -11,6 +11,7 @@ import io.spinecut.query.lower.path.PositionRange;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.NodeSets;
 import io.spinecut.query.lower.value.Selection;
 import io.spinecut.query.lower.value.Singles;
@@ -213,15 +214,38 @@ final class Cycle {
                 + " handed down, use an aggregate over ancestors, as in count($n/ancestor::*)");
       }
     }
-    return single(site, call.arguments().getFirst());
-  }
-
-  /** At most one node, failing the query where there are more, or one comes twice. */
-  Nodes single(Site site, Expr expr) {
-    Value value = translate(site, expr);
+    Value value = translate(site, call.arguments().getFirst());
     Nodes node = NodeSets.nodes(site.context, value);
     Singles.requireAtMostOne(site.context, value);
     return node;
+  }
+
+  /**
+   * The only result of a body on some nodes, failing the query where there are more.
+   *
+   * @param present the rows on which a result is there. Until the cycle is solved, all of them
+   */
+  <T> T only(
+      Site site,
+      Expr source,
+      Gathering<T> gathering,
+      Function<Site, T> body,
+      Function<T, Mask> present) {
+    Value value = translate(site, source);
+    Nodes nodes = NodeSets.nodes(site.context, value);
+    return over(
+        site,
+        nodes,
+        gathering,
+        inner -> {
+          T result = body.apply(inner);
+          if (!Singles.isAtMostOne(value)) {
+            Mask giving = present.apply(result);
+            Singles.requireAtMostOne(
+                site.context, Mapping.map(site.context, value, (_, node, _) -> node.where(giving)));
+          }
+          return result;
+        });
   }
 
   /** For a use in which order and repeats don't matter. */

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -25,6 +26,7 @@ public final class Folds {
   private final Compilation compilation;
   private final boolean givesBooleans;
   private List<Mask> solved = List.of();
+  private Function<Term, Mask> present = _ -> Mask.ALL;
 
   private Folds(Cycle cycle, Compilation compilation) {
     this.cycle = cycle;
@@ -74,14 +76,16 @@ public final class Folds {
     Atom otherwise =
         givesBooleans
             ? formulas().truth(formulas().ofNoNode(missing, function))
-            : number(List.of(), new Terms(cycle).ofNoNode(missing, function));
+            : number(List.of(), terms().ofNoNode(missing, function));
     return new Atom.Remote(node, there, otherwise);
   }
 
   private Atom onEveryNode(int function) {
     Context rows = rows(Mask.of(Labels.NODES));
     if (!givesBooleans) {
-      return number(bodies(rows, new Terms(cycle)::body), new Term.Call(function));
+      List<Term> bodies = bodies(rows, terms()::body);
+      present = new Presence(compilation, bodies)::of;
+      return number(bodies, new Term.Call(function));
     }
     List<Formula> formulas = Verdict.formulas(bodies(rows, formulas()::body));
     List<Formula> calls =
@@ -106,9 +110,11 @@ public final class Folds {
 
   private void read(Mask live, int function) {
     var _ =
-        givesBooleans
-            ? formulas().body(rows(live), function)
-            : new Terms(cycle).body(rows(live), function);
+        givesBooleans ? formulas().body(rows(live), function) : terms().body(rows(live), function);
+  }
+
+  private Terms terms() {
+    return new Terms(cycle, present);
   }
 
   private Formulas formulas() {

@@ -134,7 +134,7 @@ final class Formulas {
           when arguments.size() == 1 && name.matches("exists|empty") ->
           flip(name.equals("empty"), exists(site, arguments.getFirst()));
       case Expr.Path(_, Expr left, Expr right) when !exact && !(right instanceof Expr.Step) ->
-          any(site, cycle.single(site, left), inner -> result(inner, right)).holds();
+          cycle.only(site, left, Verdict.ANY, inner -> result(inner, right), this::present).holds();
       default -> exact ? refuse() : exists(site, expr);
     };
   }
@@ -177,6 +177,10 @@ final class Formulas {
     return condition instanceof Formula.Known || !solved.isEmpty()
         ? site.in(site.context().where(rows(condition)))
         : site;
+  }
+
+  private Mask present(Verdict verdict) {
+    return solved.isEmpty() ? Mask.ALL : rows(verdict.empty()).not();
   }
 
   private Mask rows(Formula formula) {

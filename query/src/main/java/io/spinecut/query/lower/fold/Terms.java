@@ -20,10 +20,27 @@ import java.util.function.Function;
 
 /** Reads the bodies of recursive functions that give numbers. */
 final class Terms {
+  private static final Cycle.Gathering<Term> ONLY =
+      new Cycle.Gathering<>() {
+        @Override
+        public Term where(Mask rows, Term value) {
+          return choice(rows, value, Term.Known.ABSENT);
+        }
+
+        @Override
+        public Term overChildren(Mask children, Term value) {
+          return new Term.Only(new Term.Over(Kind.SUM, children, value));
+        }
+      };
+
   private final Cycle cycle;
 
-  Terms(Cycle cycle) {
+  /** The rows on which a term may be present. */
+  private final Function<Term, Mask> present;
+
+  Terms(Cycle cycle, Function<Term, Mask> present) {
     this.cycle = cycle;
+    this.present = present;
   }
 
   Term body(Context rows, int function) {
@@ -74,10 +91,8 @@ final class Terms {
       case Expr.Call(_, String name, List<Expr> arguments)
           when arguments.size() == 1 && name.matches("sum|max|min") ->
           items(site, arguments.getFirst(), Kind.valueOf(name.toUpperCase(Locale.ROOT)));
-      case Expr.Path(_, Expr left, Expr right) ->
-          only(site, cycle.single(site, left), inner -> number(inner, right));
-      case Expr.SimpleMap(_, Expr left, Expr right) ->
-          only(site, cycle.single(site, left), inner -> number(inner, right));
+      case Expr.Path(_, Expr left, Expr right) -> only(site, left, right);
+      case Expr.SimpleMap(_, Expr left, Expr right) -> only(site, left, right);
       case Expr.Flwor(_, List<Clause> clauses, Expr result)
           when clauses.stream().noneMatch(Clause.For.class::isInstance) ->
           cycle.flwor(site, clauses, total(Kind.MAX), inner -> number(inner, result));
@@ -109,27 +124,12 @@ final class Terms {
     Mask exists = node.route().exists();
     return choice(
         exists,
-        only(site, node, inner -> cycle.called(inner, function, Term.Call::new)),
+        cycle.over(site, node, ONLY, inner -> cycle.called(inner, function, Term.Call::new)),
         ofNoNode(site.context().where(exists.not()), function));
   }
 
-  private Term only(Site site, Nodes node, Function<Site, Term> body) {
-
-    return cycle.over(
-        site,
-        node,
-        new Cycle.Gathering<>() {
-          @Override
-          public Term where(Mask rows, Term value) {
-            return choice(rows, value, Term.Known.ABSENT);
-          }
-
-          @Override
-          public Term overChildren(Mask children, Term value) {
-            return new Term.Only(new Term.Over(Kind.SUM, children, value));
-          }
-        },
-        body);
+  private Term only(Site site, Expr source, Expr body) {
+    return cycle.only(site, source, ONLY, inner -> number(inner, body), present);
   }
 
   /** The sum, maximum or minimum of a sequence. */

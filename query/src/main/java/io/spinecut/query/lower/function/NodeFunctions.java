@@ -86,7 +86,7 @@ final class NodeFunctions {
     Mask containers = Mask.of(Labels.CONTAINERS);
     context.check(
         containers.not(), "TYPE_ERROR", "serialize takes an element: use string() on other nodes");
-    Mask asked = context.wanted().and(containers);
+    Mask asked = context.live().and(containers);
     Mask nested = asked.scan(Axis.ANCESTOR);
     context.check(
         nested,

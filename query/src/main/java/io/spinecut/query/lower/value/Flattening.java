@@ -123,8 +123,7 @@ public final class Flattening {
           add(context, SortKey.then(byRow, List.of(index)), items.get(at), backward);
         }
       }
-      case Members members when !members.overlapping() ->
-          addMembers(context, order, members, backward);
+      case Members members when canList(members) -> addMembers(context, order, members, backward);
       case Each(Nodes over, Value body) when over.route().isFunctional() && body instanceof Nodes ->
           add(context, order, body.via(over.route()), backward);
       case Each each when Borrowed.canList(context, each) ->
@@ -172,6 +171,12 @@ public final class Flattening {
         turns ? SortKey.then(keys, Tables.reversed(inner, List.of())) : keys,
         each.body(),
         backward);
+  }
+
+  /** A path from the members of two groupings is in the order of neither. */
+  private static boolean canList(Members members) {
+    return !members.overlapping()
+        && (members.followsMembers() || members.single() || !(members.body() instanceof Members));
   }
 
   private void addMembers(Context context, List<SortKey> order, Members members, boolean backward) {

@@ -33,7 +33,7 @@ public final class ItemTypes {
     return leaves(value).allMatch(leaf -> leaf instanceof Atom || leaf instanceof Words);
   }
 
-  private static Stream<Value> leaves(Value value) {
+  static Stream<Value> leaves(Value value) {
     return value.sources().isEmpty() && !(value instanceof Items)
         ? Stream.of(value)
         : value.sources().stream().flatMap(ItemTypes::leaves);
