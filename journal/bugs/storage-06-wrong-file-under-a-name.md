@@ -26,3 +26,4 @@ format in which a part's checksum is tied to its file. `WorkerStoreTest.anotherC
 
 **Test.** `WorkerStoreTest.anotherChunkUnderThisOnesNameIsRefused` and `anotherChunksValuesAreNeitherKeptByTheScrubNorCopied`;
 `DiskFaultsTest.anotherUploadsDraftsUnderThisOnesNamesAreNotSealed`.
+The checker's new `wrong-files` fault takes hold, but one round of it against the unfixed release found nothing, so it isn't shown to catch this.
