@@ -18,4 +18,13 @@ class OpenBugsTest {
     assertThat(Answers.of("count(//_[contains((body, title)[1], 'END')])", document))
         .isEqualTo("2");
   }
+
+  @Test
+  @ExpectedToFail("known/14: NaN in a recursive function is an error")
+  void nanPassesThroughAFold() {
+    var document = LocalIngest.inMemory("<a w='1'><a w='x'/></a>", IngestOptions.of(Format.XML));
+    String total =
+        "declare function local:f($n) { number($n/@w) + sum($n/*/local:f(.)) }; local:f(/*)";
+    assertThat(Answers.of(total, document)).isEqualTo("NaN");
+  }
 }

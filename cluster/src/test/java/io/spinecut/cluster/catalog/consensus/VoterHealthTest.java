@@ -4,6 +4,7 @@ import static io.spinecut.cluster.catalog.consensus.Voters.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.proto.BackupPage;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
@@ -64,6 +65,16 @@ class VoterHealthTest {
       assertThatThrownBy(() -> voters.admin().override())
           .isInstanceOf(SpinecutException.class)
           .hasMessageContaining("Too few voters");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("known/6: with two voters out, a restart of a third stops the catalog")
+  void threeVotersGoOnAfterOneRestarts() {
+    try (Voters voters = Voters.found(dir)) {
+      voters.stop(0, 1, 2);
+      voters.start(2);
+      assertThat(voters.catalog(Voters.GRACE.multipliedBy(3)).members()).isEmpty();
     }
   }
 
