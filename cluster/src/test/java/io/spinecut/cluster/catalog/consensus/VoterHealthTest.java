@@ -4,7 +4,6 @@ import static io.spinecut.cluster.catalog.consensus.Voters.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.proto.BackupPage;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the catalog does, and says, while one of five voters is of no use. */
 class VoterHealthTest {
