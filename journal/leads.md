@@ -8,6 +8,7 @@ Suspicions that models testing the system had no time for. None has a script. Th
 - *Seen:* a key or a distinct value loses a JSON number's spelling, so `string(n) = distinct-values(//n)` is false for `1.50`.
 - The first separator counts toward a node's `string-join` limit, and a character beyond U+FFFF counts twice (`Joins`, `Datum.characters`).
 - A pattern that runs on the coordinator, as on a parameter, hears no cancel, and a huge one on 2 MB may take a minute.
+- *Seen:* `/f/h/count(for $w in distinct-values(p/tokenize(@t)) return …)` and, in a group of words, `$w = $p/g` get `TOO_MANY_ITEMS` past 4,096.
 - Whether workers with different vector widths seal the same bytes.
 
 ## Exchanges and results
@@ -45,4 +46,4 @@ Suspicions that models testing the system had no time for. None has a script. Th
 - `frame` rounds a column of whole numbers over 15 digits if it has a NaN. *Seen:* `query -o arrow` prints a scalar as text.
 
 ## Not covered
-Torn writes; a power cut in a snapshot's transfer; `--part`; expiry; the systemd unit; `override` under load; floods of pages or exports; hang-ups over TLS.
+Torn writes; a power cut in a snapshot's transfer; `--part`; expiry; the systemd unit; `override` under load; floods of pages or exports; faults in the exchange as it now is; patterns on very long values; hang-ups over TLS.
