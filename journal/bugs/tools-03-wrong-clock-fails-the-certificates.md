@@ -1,6 +1,6 @@
 # tools/03: two wrong clocks and a restart kept the cluster down
 
-**Found by** a model testing the operator's tools.
+**Found by** a model testing the operator's tools, and as record/05 by one that recorded requests under faults.
 
 **How it showed.** After a power cut two voters started with clocks 40 days behind. They showed as unreachable, nothing was served, and no log named the cause.
 
