@@ -28,6 +28,8 @@
     <lint.strictness>-Werror</lint.strictness>
     <test.jvm.flags>-Xmx2g -Djdk.xml.maxElementDepth=0 --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.nio=ALL-UNNAMED -XX:+EnableDynamicAgentLoading</test.jvm.flags>
     <test.vector.flags/>
+    <!-- Test classes run side by side, in one JVM for every eight cores. -->
+    <test.forks>0.125C</test.forks>
   </properties>
 
   <dependencyManagement>
@@ -223,6 +225,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm.flags} ${test.vector.flags}</argLine>
+          <forkCount>${test.forks}</forkCount>
         </configuration>
       </plugin>
     </plugins>

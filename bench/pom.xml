@@ -9,6 +9,11 @@
   <artifactId>spinecut-bench</artifactId>
   <description>Load drivers, peers and the designs that lost a comparison.</description>
 
+  <properties>
+    <!-- These tests start whole clusters, which pick their own ports. -->
+    <test.forks>1</test.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.spinecut</groupId>

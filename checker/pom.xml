@@ -9,6 +9,11 @@
   <artifactId>spinecut-checker</artifactId>
   <description>Checks the promises from outside, against real processes under faults.</description>
 
+  <properties>
+    <!-- These tests start whole clusters, which pick their own ports. -->
+    <test.forks>1</test.forks>
+  </properties>
+
   <dependencies>
     <!-- Runtime only: the checker starts Spinecut's processes, and can't call its code. -->
     <dependency>

@@ -9,6 +9,11 @@
   <artifactId>spinecut-cli</artifactId>
   <description>The command line and the local launcher.</description>
 
+  <properties>
+    <!-- These tests start whole clusters, which pick their own ports. -->
+    <test.forks>1</test.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>info.picocli</groupId>
