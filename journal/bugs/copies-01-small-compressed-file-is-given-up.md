@@ -6,8 +6,16 @@
 
 **Cause.** A connection was given 60 s, and a second for each MiB *sent*. The work follows the unpacked bytes.
 
-**Fix.** A source that is sent whole has over an hour, in Python too. The command line unpacks files itself, and was never affected.
+**First fix.** A source that is sent whole got over an hour. That only moved the trouble: a lost connection was noticed after that hour, and a file that took longer was still given up.
+Ranges and commits had the same fault, unreported: at a second for each MiB, the lost connection of a terabyte's commit would have been noticed after twelve days.
 
-**Left.** A connection that is lost under such an ingest is noticed only after that hour, and a file of a few MB that takes longer still is given up. The upload's `activity` would be the right sign of life.
+**Fix.** While a request of an upload stands still, both clients read the upload's `activity` every 10 s, and any change starts its time again. The time itself is now bounded by what can pass unseen: a few slices, and the end of a commit.
 
-**Test.** `UploaderTest.aSmallCompressedSourceMayTakeLongToStore`.
+Python had no upload ID to ask about, so it now begins the upload first, as Java does. Beginning only after 10 s of silence looked cheaper, and was written first. But a begin is a new *attempt*: the running
+body would no longer have recorded its series, and so shown no activity, and its refusal would no longer have closed the upload.
+
+**Left.** Comparing a source with the version that its ID already has shows no activity, so that request still has an hour.
+
+**Cost.** One more request and log entry for each ingest from Python.
+
+**Tests.** `UploaderTest.aSmallCompressedSourceMayTakeLongToStore` and `aWholeBodyIsSentAgainOnceItsUploadShowsNoActivity`; `test_an_ingest_…` in Python's `test_failover.py`.

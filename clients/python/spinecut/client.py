@@ -13,6 +13,7 @@ from itertools import chain
 from typing import TYPE_CHECKING, BinaryIO, Literal, cast
 from urllib.parse import quote, urlencode
 
+from .activity import Activity, crc32c
 from .answers import Json, Node, Result, Row, Scalar, Table, Version, read_result, read_version
 from .coordinator import Coordinator, Request
 from .downloads import ResumingCopy, ranges, write_all
@@ -29,9 +30,9 @@ _WAIT_MILLIS = 1000
 _PAGE_ROWS = 10_000
 # Lets the cluster say that the time is up, and stop the query.
 _TIMEOUT_GRACE_SECONDS = 1.0
-# Before these replies the cluster may have to run a query, or unpack a little into a lot.
-_INGEST_SILENCE_SECONDS = 3_600.0
-_SLOWEST_INGEST_BYTES_A_SECOND = 100_000
+# An upload's activity ends this wait long before.
+_INGEST_SILENCE_SECONDS = 7 * 86_400.0
+# Before these replies the cluster may have to run a query.
 _DOWNLOAD_SILENCE_SECONDS = 60.0
 _SUBTREES_SILENCE_SECONDS = 3_600.0
 
@@ -82,19 +83,24 @@ class Client:
         """Stores bytes, or the file at a path, as a new version. One `id` makes one version."""
         content = Source(source)
         prefix = dtd or b""
-        headers = {
-            "Idempotency-Key": _new_id() if id is None else id,
-            "Content-Type": "application/octet-stream",
-            "Content-Length": str(len(prefix) + content.size),
-        }
+        format = format or content.format
+        path = _path("documents", document, format=format, dtdBytes=len(prefix) or None)
+        identity = {"Idempotency-Key": _new_id() if id is None else _checked_id(id)}
         if if_version is not None:
-            headers["If-Match"] = str(if_version)
-        path = _path(
-            "documents", document, format=format or content.format, dtdBytes=len(prefix) or None
+            identity["If-Match"] = str(if_version)
+        upload = {"document": document, "format": format, "dtdCrc32c": crc32c(prefix)}
+        begin = Request("POST", f"/v1/uploads?{urlencode(upload)}&size={content.size}", identity)
+        activity = Activity(self._cluster, self._cluster.send(begin), content.size)
+        length = str(len(prefix) + content.size)
+        request = Request(
+            "PUT",
+            path,
+            identity | {"Content-Type": "application/octet-stream", "Content-Length": length},
+            lambda: activity.counting(chain([prefix], content.blocks())),
+            silence=_INGEST_SILENCE_SECONDS,
+            has_stopped=activity.has_stopped,
         )
-        request = Request("PUT", path, headers, lambda: chain([prefix], content.blocks()))
-        silence = _INGEST_SILENCE_SECONDS + content.size / _SLOWEST_INGEST_BYTES_A_SECOND
-        return read_version(self._cluster.send(replace(request, silence=silence)))
+        return read_version(self._cluster.send(request))
 
     def query(
         self,
@@ -341,6 +347,13 @@ def _new_id() -> str:
     millis = time.time_ns() // 1_000_000
     random_bits = secrets.randbits(12) << 64 | secrets.randbits(62)
     return str(uuid.UUID(int=millis << 80 | 7 << 76 | 2 << 62 | random_bits))
+
+
+def _checked_id(id: str) -> str:
+    """The cluster refuses it just so, but a header can't carry every string there."""
+    if not (id.isascii() and id.isprintable()):
+        raise SpinecutError("BAD_NAME", f"{id!r} has a character that no ID has", False)
+    return id
 
 
 def _body(

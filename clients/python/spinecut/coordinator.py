@@ -35,7 +35,8 @@ class Request:
     """`body` is called for each attempt, and gives the bytes from their start.
 
     After `silence` seconds without a reply, the connection is taken for lost, even if its
-    coordinator is well. No attempt outlasts `deadline`, which is a time of `time.monotonic`.
+    coordinator is well; or sooner, if `has_stopped` says so. No attempt outlasts `deadline`, which
+    is a time of `time.monotonic`.
     """
 
     method: str
@@ -44,6 +45,7 @@ class Request:
     body: Callable[[], bytes | Iterable[bytes] | None] = lambda: None
     silence: float = 15.0
     deadline: float = math.inf
+    has_stopped: Callable[[], bool] = lambda: False
 
     def within_deadline(self, seconds: float) -> float:
         return max(0.001, min(seconds, self.deadline - time.monotonic()))
@@ -64,7 +66,7 @@ class Coordinator:
         """Waits for the reply for as long as the coordinator answers its health check."""
         try:
             connection = self._connect(request.within_deadline(_PROBE_TIMEOUT_SECONDS))
-            with closing(connection), self._watched(connected := connection.sock):
+            with closing(connection), self._watched(connected := connection.sock, request):
                 connected.settimeout(request.within_deadline(request.silence))
                 headers = request.headers | self._authorization
                 # A refusal may come, and the connection close, before the body has gone.
@@ -114,7 +116,7 @@ class Coordinator:
         return False
 
     @contextmanager
-    def _watched(self, connected: socket.socket) -> Iterator[None]:
+    def _watched(self, connected: socket.socket, request: Request) -> Iterator[None]:
         """Breaks the connection if the coordinator freezes: a timeout would stop work too."""
         finished = threading.Event()
         # A second handle on the connection stays valid whenever the first is closed.
@@ -123,7 +125,7 @@ class Coordinator:
         def watch() -> None:
             with handle, suppress(OSError):
                 while not finished.wait(_PROBE_EVERY_SECONDS):
-                    if not self._is_alive():
+                    if not self._is_alive() or request.has_stopped():
                         handle.shutdown(socket.SHUT_RDWR)
                         return
 

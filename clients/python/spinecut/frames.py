@@ -9,7 +9,7 @@ import pyarrow as pa
 from .answers import Cell, Json, Scalar, read_node
 
 _JSON = {b"spinecut.encoding": b"json"}
-_INT64_LIMIT = 2**63
+_INT64 = range(-(2**63), 2**63)
 
 
 def read_stream(stream: bytes) -> pa.Table:
@@ -21,7 +21,7 @@ def of_scalar(value: Scalar) -> pa.Table:
     plain: object = value
     if isinstance(value, Decimal) and value.is_nan():
         plain = float(value)
-    elif isinstance(value, Decimal) and value == int(value) and abs(value) < _INT64_LIMIT:
+    elif isinstance(value, Decimal) and value == int(value) and int(value) in _INT64:
         plain = int(value)
     try:
         return pa.table({"value": [] if value is None else [plain]})

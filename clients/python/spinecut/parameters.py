@@ -4,6 +4,7 @@ import json
 import sys
 from collections.abc import Iterable, Mapping
 from decimal import Decimal
+from fractions import Fraction
 from numbers import Real
 from typing import Any
 
@@ -20,7 +21,7 @@ def to_json(value: object) -> str:
     if value is None or isinstance(value, (str, bool)):
         return json.dumps(value)
     if isinstance(value, (Decimal, Real)):
-        number = Decimal(str(value))
+        number = _exact(value) if isinstance(value, Fraction) else Decimal(str(value))
         if not number.is_finite():
             raise ValueError(f"a parameter can't be {value}")
         return str(number)
@@ -32,6 +33,14 @@ def to_json(value: object) -> str:
         # A set's order differs between runs, and an ID is pinned to one order.
         return "[" + ",".join(sorted(items) if isinstance(value, (set, frozenset)) else items) + "]"
     raise TypeError(f"a parameter can't be a {type(value).__name__}")
+
+
+def _exact(value: Fraction) -> Decimal:
+    """Rounded, a third would equal nothing."""
+    for places in range(value.denominator.bit_length()):
+        if (scaled := value * 10**places).denominator == 1:
+            return Decimal(f"{scaled.numerator}e-{places}")
+    raise ValueError(f"a parameter can't be {value}, which no decimal equals")
 
 
 def _checked(value: object, array: Any) -> object:

@@ -2,6 +2,8 @@
 
 import os
 from collections.abc import Iterator
+from functools import partial
+from io import BytesIO
 from pathlib import Path
 
 from .errors import SpinecutError
@@ -38,7 +40,7 @@ class Source:
     def blocks(self) -> Iterator[bytes]:
         """Gives exactly `size` bytes. If the file has changed, it never gives the last."""
         if isinstance(self._content, bytes):
-            yield self._content
+            yield from iter(partial(BytesIO(self._content).read, _BLOCK_BYTES), b"")
             return
         try:
             with self._content.open("rb") as file:

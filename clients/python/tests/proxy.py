@@ -4,7 +4,7 @@ import json
 import ssl
 import threading
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -15,6 +15,8 @@ from urllib.parse import urlsplit
 class Proxy:
     url: str = ""
     replies_to_lose: int = 0
+    uploads_to_hold: int = 0
+    held: threading.Event = field(default_factory=threading.Event)
     rows_to_cut: int = 0
     false_replies: list[tuple[int, object]] = field(default_factory=list)
     paths: list[str] = field(default_factory=list)
@@ -33,10 +35,13 @@ def proxy_to(url: str, tls: ssl.SSLContext | None = None) -> Iterator[Proxy]:
                 status, reply = response.status, response.read()
             if self.path != "/health":
                 proxy.paths.append(self.path)
-                if proxy.replies_to_lose > 0:
+                if proxy.replies_to_lose > 0 and not self.path.startswith("/v1/uploads"):
                     proxy.replies_to_lose -= 1
                     return
-                if proxy.false_replies:
+                if proxy.uploads_to_hold > 0 and self.path.startswith("/v1/documents/"):
+                    proxy.uploads_to_hold -= 1
+                    proxy.held.wait(30)
+                if proxy.false_replies and not self.path.startswith("/v1/uploads?"):
                     status, false_reply = proxy.false_replies.pop(0)
                     reply = json.dumps(false_reply).encode()
             self.send_response_only(status)
@@ -45,7 +50,8 @@ def proxy_to(url: str, tls: ssl.SSLContext | None = None) -> Iterator[Proxy]:
             if proxy.rows_to_cut > 0 and ("/rows" in self.path or "/export" in self.path):
                 proxy.rows_to_cut -= 1
                 reply = reply[: len(reply) // (2 + proxy.rows_to_cut)]
-            self.wfile.write(reply)
+            with suppress(ConnectionError):
+                self.wfile.write(reply)
 
         do_GET = do_PUT = do_POST = do_DELETE = forward
 
@@ -57,4 +63,5 @@ def proxy_to(url: str, tls: ssl.SSLContext | None = None) -> Iterator[Proxy]:
         try:
             yield proxy
         finally:
+            proxy.held.set()
             server.shutdown()

@@ -68,6 +68,8 @@ class DownloadTest(unittest.TestCase):
 
     def test_a_scalar_and_no_rows(self) -> None:
         self.assertEqual(list(self.client.frame("many", "count(/json/_)")["value"]), [COUNT])
+        least = self.client.frame("many", f"count(/json) - {2**63 + 1}")["value"]
+        self.assertEqual((str(least.dtype), least[0]), ("int64", -(2**63)))
         empty = self.client.frame("many", "for $r in /json/_[id < 0] return [$r/id, $r/by]")
         self.assertEqual((list(empty.columns), len(empty)), (["id", "by"], 0))
 

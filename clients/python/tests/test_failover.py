@@ -3,7 +3,9 @@
 import socket
 import ssl
 import subprocess
+import threading
 import unittest
+from unittest.mock import patch
 
 from spinecut import Client, SpinecutError
 
@@ -23,8 +25,40 @@ class FailoverTest(unittest.TestCase):
         with proxy_to(cluster().urls[0]) as proxy:
             proxy.replies_to_lose = 2
             version = Client(proxy.url, cluster().token).ingest("once", b"<a/>")
-        self.assertEqual(len(proxy.paths), 3)
+        self.assertEqual(sum(path.startswith("/v1/documents/") for path in proxy.paths), 3)
         self.assertEqual(self.client.describe("once")["versions"], [version.version])
+
+    @patch.multiple("spinecut.activity", _IDLE_SECONDS=2, _LOOK_EVERY_SECONDS=0)
+    def test_an_ingest_whose_connection_is_lost_in_silence_is_sent_again(self) -> None:
+        with proxy_to(cluster().urls[0]) as proxy:
+            proxy.uploads_to_hold = 1
+            client = Client(proxy.url, cluster().token)
+            version = client.ingest("held", b"<a>&e;</a>", dtd=b'<!ENTITY e "x">')
+        self.assertEqual(sum(path.startswith("/v1/documents/") for path in proxy.paths), 2)
+        self.assertEqual(self.client.describe("held")["versions"], [version.version])
+
+    @patch.multiple("spinecut.activity", _IDLE_SECONDS=2, _LOOK_EVERY_SECONDS=0)
+    def test_an_ingest_waits_while_its_upload_shows_activity(self) -> None:
+        with proxy_to(cluster().urls[0]) as proxy:
+            proxy.uploads_to_hold = 1
+            busy = [
+                (200, {"upload": "u", "state": "open", "activity": count}) for count in range(4)
+            ]
+            proxy.false_replies = [*busy]
+
+            def release() -> None:
+                while proxy.false_replies and not proxy.held.wait(0.05):
+                    pass
+                proxy.held.set()
+
+            threading.Thread(target=release, daemon=True).start()
+            Client(proxy.url, cluster().token, patience=0).ingest("slow", b"<a/>")
+        self.assertEqual(sum(path.startswith("/v1/documents/") for path in proxy.paths), 1)
+
+    def test_an_id_that_no_header_can_carry_is_refused_like_any_bad_one(self) -> None:
+        for id in "a b", "☕", "a\nb":
+            with self.assertRaisesRegex(SpinecutError, "BAD_NAME"):
+                self.client.ingest("pair", b"<a/>", id=id)
 
     def test_a_query_is_retried_under_its_id(self) -> None:
         with proxy_to(cluster().urls[0]) as proxy:

@@ -1,6 +1,8 @@
 """Values of pandas, NumPy and Arrow as parameters."""
 
 import unittest
+from decimal import Decimal
+from fractions import Fraction
 
 import pandas as pd
 import pyarrow as pa
@@ -21,6 +23,11 @@ class ParametersTest(unittest.TestCase):
         for column in series.convert_dtypes(), pa.array(series), pd.Index(series):
             self.assertEqual(to_json(column), "[0.1]")
         self.assertEqual(to_json(pd.Series([123456792], dtype="float32")), "[123456792]")
+
+    def test_a_fraction_is_sent_exactly_or_not_at_all(self) -> None:
+        self.assertEqual(Decimal(to_json(Fraction(-3, 8))), Decimal("-0.375"))
+        self.assertEqual(to_json(Fraction(12)), "12")
+        self.assertRaisesRegex(ValueError, "1/3", to_json, Fraction(1, 3))
 
     def test_what_would_become_something_else_is_refused(self) -> None:
         times = pd.to_datetime(["2024-01-01"]).to_numpy()

@@ -26,6 +26,12 @@ public final class Request {
   boolean takesInvitation;
   @Nullable String finalCode;
 
+  /** Of the upload that it works on. */
+  @Nullable Activity activity;
+
+  /** Whether the cluster may work on it for long, with nothing to show for that. */
+  boolean worksUnseen;
+
   /** Who answered it last, and so is asked first if it is sent again. */
   @Nullable Endpoint answeredBy;
 

@@ -15,6 +15,10 @@ final class ResumingStream extends InputStream {
   private final Supplier<InputStream> request;
   private CheckedInputStream reply;
   private long position;
+  private long checksum;
+
+  /** Whether {@link #reply} is known to go on where the caller has got to. */
+  private boolean inStep = true;
 
   ResumingStream(Supplier<InputStream> request) {
     this.request = request;
@@ -33,14 +37,16 @@ final class ResumingStream extends InputStream {
 
   @Override
   public int read(byte[] into, int offset, int length) throws IOException {
-    long checksum = reply.getChecksum().getValue();
     for (int breaks = 0; ; breaks++) {
       try {
-        if (breaks > 0 && !reopen(checksum)) {
+        if (!inStep && !reopen()) {
           break;
         }
+        inStep = false;
         int count = reply.read(into, offset, length);
+        inStep = true;
         position += Math.max(0, count);
+        checksum = reply.getChecksum().getValue();
         return count;
       } catch (IOException e) {
         if (breaks == MOST_BREAKS || e instanceof InterruptedIOException) {
@@ -52,7 +58,7 @@ final class ResumingStream extends InputStream {
   }
 
   /** Returns whether the new reply starts as the last one did. */
-  private boolean reopen(long checksum) throws IOException {
+  private boolean reopen() throws IOException {
     reply.close();
     reply = open();
     byte[] skipped = new byte[1 << 16];

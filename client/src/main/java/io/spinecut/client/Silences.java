@@ -18,6 +18,12 @@ record Silences(Duration second) {
   /** Storing a source is never slower than this, even while it gives way to queries. */
   private static final long SLOWEST_BYTES_A_SECOND = 1 << 20;
 
+  /** Its progress shows a slice at a time, and a coordinator holds a few. */
+  private static final long UNSEEN_BYTES = 256 << 20;
+
+  /** The last steps of a commit show none. */
+  private static final long COMMITTED_BYTES_A_SECOND = 256 << 20;
+
   /** Of a coordinator that fails its probes, before work that is costly to repeat is given up. */
   long ofCostly() {
     return Duration.ofSeconds(10).toNanos();
@@ -34,7 +40,17 @@ record Silences(Duration second) {
     if (wait.find()) {
       return seconds(10 + Long.parseLong(wait.group(1)) / 1000);
     }
-    return seconds(request.method.equals("GET") ? 20 : 60 + bytes / SLOWEST_BYTES_A_SECOND);
+    if (request.worksUnseen) {
+      return seconds(3_600 + bytes / SLOWEST_BYTES_A_SECOND);
+    }
+    long work =
+        Math.min(bytes, UNSEEN_BYTES) / SLOWEST_BYTES_A_SECOND + bytes / COMMITTED_BYTES_A_SECOND;
+    return seconds(request.method.equals("GET") ? 20 : 60 + work);
+  }
+
+  /** Between two looks at an upload's {@link Activity}. */
+  long betweenLooks() {
+    return seconds(10);
   }
 
   /** Before a download. A POST runs a query first, which a second attempt would run again. */

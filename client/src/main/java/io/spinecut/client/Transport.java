@@ -228,10 +228,20 @@ final class Transport {
               : isJson
                   ? silences.beforeJson(request, workBytes + attempt.sentBytes())
                   : silences.beforeDownload(request);
-      if (attempt.stillNanos() >> lost.size() > limit) {
+      if (stillNanos(attempt) >> lost.size() > limit) {
         lost.add(attempt);
       }
       return lost.contains(attempt);
+    }
+
+    private long stillNanos(Attempt attempt) {
+      long still = attempt.stillNanos();
+      Activity activity = request.activity;
+      if (activity == null || attempt.isReplying() || still < silences.betweenLooks()) {
+        return still;
+      }
+      activity.refresh(THREADS, silences.betweenLooks());
+      return Math.min(still, activity.idleNanos());
     }
 
     private void failAsSilent(Attempt attempt) {

@@ -46,9 +46,6 @@ final class Uploader {
   /** If nothing of a longer range is saved, it lies inside one value, and no overrun will help. */
   private static final long LONGEST_SLICE_BYTES = 128 << 20;
 
-  /** What a compressed source is given time for, since kilobytes can unpack to gigabytes. */
-  private static final long UNPACKED_BYTES = 4L << 30;
-
   /** Enough to tell a compressed source, and too little to be saved. */
   private static final long PROBE_BYTES = 32;
 
@@ -121,7 +118,8 @@ final class Uploader {
     }
     SavedRanges begun = new SavedRanges(transport.call(describe(begin).bytes(new byte[0])));
     if (begun.committed() && !begun.json().has("sourceCrc32c")) {
-      return sendWhole(); // The first release made the version, so only the cluster can compare.
+      // The first release made the version, so only the cluster can compare.
+      return sendWhole(begun);
     }
     SavedRanges saved;
     try {
@@ -132,7 +130,7 @@ final class Uploader {
       saved = advance(begun, HEAD, _ -> {});
     } catch (ApiException e) {
       if (e.code().equals("COMPRESSED_SOURCE") && parts.uploaders() == 1) {
-        return sendWhole();
+        return sendWhole(begun);
       }
       throw e;
     }
@@ -190,16 +188,25 @@ final class Uploader {
   }
 
   /** Offsets in a compressed source mean nothing to the cluster, so a retry sends all of it. */
-  private DocumentVersion sendWhole() {
+  private DocumentVersion sendWhole(SavedRanges begun) {
     Request request = describe(new Request("PUT", "documents", upload.document()));
-    withBody(request, 0, END, sentBytes).once();
-    for (Retries retries = retries(); ; ) {
+    withBody(request, 0, END, sentBytes);
+    Retries retries = retries();
+    for (SavedRanges saved = begun; ; saved = status(saved)) {
+      // A source that already has its version is only compared with that.
+      request.worksUnseen = saved.committed();
       try {
-        return new DocumentVersion(transport.callOn(UNPACKED_BYTES, request));
+        return new DocumentVersion(work(saved, request, 0));
       } catch (ApiException e) {
         retries.allow(e, 0);
       }
     }
+  }
+
+  /** Waits for as long as the upload shows activity. {@code bytes} are beside those it sends. */
+  private JsonObject work(SavedRanges saved, Request request, long bytes) {
+    request.activity = new Activity(saved.activity(), () -> status(saved).activity());
+    return transport.callOn(bytes, request.once());
   }
 
   private Request withBody(Request request, long start, long end, LongConsumer position) {
@@ -283,7 +290,7 @@ final class Uploader {
                   () -> steering.leg(source.open(start, STEERED_BYTES, sentBytes), through));
       leg.answeredBy = through;
       try {
-        saved = new SavedRanges(transport.call(leg.once()));
+        saved = new SavedRanges(work(saved, leg, 0));
       } catch (ApiException e) {
         retries().allow(e, start);
         return status(saved);
@@ -349,7 +356,7 @@ final class Uploader {
               .parameter("stop", stops ? range.end() : null);
       withBody(request, from, stops ? range.end() + OVERRUNS[overrun] : END, position);
       try {
-        saved = new SavedRanges(transport.call(request.once()));
+        saved = new SavedRanges(work(saved, request, 0));
         boolean mayLackACut = stops && range.end() - from < LONGEST_SLICE_BYTES;
         overrun += saved.resumePoint(range) > from ? 0 : mayLackACut ? 1 : OVERRUNS.length;
       } catch (ApiException e) {
@@ -373,7 +380,7 @@ final class Uploader {
           if (saved.json().has("sourceCrc32c")) {
             commit.parameter("sourceCrc32c", saved.json().number("sourceCrc32c"));
           }
-          transport.callOn(saved.bytes(), commit.bytes(new byte[0]).once());
+          work(saved, commit.bytes(new byte[0]), saved.bytes());
         } catch (ApiException e) {
           // Saved slices stop counting when all three of their workers die.
           if (!e.code().equals("UPLOAD_INCOMPLETE")) {

@@ -3,11 +3,14 @@ package io.spinecut.client;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -97,6 +100,24 @@ class BrokenRepliesTest {
 
   private static Request request() {
     return new Request("GET", "documents");
+  }
+
+  @Test
+  void readingOnAfterANewVersionNeverGivesItsBytes() throws IOException {
+    InputStream broken = InputStream.nullInputStream();
+    broken.close();
+    AtomicInteger requests = new AtomicInteger();
+    InputStream old = new SequenceInputStream(bytes("old"), broken);
+    try (var in =
+        new ResumingStream(() -> requests.getAndIncrement() == 0 ? old : bytes("newer"))) {
+      assertThat(in.readNBytes(3)).asString(US_ASCII).isEqualTo("old");
+      assertThatThrownBy(in::read).hasMessageContaining("new version");
+      assertThatThrownBy(in::read).hasMessageContaining("new version");
+    }
+  }
+
+  private static InputStream bytes(String text) {
+    return new ByteArrayInputStream(text.getBytes(US_ASCII));
   }
 
   private static String export(Transport transport) throws IOException {

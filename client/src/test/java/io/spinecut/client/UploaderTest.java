@@ -24,6 +24,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -123,20 +124,42 @@ class UploaderTest {
 
   @Test
   void aSmallCompressedSourceMayTakeLongToStore() throws IOException {
-    try (var server =
-        new FakeCoordinator((_, request) -> {
-          if (request.target().startsWith("/v1/documents")) {
-            Thread.sleep(2_000);
-            return new Reply(201, "{\"version\":7}");
-          }
-          return request.method().equals("PUT") ? error(400, "COMPRESSED_SOURCE", false) : OPEN;
-        })) {
-      var settings = ClientSettings.of(List.of(server.url()), "token");
-      var transport = new Transport(settings, new Silences(Duration.ofMillis(20)));
-      Upload upload = Upload.of("d", "jsonl", Source.of(new ByteArrayInputStream(new byte[9])));
-
-      assertThat(Uploader.send(transport, Duration.ZERO, upload, _ -> {}).version()).isEqualTo(7);
+    AtomicInteger activity = new AtomicInteger();
+    try (var server = holdingFirstWholeBody(Duration.ofSeconds(2), activity::incrementAndGet)) {
+      assertThat(ingestInHaste(server, Duration.ZERO).version()).isEqualTo(1);
     }
+  }
+
+  @Test
+  @Timeout(30)
+  void aWholeBodyIsSentAgainOnceItsUploadShowsNoActivity() throws IOException {
+    try (var server = holdingFirstWholeBody(Duration.ofHours(1), () -> 0)) {
+      assertThat(ingestInHaste(server, Duration.ofSeconds(20)).version()).isEqualTo(2);
+    }
+  }
+
+  /** The number of the version that it replies with tells which body that was. */
+  private static FakeCoordinator holdingFirstWholeBody(Duration time, IntSupplier activity)
+      throws IOException {
+    AtomicInteger bodies = new AtomicInteger();
+    return new FakeCoordinator((_, request) -> {
+      if (request.target().startsWith("/v1/documents")) {
+        int body = bodies.incrementAndGet();
+        Thread.sleep(body == 1 ? time : Duration.ZERO);
+        return new Reply(201, "{\"version\":" + body + "}");
+      }
+      String status = OPEN.body().replace("{", "{\"activity\":" + activity.getAsInt() + ",");
+      return request.method().equals("PUT")
+          ? error(400, "COMPRESSED_SOURCE", false)
+          : new Reply(200, status);
+    });
+  }
+
+  private static DocumentVersion ingestInHaste(FakeCoordinator server, Duration patience) {
+    var settings = ClientSettings.of(List.of(server.url()), "token");
+    var transport = new Transport(settings, new Silences(Duration.ofMillis(20)));
+    Upload upload = Upload.of("d", "jsonl", Source.of(new ByteArrayInputStream(new byte[9])));
+    return Uploader.send(transport, patience, upload, _ -> {});
   }
 
   private static FakeCoordinator failingOnce(Callable<?> meanwhile) throws IOException {
