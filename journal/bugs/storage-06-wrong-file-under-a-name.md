@@ -18,12 +18,28 @@ matched its name, so the scrub passed it for ever and repairs copied it. That CR
 The first version of that check took the word to be there in every chunk of format 3. The format makes it optional, so the scrub would have set aside all three
 copies of a sound chunk without one. It now reads the index to its end before it condemns a file.
 
-**Still open:** a query that reads such a mixed file before the scrub does takes the foreign values. Checking the whole file on first use would
-turn a cold query that reads one column into one that reads everything, and would still miss damage that comes later. The real fix is a chunk
-format in which a part's checksum is tied to its file. `WorkerStoreTest.anotherChunksValuesAreNotReadByAQuery` shows it, and is expected to fail.
+That left a query that reads such a mixed file before the scrub does. A part's checksum had to be tied to its file.
 
-**Cost.** The index is read twice more when a chunk is first mapped, and four bytes at each task. The scrub and each copy take a second checksum over cached pages.
+| Weighed | Against it |
+|---|---|
+| Check the whole file on first use | a cold query that reads one column reads everything, and damage that comes later is missed |
+| Salt the checksum that follows each part | free for a read, but a new chunk format: conversion, and old nodes take every part for damaged |
+| List the parts' checksums in the header | a look-up by key reads one part of 68 bytes, and would copy and check a list of 400 |
+| **A salted hash table of them, at the synopsis's end** | chosen |
 
-**Test.** `WorkerStoreTest.anotherChunkUnderThisOnesNameIsRefused` and `anotherChunksValuesAreNeitherKeptByTheScrubNorCopied`;
-`DiskFaultsTest.anotherUploadsDraftsUnderThisOnesNamesAreNotSealed`.
-The checker's new `wrong-files` fault takes hold, but one round of it against the unfixed release found nothing, so it isn't shown to catch this.
+The salt is a digest of the tile's part checksums and ends the header, which the index vouches for. So the table needs no check of its own: a foreign
+table has a foreign salt. A read probes two slots on average. Older readers ignore both additions, so the format is still 3.
+
+Tiles of 65baa26b have no table. For them the first option is all there is, and the first read of a part checks the whole file. Formats 1 and 2 have no parts.
+Sealing and extraction had the same blindness, and a run has no vote of three behind it. They now check the draft's CRC-32.
+
+**Still open:** a chunk of 65baa26b that gets a twin's values after that first check, while it stays mapped, is read until the scrub finds it. Nothing in such a file
+vouches for less than all of it, and digests kept in memory would take a thousandth of the disk in heap. Ingesting the document again ends this.
+
+**Cost.** The index is read twice more when a chunk is first mapped, and four bytes at each task. The scrub, sealing and each copy take a second checksum over cached pages.
+A part takes six more bytes and a tile up to 20. A worker's first query on a chunk of 65baa26b reads all of it.
+
+**Test.** `ForeignPartsTest`, whose `aChunkWithoutTablesIsNotReadOnceItHasChanged` is expected to fail; `WorkerStoreTest.anotherChunkUnderThisOnesNameIsRefused`,
+`anotherChunksValuesAreNotReadByAQuery` and `anotherChunksValuesAreNeitherKeptByTheScrubNorCopied`; `DiskFaultsTest.anotherUploadsDraftsUnderThisOnesNamesAreNotSealed`.
+The checker's `wrong-files` fault at first only exchanged chunks of equal length, and one round of it against the unfixed release found nothing.
+It now also changes the first part of each column, with its checksum.

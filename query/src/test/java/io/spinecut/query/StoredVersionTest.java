@@ -39,7 +39,17 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @ParameterizedClass
 @ValueSource(
-    strings = {"1/xml", "1/json", "2/xml", "3/xml", "3/json", "3-appendix/xml", "3-appendix/json"})
+    strings = {
+      "1/xml",
+      "1/json",
+      "2/xml",
+      "3/xml",
+      "3/json",
+      "3-appendix/xml",
+      "3-appendix/json",
+      "3-parts/xml",
+      "3-parts/json"
+    })
 class StoredVersionTest {
   @Parameter String name = "";
 

@@ -42,7 +42,7 @@ public enum Fault {
   DEAD_DISK(true),
   /** Some of a running worker's files keep their names, but can't be opened. */
   UNOPENABLE_FILES(false),
-  /** A worker restarts with well-formed chunks under the names of others of the same length. */
+  /** A worker restarts with a twin's values in its chunks, and some under each other's names. */
   WRONG_FILES(false);
 
   private final boolean needsIsolation;

@@ -1,6 +1,7 @@
 package io.spinecut.checker.nemesis;
 
 import io.spinecut.checker.nemesis.Injector.Injected;
+import io.spinecut.checker.rig.ChunkBytes;
 import io.spinecut.checker.rig.Copies;
 import io.spinecut.checker.rig.Machine;
 import java.io.IOException;
@@ -45,6 +46,14 @@ final class FileFaults {
       Thread.sleep(500);
     }
     machine.worker().kill();
+    int planted = 0;
+    for (Path file : Copies.storedFiles(machine)) {
+      if (file.getFileName().toString().startsWith("chunk") && Copies.isGood(file)) {
+        byte[] chunk = Files.readAllBytes(file);
+        planted += new ChunkBytes(chunk).plantForeignValues() ? 1 : 0;
+        Files.write(file, chunk);
+      }
+    }
     int swapped = 0;
     for (List<Path> twins : twins(machine)) {
       byte[] first = Files.readAllBytes(twins.getFirst());
@@ -56,7 +65,10 @@ final class FileFaults {
     }
     Injector.settle(machine.disk());
     machine.worker().start();
-    return new Injected(swapped > 0, swapped + " chunks have another's bytes", () -> {});
+    return new Injected(
+        swapped > 0 && planted > 0,
+        swapped + " chunks have another's bytes, and " + planted + " a twin's values",
+        () -> {});
   }
 
   /** The sets of chunks that have one length and different checksums. */

@@ -109,12 +109,13 @@ public final class Copies {
     return files;
   }
 
-  private static boolean isGood(Path file) throws IOException {
+  public static boolean isGood(Path file) throws IOException {
     try {
       byte[] content = Files.readAllBytes(file);
       CRC32C checksum = new CRC32C();
       checksum.update(content);
-      return file.toString().endsWith("-%d-%08x".formatted(content.length, checksum.getValue()));
+      return file.toString().endsWith("-%d-%08x".formatted(content.length, checksum.getValue()))
+          && !new ChunkBytes(content).hasForeignValues();
     } catch (NoSuchFileException deleted) {
       return false;
     }

@@ -63,6 +63,13 @@ public record BlobFile(MemorySegment bytes, StoredFormat format) {
     return (int) crc.getValue() != identity();
   }
 
+  /** For a file that has an identity. It reads all of the file. */
+  public void requireIdentity() {
+    if (contradictsIdentity()) {
+      throw format.corrupt("its second checksum doesn't match");
+    }
+  }
+
   /** Checks every byte, and returns the CRC32C of the whole file. */
   public int verify() {
     return verify((_, _) -> {});

@@ -9,7 +9,7 @@ import io.spinecut.tree.bits.PlaneWriter;
 import io.spinecut.tree.format.v3.TileAppendix;
 import java.util.Arrays;
 
-/** Works out a tile's {@link TileAppendix}. A tile whose rows are all roots needs none. */
+/** Works out a tile's {@link TileAppendix}. Rows that are all roots have no links or sums. */
 final class AppendixEncoder {
   /** The links are left out if they would make a tile larger by more than one part in so many. */
   private static final int LINKS_SHARE = 5;
@@ -120,6 +120,8 @@ final class AppendixEncoder {
         hasNextSibling = out.addSet(links);
       }
       TileAppendix.write(hasChild, hasNextSibling, sums, out.appendix);
+    } else if (out.hasParts()) {
+      TileAppendix.write(-1, -1, sums, out.appendix);
     }
     sums.clear();
     summedColumns = 0;

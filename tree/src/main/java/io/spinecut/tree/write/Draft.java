@@ -70,6 +70,9 @@ public final class Draft {
   public void extract(Run run, OutputStream out) {
     BlobWriter writer = new BlobWriter(out, StoredFormat.RUN);
     List<Block> blocks = blocks(run);
+    if (blocks.stream().anyMatch(block -> !block.tiles().isEmpty())) {
+      requireOwnParts();
+    }
     blocks.replaceAll(block -> block.withTilesIn(writer).withRowsIn(writer));
     writer.finish(index -> {
       run.write(index);
@@ -110,6 +113,7 @@ public final class Draft {
       throw new IllegalArgumentException(
           incoming.size() + " runs for " + plan.pairs.size() + " pairs");
     }
+    requireOwnParts();
     try (Arena arena = Arena.ofConfined()) {
       Sealer sealer = new Sealer(out, limits, census, arena);
       if (!middle.isEmpty()) {
@@ -128,6 +132,13 @@ public final class Draft {
         sealer.check(check, Block.range(opens, check.level(), 1).getFirst());
       }
       return sealer.finish();
+    }
+  }
+
+  /** Tiles are copied under a checksum that is blind to their parts. */
+  private void requireOwnParts() {
+    if (hasIdentity) {
+      file.requireIdentity();
     }
   }
 

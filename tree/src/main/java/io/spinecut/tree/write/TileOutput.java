@@ -5,6 +5,7 @@ import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.format.v3.ColumnHeader;
 import io.spinecut.tree.format.v3.ColumnSections;
+import io.spinecut.tree.format.v3.PartTable;
 import io.spinecut.tree.format.v3.RowSets;
 import io.spinecut.tree.format.v3.TileHeader;
 import io.spinecut.tree.format.v3.TileHeader.Count;
@@ -26,6 +27,7 @@ final class TileOutput implements ColumnOutput {
   private final ByteWriter lanes = new ByteWriter();
   private final ByteWriter columnEntries = new ByteWriter();
   private final ByteWriter columnSections = new ByteWriter();
+  private final ByteWriter partChecksums = new ByteWriter();
   private final ByteWriter reference = new ByteWriter();
   private final List<ByteWriter> tables =
       List.of(pages, sets, columnChecksums, lanes, fieldSets, frequentLabels, appendix);
@@ -36,6 +38,7 @@ final class TileOutput implements ColumnOutput {
     tables.forEach(ByteWriter::clear);
     body.clear();
     columnEntries.clear();
+    partChecksums.clear();
     sectionStart = 0;
   }
 
@@ -118,7 +121,13 @@ final class TileOutput implements ColumnOutput {
 
   @Override
   public void endPart(int start) {
-    body.writeInt(ColumnSections.partChecksum(body.array(), start, body.size(), start));
+    int checksum = ColumnSections.partChecksum(body.array(), start, body.size(), start);
+    body.writeInt(checksum);
+    partChecksums.writeInt(checksum);
+  }
+
+  boolean hasParts() {
+    return partChecksums.size() > 0;
   }
 
   void endColumn() {
@@ -132,7 +141,11 @@ final class TileOutput implements ColumnOutput {
     columnChecksums.writeInt(Bytes.checksum(columnEntries.array(), start, columnEntries.size()));
   }
 
+  /** Call it once. A tile with parts must have an appendix by then. */
   Synopsis synopsis() {
+    if (hasParts()) {
+      PartTable.write(partChecksums, columnEntries, appendix);
+    }
     ByteWriter out = new ByteWriter();
     out.write(header.bytes(), 0, TileHeader.FIXED_BYTES);
     tables.forEach(table -> out.write(table.array(), 0, table.size()));

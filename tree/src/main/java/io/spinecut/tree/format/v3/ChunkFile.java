@@ -19,6 +19,7 @@ public final class ChunkFile implements Chunk {
 
   private final MemorySegment bytes;
   private final boolean hasIdentity;
+  private volatile boolean matchedIdentity;
 
   private ChunkFile(MemorySegment bytes) {
     this.bytes = bytes;
@@ -26,11 +27,23 @@ public final class ChunkFile implements Chunk {
     ByteReader index = file.index();
     long synopses = index.readVarint();
     for (int left = index.readCount(); left > 0; left--) {
-      StoredPiece piece = new StoredPiece(file, synopses, index);
+      StoredPiece piece = new StoredPiece(file, synopses, index, this::matchIdentityOnce);
       pieces.add(piece);
       synopses = piece.endOfSynopses();
     }
     hasIdentity = BlobFile.endsWithIdentity(index);
+  }
+
+  /** Only the whole file can vouch for the parts of a tile that has no {@link PartTable}. */
+  private void matchIdentityOnce() {
+    if (hasIdentity && !matchedIdentity) {
+      synchronized (this) {
+        if (!matchedIdentity) {
+          new BlobFile(bytes, StoredFormat.CHUNK).requireIdentity();
+          matchedIdentity = true;
+        }
+      }
+    }
   }
 
   /** Whether its index ends with an {@linkplain BlobFile#identity identity}, which is optional. */

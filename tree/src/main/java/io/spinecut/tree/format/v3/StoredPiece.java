@@ -6,12 +6,13 @@ import io.spinecut.tree.Rim;
 import io.spinecut.tree.Skeleton;
 import io.spinecut.tree.Tile;
 import io.spinecut.tree.bits.ByteReader;
-import io.spinecut.tree.bits.Scratch;
+import io.spinecut.tree.file.Blob;
 import io.spinecut.tree.file.BlobFile;
 
 /** A piece of a {@link ChunkFile}: its skeleton, and where each tile lies. */
 final class StoredPiece implements Piece {
   private final BlobFile file;
+  private final Runnable checkFile;
   private final Skeleton skeleton;
   private final Rim rim;
   private final long[] offsets;
@@ -24,8 +25,9 @@ final class StoredPiece implements Piece {
   /** The checksum of each tile's header, which ties the tile to its place in this file. */
   private final int[] headerChecksums;
 
-  StoredPiece(BlobFile file, long firstSynopsis, ByteReader index) {
+  StoredPiece(BlobFile file, long firstSynopsis, ByteReader index, Runnable checkFile) {
     this.file = file;
+    this.checkFile = checkFile;
     int size = index.readCount();
     offsets = new long[size];
     synopses = new long[size + 1];
@@ -62,14 +64,9 @@ final class StoredPiece implements Piece {
     if (part == skeleton.hole()) {
       throw new IllegalArgumentException("the hole has no tile");
     }
+    Blob header = new Blob(synopses[part], headerLengths[part], headerChecksums[part]);
     return new StoredTile(
-        new TileSections(
-            file,
-            offsets[part],
-            synopses[part],
-            headerLengths[part],
-            headerChecksums[part],
-            Scratch.forNewTile()));
+        new TileSections(file, offsets[part], header, synopses[part + 1], checkFile));
   }
 
   @Override

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The optional end of a {@link TileHeader}, which holds nothing that can't be worked out from the
  * tile's sections. It has 32 bits each for the sets of the two {@link Link}s, or -1, and for how
  * many columns have {@link TileSums}. Then each of those has 32 bits for its number, and 64 for
- * each sum of its first limb.
+ * each sum of its first limb. What a {@link PartTable} keeps in the header comes last.
  */
 public final class TileAppendix {
   /** The sets of rows that give a tile's shape without its parentheses. */

@@ -4,6 +4,7 @@ import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.file.Blob;
 import io.spinecut.tree.file.BlobFile;
 import io.spinecut.tree.file.StoredFormat;
 import io.spinecut.tree.format.v3.TileHeader.Count;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Copies the synopsis and the sections of one tile out of its file, and checks the copies. */
 final class TileSections {
   final TileHeader header;
-  final Scratch scratch;
+  final Scratch scratch = Scratch.forNewTile();
 
   /** How much has been read, the synopsis apart. */
   long bytesRead;
@@ -22,6 +23,8 @@ final class TileSections {
   private final long body;
   private final int headerBytes;
   private final long columnEntries;
+  private final Runnable checkFile;
+  private final @Nullable PartTable parts;
   private long @Nullable [] @Nullable [] sets;
   private @Nullable Roots roots;
 
@@ -29,16 +32,22 @@ final class TileSections {
    * Reads the header.
    *
    * @param body where the tile's sections start in the file
-   * @param synopsis where its header does
+   * @param stored where its header lies
+   * @param end where its synopsis ends
+   * @param checkFile stands in for the {@link PartTable} of a tile that has none
    */
-  TileSections(
-      BlobFile file, long body, long synopsis, int headerBytes, int checksum, Scratch scratch) {
+  TileSections(BlobFile file, long body, Blob stored, long end, Runnable checkFile) {
     this.file = file;
     this.body = body;
-    this.scratch = scratch;
-    this.headerBytes = headerBytes;
-    columnEntries = synopsis + headerBytes;
-    header = new TileHeader(copy(synopsis, headerBytes, checksum, scratch.kept));
+    this.checkFile = checkFile;
+    headerBytes = stored.length();
+    columnEntries = stored.offset() + headerBytes;
+    header = new TileHeader(copy(stored.offset(), headerBytes, stored.checksum(), scratch.kept));
+    long table = columnEntries + (long) ColumnSections.ENTRY_BYTES * header.get(Count.COLUMNS);
+    parts =
+        table < end
+            ? new PartTable(file, table, (int) (end - table), header.bytes(), headerBytes)
+            : null;
   }
 
   LabelPage frequentLabels() {
@@ -129,8 +138,12 @@ final class TileSections {
     byte[] bytes = pool.bytes(length + ColumnHeader.PART_CHECKSUM_BYTES);
     bytesRead += length;
     file.copy(body + start, bytes, length + ColumnHeader.PART_CHECKSUM_BYTES);
-    if (ColumnSections.partChecksum(bytes, 0, length, start) != Bytes.getInt(bytes, length)) {
+    int checksum = ColumnSections.partChecksum(bytes, 0, length, start);
+    if (checksum != Bytes.getInt(bytes, length) || parts != null && !parts.contains(checksum)) {
       throw damaged(body + start);
+    }
+    if (parts == null) {
+      checkFile.run();
     }
     return bytes;
   }
@@ -139,6 +152,10 @@ final class TileSections {
   void checkAll() {
     Scratch.Pool pool = scratch.temporary;
     int mark = pool.mark();
+    if (parts != null) {
+      copy(parts.start, parts.length, parts.checksum, pool);
+      pool.release(mark);
+    }
     for (Section section : Section.values()) {
       read(TileHeader.reference(section), pool);
       pool.release(mark);

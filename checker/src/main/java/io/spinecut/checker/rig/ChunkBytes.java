@@ -1,0 +1,99 @@
+package io.spinecut.checker.rig;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+
+/** What the checker knows of the inside of a chunk of format 3. It leaves other files alone. */
+public final class ChunkBytes {
+  /** "SPch", and the version. */
+  private static final long HEADER = 0x3_6863_5053L;
+
+  /** The index's checksum, magic and version, and the checksum of all before it. */
+  private static final int INDEX_HEADER_BYTES = 16;
+
+  private static final int COLUMNS_IN_HEADER = 72;
+  private static final int ENTRY_BYTES = 104;
+  private static final int START_IN_ENTRY = 84;
+
+  private final ByteBuffer bytes;
+
+  /** For a file that has the CRC-32C in its name. */
+  public ChunkBytes(byte[] content) {
+    bytes = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** That CRC-32C is blind to values that come with their own, so the index ends with a CRC-32. */
+  boolean hasForeignValues() {
+    if (!isChunk()) {
+      return false;
+    }
+    CRC32 crc = new CRC32();
+    crc.update(bytes.array(), 0, indexStart());
+    return (int) crc.getValue() != bytes.getInt(bytes.limit() - 2 * Integer.BYTES);
+  }
+
+  /**
+   * Gives it the values of a twin that differs a little, since the clients' documents have none. It
+   * changes the first part of each column in the first tile, and returns whether there was any.
+   */
+  public boolean plantForeignValues() {
+    if (!isChunk()) {
+      return false;
+    }
+    bytes.position(indexStart() + INDEX_HEADER_BYTES);
+    int synopsis = varint();
+    int pieces = varint();
+    if (pieces == 0 || varint() == 0) {
+      return false;
+    }
+    var _ = varint();
+    int tile = varint();
+    var _ = varint();
+    int entries = synopsis + varint();
+    int columns = entries == synopsis ? 0 : bytes.getInt(synopsis + COLUMNS_IN_HEADER);
+    boolean planted = false;
+    for (int column = 0; column < columns; column++) {
+      int place = bytes.getInt(entries + ENTRY_BYTES * column + START_IN_ENTRY);
+      planted |= changePart(tile + place, place, synopsis);
+    }
+    return planted;
+  }
+
+  /** A part ends where its checksum follows, which is mixed with its place in the tile. */
+  private boolean changePart(int start, int place, int limit) {
+    CRC32C own = new CRC32C();
+    CRC32C changed = new CRC32C();
+    byte first = (byte) (bytes.get(start) ^ 3);
+    for (int at = start; at + 1 + Integer.BYTES <= limit; at++) {
+      own.update(bytes.get(at));
+      changed.update(at == start ? first : bytes.get(at));
+      if (((int) own.getValue() ^ place) == bytes.getInt(at + 1)) {
+        bytes.put(start, first).putInt(at + 1, (int) changed.getValue() ^ place);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isChunk() {
+    return bytes.limit() >= Long.BYTES && bytes.getLong(0) == HEADER;
+  }
+
+  private int indexStart() {
+    int end = bytes.limit() - Integer.BYTES;
+    return end - bytes.getInt(end);
+  }
+
+  private int varint() {
+    int value = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = bytes.get();
+      value |= (next & 0x7f) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+}
