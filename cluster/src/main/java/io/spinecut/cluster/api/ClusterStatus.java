@@ -6,6 +6,7 @@ import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.storage.Health;
+import io.spinecut.cluster.storage.Inspector;
 import io.spinecut.cluster.storage.OpenFiles;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +21,7 @@ record ClusterStatus(
     List<Seen> members,
     Health storage,
     OpenFiles openFiles,
+    Inspector.Findings inspected,
     int running,
     int queued) {
 
@@ -68,13 +70,24 @@ record ClusterStatus(
     };
   }
 
+  static Set<Long> disksUp(List<Seen> members) {
+    return members.stream()
+        .filter(seen -> seen.heartbeat().isPresent())
+        .map(seen -> seen.member().getDiskId())
+        .collect(Collectors.toSet());
+  }
+
   private long openFilesUnderReplicated() {
-    Set<Long> up =
-        members.stream()
-            .filter(seen -> seen.heartbeat().isPresent())
-            .map(seen -> seen.member().getDiskId())
-            .collect(Collectors.toSet());
+    Set<Long> up = disksUp(members);
     return openFiles.underReplicated(worker -> up.contains(worker.getDiskId()));
+  }
+
+  /** A worker may come back with an old disk, and its copies count only once they are seen. */
+  private boolean isUnchecked(Seen seen) {
+    Member worker = seen.member();
+    return worker.getRole() == Member.Role.WORKER
+        && seen.heartbeat().filter(heartbeat -> !inspected.cover(worker, heartbeat)).isPresent()
+        && (storage.disksInUse().contains(worker.getDiskId()) || openFiles.areOn(worker));
   }
 
   /** Why two more losses might not be survived. */
@@ -95,6 +108,10 @@ record ClusterStatus(
           "fewer than three copies are in reach for "
               + files
               + " files of stored results and open uploads");
+    }
+    long unchecked = members.stream().filter(this::isUnchecked).count();
+    if (unchecked > 0) {
+      risks.add("the files of " + unchecked + " workers are yet to be checked");
     }
     if (leader().isEmpty()) {
       risks.add("the catalog has no leader");

@@ -14,9 +14,12 @@ import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Health;
+import io.spinecut.cluster.storage.Inspector;
 import io.spinecut.cluster.storage.OpenFiles;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -26,6 +29,7 @@ public final class StatusRoutes {
   private final CatalogAdmin voters;
   private final Function<Member, Optional<Heartbeat>> heartbeats;
   private final Supplier<OpenFiles> openFiles;
+  private final Inspector inspector;
   private final QueryService queries;
   private final Metrics metrics;
 
@@ -34,12 +38,14 @@ public final class StatusRoutes {
       CatalogAdmin voters,
       Function<Member, Optional<Heartbeat>> heartbeats,
       Supplier<OpenFiles> openFiles,
+      Inspector inspector,
       QueryService queries,
       Metrics metrics) {
     this.view = view;
     this.voters = voters;
     this.heartbeats = heartbeats;
     this.openFiles = openFiles;
+    this.inspector = inspector;
     this.queries = queries;
     this.metrics = metrics;
   }
@@ -59,13 +65,19 @@ public final class StatusRoutes {
   }
 
   private ClusterStatus look() {
-    return new ClusterStatus(
-        voters.statusOfSeats(),
+    List<VoterStatus> seats = voters.statusOfSeats();
+    Inspector.Findings inspected = inspector.latest();
+    List<ClusterStatus.Seen> members =
         view.members().stream()
             .map(member -> new ClusterStatus.Seen(member, heartbeats.apply(member)))
-            .toList(),
-        Health.of(view, member -> heartbeats.apply(member).isPresent()),
+            .toList();
+    Set<Long> up = ClusterStatus.disksUp(members);
+    return new ClusterStatus(
+        seats,
+        members,
+        Health.of(view, member -> up.contains(member.getDiskId()), inspected),
         openFiles.get(),
+        inspected,
         queries.running(),
         queries.queued());
   }

@@ -123,7 +123,10 @@ final class Coordinator {
     Tickets tickets = new Tickets(catalog, view, arrivals);
     tickets.addTo(routes);
     new DocumentRoutes(catalog, storage.manifests(), tickets).addTo(routes);
-    new StatusRoutes(view, voters, monitor::heartbeat, storage::openFiles, queries, metrics)
+    var inspector = storage.newInspector(monitor::heartbeat);
+    parts.add(new Chore("inspection", Duration.ZERO, CoordinatorStorage.TICK, inspector::tick));
+    new StatusRoutes(
+            view, voters, monitor::heartbeat, storage::openFiles, inspector, queries, metrics)
         .addTo(routes);
     new AdminRoutes(catalog, view, voters, tickets, storage::openFiles, config.dir()).addTo(routes);
     storage.addRoutes(routes);

@@ -5,15 +5,18 @@ import io.spinecut.cluster.api.Routes;
 import io.spinecut.cluster.api.UploadRoutes;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.ingest.Conversions;
 import io.spinecut.cluster.ingest.Exports;
 import io.spinecut.cluster.ingest.RemoteIngest;
 import io.spinecut.cluster.ingest.Uploads;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.scheduler.RightOfWay;
+import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Healer;
+import io.spinecut.cluster.storage.Inspector;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.OpenFiles;
 import io.spinecut.cluster.storage.Peers;
@@ -22,10 +25,12 @@ import io.spinecut.cluster.storage.Standing;
 import io.spinecut.cluster.storage.StorageSettings;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** A coordinator's part in storage: manifests, uploads, exports, the healer and conversion. */
 public final class CoordinatorStorage implements AutoCloseable {
-  private static final Duration TICK = Duration.ofMillis(200);
+  static final Duration TICK = Duration.ofMillis(200);
 
   private final RightOfWay rightOfWay = new RightOfWay();
   private final Peers peers;
@@ -81,6 +86,10 @@ public final class CoordinatorStorage implements AutoCloseable {
 
   OpenFiles openFiles() {
     return peers.census().latest();
+  }
+
+  Inspector newInspector(Function<Member, Optional<Heartbeat>> heartbeats) {
+    return new Inspector(peers, heartbeats);
   }
 
   Standing standing() {

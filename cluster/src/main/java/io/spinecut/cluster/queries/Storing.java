@@ -4,9 +4,11 @@ import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.results.ResultName;
 import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.query.Query;
+import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.results.rows.Column;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.error.SpinecutException.Kind;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -22,7 +24,10 @@ public record Storing(StoredResults results, boolean whole) {
         shelf -> run.apply(new Page(0, limit, whole).storingOn(shelf)));
   }
 
-  /** The page that the ledger is to record. It doesn't depend on whether the rest can be stored. */
+  /**
+   * The page that the ledger is to record, which frees the version. So a fault in storing fails the
+   * attempt. Without room or memory it gives the page alone, unless the version has been removed.
+   */
   Query.Result firstPage(
       QueryEntry entry, Page page, Function<Page, Query.Result> run, BooleanSupplier stopped) {
     try {
@@ -33,10 +38,20 @@ public record Storing(StoredResults results, boolean whole) {
         return stored;
       }
     } catch (SpinecutException e) {
-      if (e.kind() == SpinecutException.Kind.INTERNAL) {
+      boolean lacksMeans = StoredResults.isNoRoom(e) || e.kind() == Kind.OVERLOADED;
+      if (e.kind() == Kind.INTERNAL || e.retryable() && !lacksMeans) {
         throw e;
       }
+      Query.Result alone = run.apply(page);
+      if (lacksMeans && hasMore(alone) && !results.isListed(entry.getVersion())) {
+        throw e;
+      }
+      return alone;
     }
     return run.apply(page);
+  }
+
+  private static boolean hasMore(Query.Result first) {
+    return first.answer() instanceof Answer.Table table && table.total() > table.rows().size();
   }
 }

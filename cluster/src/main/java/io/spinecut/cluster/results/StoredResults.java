@@ -8,6 +8,7 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.results.proto.ResultRecord;
@@ -198,6 +199,24 @@ public final class StoredResults {
     long taking = takingMachines(members);
     long lost = Spread.machines(staying) - taking;
     return Math.clamp(Math.min(lost, Conventions.COPIES - taking), 0, Conventions.COPIES - 1);
+  }
+
+  /** Whether storing failed for want of room, which no retry need cure. */
+  public static boolean isNoRoom(SpinecutException failure) {
+    return failure.code().equals(WorkerShelf.NO_ROOM);
+  }
+
+  /** Whether a version is still listed, so that rows of it can be computed later. */
+  public boolean isListed(Version version) {
+    try {
+      var _ = catalog.resolve(version.getDocument(), version.getNumber(), Duration.ZERO);
+      return true;
+    } catch (SpinecutException e) {
+      if (e.kind() != SpinecutException.Kind.NOT_FOUND) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   public static SpinecutException deletedMeanwhile() {

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.results;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Status;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.results.Shelves.Reply;
 import io.spinecut.cluster.results.proto.GetRequest;
@@ -9,6 +10,7 @@ import io.spinecut.cluster.results.proto.PutRequest;
 import io.spinecut.cluster.results.proto.ShelfAddress;
 import io.spinecut.cluster.results.proto.ShelfAddress.Keeper;
 import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.WorkerStore;
 import io.spinecut.query.physical.Wire;
 import io.spinecut.results.store.Ahead;
 import io.spinecut.results.store.Extent;
@@ -32,9 +34,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The files of one result on the workers. Each that lasts is on three machines before it has a
- * name, unless lost machines leave fewer. It belongs to an open upload, so the healer repairs it
- * while that is open, and deletes it when it has ended.
+ * The files of one result on the workers. Each is on three machines before it has a name, unless
+ * lost machines leave fewer. It belongs to an open upload, so the healer repairs it while that is
+ * open, and deletes it when it has ended.
  */
 final class WorkerShelf implements Shelf {
   /** The code of the error when each holder of some rows has said that it has no good copy. */
@@ -49,9 +51,6 @@ final class WorkerShelf implements Shelf {
   private static final Duration WRITE_PATIENCE = Duration.ofSeconds(2);
   private static final Duration MERGE_PATIENCE = Duration.ofSeconds(5);
   private static final long SLOWEST_MERGED_BYTES_PER_SECOND = 4 << 20;
-
-  /** Runs that are yet to be merged outlive one worker, and nobody is shown them. */
-  private static final int SCRATCH_COPIES = 2;
 
   private static final int MOST_MERGES_PER_WORKER = 4;
   private static final int MOST_MERGE_ATTEMPTS = 4;
@@ -75,7 +74,7 @@ final class WorkerShelf implements Shelf {
     return lasting ? address.getLastingUpload() : address.getScratchUpload();
   }
 
-  /** Rows that nobody will be shown make do with fewer copies, if there is no room for more. */
+  /** A temporary shelf makes do with one copy, if there is no room for more. */
   @Override
   public String put(byte[] content, boolean lasting) {
     long number = ThreadLocalRandom.current().nextLong(1L << 56);
@@ -94,18 +93,34 @@ final class WorkerShelf implements Shelf {
     List<Reply<Long>> replies =
         shelves.race(
             keepers,
-            lasting ? Conventions.COPIES : SCRATCH_COPIES,
+            Conventions.COPIES,
             WRITE_PATIENCE,
             (keeper, worker) -> {
               worker.put(request.toBuilder().setDisk(keeper.getDisk()).build());
               return keeper.getDisk();
             });
     List<Long> disks = values(replies);
-    boolean shown = !upload(lasting).equals(address.getScratchUpload());
-    if (disks.size() < (shown ? Conventions.COPIES - address.getExcusedCopies() : 1)) {
-      throw noRoom(disks.size(), causes(replies));
+    boolean isTemporary = address.getLastingUpload().equals(address.getScratchUpload());
+    int missing =
+        (isTemporary ? 1 : Conventions.COPIES - address.getExcusedCopies()) - disks.size();
+    if (missing > 0) {
+      throw replies.stream().filter(WorkerShelf::failedInPassing).count() < missing
+          ? noRoom(disks.size(), causes(replies))
+          : SpinecutException.unavailable(
+              "RESULT_UNAVAILABLE", "too few workers took the rows" + causes(replies));
     }
     return new ShelvedFile(lasting, name, disks).toString();
+  }
+
+  /**
+   * The worker is down or draining, so a later attempt will know better. One that was only late may
+   * have a hung disk, which is as good as full.
+   */
+  private static boolean failedInPassing(Reply<Long> reply) {
+    return reply.failure() instanceof SpinecutException failure
+        && (failure.code().equals(WorkerStore.DRAINING)
+            || failure.code().equals("NODE_UNREACHABLE")
+                && Status.fromThrowable(failure).getCode() != Status.Code.DEADLINE_EXCEEDED);
   }
 
   static SpinecutException noRoom(long machines, String causes) {

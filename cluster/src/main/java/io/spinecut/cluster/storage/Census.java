@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +27,14 @@ import org.jspecify.annotations.Nullable;
  * that it has changed.
  */
 public final class Census {
-  private static final long LEAST_REST_NANOS = Duration.ofMillis(500).toNanos();
+  static final long LEAST_REST_NANOS = Duration.ofMillis(500).toNanos();
 
   private record Listing(List<FileName> files, long digest) {}
 
   private volatile OpenFiles latest = OpenFiles.UNKNOWN;
   private volatile Map<Target, Listing> listings = Map.of();
+  private volatile boolean lacksCopies;
+  private @Nullable Long surveyedNanos;
   private long seenRevision = -1;
   private @Nullable Long takenNanos;
 
@@ -46,9 +49,7 @@ public final class Census {
     long revision = peers.view().revision();
     List<Member> members = peers.view().members();
     boolean urgent =
-        revision != seenRevision
-            || members.stream().anyMatch(this::isUnheard)
-            || latest.files().values().stream().anyMatch(it -> it.settled() && it.isShort());
+        revision != seenRevision || members.stream().anyMatch(this::isUnheard) || lacksCopies;
     long rest =
         urgent
             ? Math.max(LEAST_REST_NANOS, Survey.REST_NANOS_PER_MEMBER * members.size())
@@ -70,7 +71,8 @@ public final class Census {
   /** Completes a survey of these members with the names of their files. */
   OpenFiles take(List<Member> members, Survey survey, Peers peers) {
     List<Survey.Report> reports = List.copyOf(survey.reports());
-    Set<String> open = openUploads(reports, peers);
+    OpenFiles before = latest;
+    Set<String> open = openUploads(reports, before, peers);
     List<Optional<Map<Target, Listing>>> answers =
         open.isEmpty()
             ? reports.stream().map(_ -> Optional.of(Map.<Target, Listing>of())).toList()
@@ -94,25 +96,55 @@ public final class Census {
           });
     }
     boolean calm =
-        answered.equals(latest.answered())
+        answered.equals(before.answered())
             && Spread.machines(survey.receivers()) >= Conventions.COPIES;
     Set<Long> draining =
         members.stream()
             .filter(MemberStates::isDraining)
             .map(Member::getDiskId)
             .collect(Collectors.toSet());
-    var found = new OpenFiles(sightings(holders, calm, peers), draining, answered);
-    listings = listed;
-    latest = found;
+    Set<Long> silent =
+        members.stream()
+            .map(Member::getDiskId)
+            .filter(disk -> !answered.contains(disk))
+            .collect(Collectors.toSet());
+    before
+        .files()
+        .forEach((file, last) -> {
+          if (last.settled() && open.contains(file.upload()) && !absent(last, silent).isEmpty()) {
+            holders.putIfAbsent(file, List.of());
+          }
+        });
+    var found = new OpenFiles(sightings(holders, before, silent, calm, peers), draining, answered);
+    publish(found, listed, survey.startNanos);
     return found;
   }
 
-  private static Set<String> openUploads(List<Survey.Report> reports, Peers peers) {
-    List<String> uploads =
+  /** Several threads take surveys, and a slow one must not replace a later one. */
+  private synchronized void publish(OpenFiles found, Map<Target, Listing> listed, long nanos) {
+    if (surveyedNanos == null || nanos - surveyedNanos >= 0) {
+      surveyedNanos = nanos;
+      listings = listed;
+      lacksCopies = found.lackCopies();
+      latest = found;
+    }
+  }
+
+  private static List<Member> absent(OpenFiles.Sighting last, Set<Long> silent) {
+    return Stream.concat(last.holders().stream(), last.absent().stream())
+        .filter(worker -> silent.contains(worker.getDiskId()))
+        .toList();
+  }
+
+  private static Set<String> openUploads(
+      List<Survey.Report> reports, OpenFiles before, Peers peers) {
+    Stream<String> reported =
         reports.stream()
             .flatMap(report -> report.entries().keySet().stream())
             .filter(Holdings::isDrafts)
-            .map(Holding::getUpload)
+            .map(Holding::getUpload);
+    List<String> uploads =
+        Stream.concat(reported, before.files().keySet().stream().map(OpenFiles.File::upload))
             .filter(upload -> !Holdings.isScratch(upload))
             .distinct()
             .toList();
@@ -151,19 +183,23 @@ public final class Census {
    * answered as last time, and there is room for three copies. Otherwise it may be old, or stay
    * short.
    */
-  private Map<OpenFiles.File, OpenFiles.Sighting> sightings(
-      Map<OpenFiles.File, List<Member>> holders, boolean calm, Peers peers) {
+  private static Map<OpenFiles.File, OpenFiles.Sighting> sightings(
+      Map<OpenFiles.File, List<Member>> holders,
+      OpenFiles before,
+      Set<Long> silent,
+      boolean calm,
+      Peers peers) {
     long now = peers.concurrency().nanoTime();
     Duration grace = calm ? peers.settings().healInterval() : Duration.ZERO;
-    Map<OpenFiles.File, OpenFiles.Sighting> before = latest.files();
     Map<OpenFiles.File, OpenFiles.Sighting> sightings = new LinkedHashMap<>();
     holders.forEach((file, workers) -> {
-      boolean isShort = new OpenFiles.Sighting(workers, now, false).isShort();
-      OpenFiles.Sighting last = before.get(file);
+      boolean isShort = new OpenFiles.Sighting(workers, List.of(), now, false).isShort();
+      OpenFiles.Sighting last = before.files().get(file);
       long since = last != null && last.isShort() == isShort ? last.sinceNanos() : now;
       boolean settled =
           !isShort || last != null && last.settled() || now - since >= grace.toNanos();
-      sightings.put(file, new OpenFiles.Sighting(workers, since, settled));
+      List<Member> absent = last == null ? List.of() : absent(last, silent);
+      sightings.put(file, new OpenFiles.Sighting(workers, absent, since, settled));
     });
     return sightings;
   }

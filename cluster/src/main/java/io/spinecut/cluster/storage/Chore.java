@@ -5,7 +5,7 @@ import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Background work that repeats until it is closed, whatever it throws. */
+/** Background work that repeats until it is closed, whatever it throws, while there is heap. */
 public final class Chore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Chore.class);
 
@@ -37,7 +37,9 @@ public final class Chore implements AutoCloseable {
         work.run();
       } catch (InterruptedException e) {
         return;
-      } catch (RuntimeException e) {
+      } catch (OutOfMemoryError endsTheNode) {
+        throw endsTheNode;
+      } catch (RuntimeException | Error e) {
         if (!closed && System.nanoTime() - complained >= COMPLAINT_NANOS) {
           complained = System.nanoTime();
           LOG.warn("{} failed, and will run again: {}", name, e.toString());

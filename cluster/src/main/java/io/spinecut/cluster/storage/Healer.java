@@ -7,6 +7,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the workers' disks to what the catalog wants: three copies of every group, evenly spread,
@@ -22,12 +23,16 @@ public final class Healer {
   /** Keeps one catalog entry small. */
   private static final int MAX_CHANGES = 1_000;
 
+  /** For how many of a call's timeouts one pass keeps the lease. */
+  private static final int PATIENCE_TIMEOUTS = 12;
+
   private final String node;
   private final Peers peers;
   private final Manifests manifests;
   private Setbacks setbacks;
   private Map<String, Assignment> assignments = Map.of();
   private volatile boolean leads;
+  private volatile @Nullable Long passingSinceNanos;
   private boolean busy = true;
   private long seenRevision;
   private long passedNanos;
@@ -43,10 +48,14 @@ public final class Healer {
   /**
    * Takes or renews the lease. Call it once in each interval, on a thread of its own: a pass that
    * waits for a failing worker may outlast the lease, and the next healer would wait all over
-   * again.
+   * again. But a pass that seems to hang lets the lease run out.
    */
   public void askForLease() {
-    leads = peers.acquireLease(LEASE, node);
+    Long since = passingSinceNanos;
+    long patience = PATIENCE_TIMEOUTS * peers.settings().callTimeout().toNanos();
+    if (since == null || peers.concurrency().nanoTime() - since < patience) {
+      leads = peers.acquireLease(LEASE, node);
+    }
   }
 
   /** Call it often, from one thread. It makes a pass if one is due and this node has the lease. */
@@ -58,7 +67,12 @@ public final class Healer {
     } else if (isDue(now - passedNanos)) {
       passedNanos = now;
       busy = false;
-      busy = pass();
+      passingSinceNanos = now;
+      try {
+        busy = pass();
+      } finally {
+        passingSinceNanos = null;
+      }
     }
   }
 

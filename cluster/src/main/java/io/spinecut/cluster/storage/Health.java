@@ -26,16 +26,24 @@ public record Health(
     Set<Long> disksInUse) {
 
   public static Health of(CatalogView view, Predicate<Member> up) {
+    return of(view, up, Inspector.Findings.NONE);
+  }
+
+  /** The same, less the copies that this coordinator has itself found incomplete. */
+  public static Health of(CatalogView view, Predicate<Member> up, Inspector.Findings found) {
     long chunks = 0;
     long underReplicated = 0;
     long unavailable = 0;
     Set<Long> disksInUse = new HashSet<>();
     for (Placement placement : view.placements()) {
-      for (Group group : placement.getGroupsList()) {
+      for (int at = 0; at < placement.getGroupsCount(); at++) {
+        int index = at;
+        Group group = placement.getGroups(index);
         long machines =
             Groups.holders(view, group).stream()
                 .filter(up)
                 .filter(worker -> !group.getDamagedList().contains(worker.getDiskId()))
+                .filter(worker -> !found.lack(placement, index, worker.getDiskId()))
                 .map(Member::getMachine)
                 .distinct()
                 .count();

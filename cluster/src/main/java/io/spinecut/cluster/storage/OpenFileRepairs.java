@@ -79,6 +79,7 @@ final class OpenFileRepairs {
   private boolean isDue(OpenFiles.Sighting file) {
     long copies = Spread.machines(file.holders());
     return file.isShort()
+        && copies > 0
         && (copies >= Conventions.COPIES || setbacks.hasWaited(file.sinceNanos(), copies));
   }
 

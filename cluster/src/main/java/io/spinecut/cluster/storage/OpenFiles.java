@@ -25,10 +25,12 @@ public record OpenFiles(Map<File, Sighting> files, Set<Long> draining, Set<Long>
   /**
    * The workers that have a file.
    *
+   * @param absent those that had it when they last answered
    * @param sinceNanos since when it has had three copies that stay, or since when it has not
    * @param settled false while its first copies may still be on their way
    */
-  public record Sighting(List<Member> holders, long sinceNanos, boolean settled) {
+  public record Sighting(
+      List<Member> holders, List<Member> absent, long sinceNanos, boolean settled) {
     List<Member> staying() {
       return holders.stream().filter(worker -> !MemberStates.isDraining(worker)).toList();
     }
@@ -52,19 +54,33 @@ public record OpenFiles(Map<File, Sighting> files, Set<Long> draining, Set<Long>
         .count();
   }
 
-  /** Whether the worker was seen to have a file that three machines that stay lack. */
+  /** Whether the worker has been seen to have any. */
+  public boolean areOn(Member worker) {
+    return files.values().stream().anyMatch(file -> includes(file.holders, worker));
+  }
+
+  /**
+   * Whether the worker has a file that three machines that stay lack, or had one of which no copy
+   * is in sight.
+   */
   public boolean dependsOn(Member worker) {
     return files.values().stream()
         .filter(Sighting::isShort)
-        .flatMap(file -> file.holders.stream())
-        .anyMatch(holder -> holder.getDiskId() == worker.getDiskId());
+        .anyMatch(file -> includes(file.holders.isEmpty() ? file.absent : file.holders, worker));
+  }
+
+  private static boolean includes(List<Member> workers, Member worker) {
+    return workers.stream().anyMatch(each -> each.getDiskId() == worker.getDiskId());
+  }
+
+  /** Whether some file has had its time, and is short. */
+  boolean lackCopies() {
+    return files.values().stream().anyMatch(file -> file.settled && file.isShort());
   }
 
   /** Whether a draining worker is known to have no such file. A silent one might have any. */
   public boolean canSpare(Member worker) {
     return draining.contains(worker.getDiskId())
-        && (answered.contains(worker.getDiskId())
-            ? !dependsOn(worker)
-            : files.values().stream().noneMatch(file -> file.settled && file.isShort()));
+        && (answered.contains(worker.getDiskId()) ? !dependsOn(worker) : !lackCopies());
   }
 }

@@ -17,11 +17,13 @@ public final class StorageWorker implements StorageService {
   private final WorkerStore store;
   private final Copies copies;
   private final Concurrency concurrency;
+  private final DrainFence fence;
 
   public StorageWorker(WorkerStore store, Network network, Concurrency concurrency) {
     this.store = store;
     this.copies = new Copies(network);
     this.concurrency = concurrency;
+    this.fence = new DrainFence(store, concurrency);
   }
 
   @Override
@@ -77,6 +79,7 @@ public final class StorageWorker implements StorageService {
 
   @Override
   public Inventory inventory(InventoryRequest request) {
+    fence.hear(request);
     return request.getDraftsOnly()
         ? store.inventory(Holdings::isDrafts)
         : Fingerprints.abridge(store.inventory(), request);

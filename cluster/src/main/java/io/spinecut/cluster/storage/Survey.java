@@ -53,8 +53,12 @@ final class Survey {
   private final Set<Long> failedDisks = new HashSet<>();
   private final List<Member> receivers = new ArrayList<>();
 
-  private Survey(Map<String, Assignment> assignments) {
+  /** No answer is older. */
+  final long startNanos;
+
+  private Survey(Map<String, Assignment> assignments, long startNanos) {
     this.assignments = assignments;
+    this.startNanos = startNanos;
   }
 
   static Survey take(List<Member> members, Map<String, Assignment> assignments, Peers peers) {
@@ -75,7 +79,12 @@ final class Survey {
             .toList();
     Map<Long, InventoryRequest.Builder> requests = new HashMap<>();
     workers.forEach(worker ->
-        requests.put(worker.getDiskId(), InventoryRequest.newBuilder().setDraftsOnly(draftsOnly)));
+        requests.put(
+            worker.getDiskId(),
+            InventoryRequest.newBuilder()
+                .setDraftsOnly(draftsOnly)
+                .setDraining(MemberStates.isDraining(worker))
+                .setMemberRevision(worker.getRevision())));
     for (Assignment assignment : assignments.values()) {
       assignment
           .fingerprints()
@@ -83,7 +92,7 @@ final class Survey {
               requests.computeIfPresent(
                   disk, (_, request) -> request.putExpected(assignment.upload(), fingerprint)));
     }
-    Survey survey = new Survey(assignments);
+    Survey survey = new Survey(assignments, peers.concurrency().nanoTime());
     peers
         .concurrency()
         .map(

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -62,6 +63,9 @@ public final class WorkerStore implements AutoCloseable {
   /** The code when this worker's own disk refuses a file, though it seemed to have room. */
   static final String WRITE_FAILED = "WRITE_FAILED";
 
+  /** The code when a draft or a result's file comes to a worker that is being emptied. */
+  public static final String DRAINING = "WORKER_DRAINING";
+
   private final Disk disk;
   private final DiskLabelFile label;
   private final long reserveBytes;
@@ -78,6 +82,8 @@ public final class WorkerStore implements AutoCloseable {
   private final Map<Holding, Integer> unsyncedRenames = new ConcurrentHashMap<>();
 
   private volatile boolean failing;
+  private volatile boolean draining;
+  private final AtomicBoolean probing = new AtomicBoolean();
 
   /** The size of the last file whose writing failed. The test write is as large. */
   private volatile long failedBytes;
@@ -126,15 +132,29 @@ public final class WorkerStore implements AutoCloseable {
     }
   }
 
-  /** Makes a test write, which a cache can't answer for a disk that has died. */
+  /**
+   * Makes a test write, which a cache can't answer for a disk that has died. If one is under way,
+   * that decides.
+   */
   void probe() {
-    boolean failed = !label.probe(failedBytes);
-    if (failed) {
-      faults.incrementAndGet();
-    } else {
-      failedBytes = 0;
+    if (probing.getAndSet(true)) {
+      return;
     }
-    failing = failed;
+    try {
+      boolean failed = !label.probe(failedBytes);
+      if (failed) {
+        faults.incrementAndGet();
+      } else {
+        failedBytes = 0;
+      }
+      failing = failed;
+    } finally {
+      probing.set(false);
+    }
+  }
+
+  void setDraining(boolean draining) {
+    this.draining = draining;
   }
 
   /** Rises with each sign that the disk is in trouble. */
@@ -225,6 +245,7 @@ public final class WorkerStore implements AutoCloseable {
       Content content) {
     requireDisk(target);
     Holding holding = target.getHolding();
+    requireStaying(holding);
     String partial = folder(holding) + "/" + PARTIAL + partials.incrementAndGet();
     beingWritten.add(partial);
     long length = expected == null ? 0 : expected.length();
@@ -259,6 +280,8 @@ public final class WorkerStore implements AutoCloseable {
       deleteQuietly(path(holding, name) + CORRUPT_SUFFIX);
       sync(holding);
       unsyncedRenames.computeIfPresent(holding, (_, count) -> count == 1 ? null : count - 1);
+      // An inventory that began meanwhile may have missed the file.
+      requireStaying(holding);
       return name;
     } catch (IOException | RuntimeException e) {
       deleteQuietly(partial);
@@ -309,6 +332,13 @@ public final class WorkerStore implements AutoCloseable {
     if (!syncedFolders.contains(holding)) {
       disk.syncFolder(HOLDINGS);
       syncedFolders.add(holding);
+    }
+  }
+
+  /** Chunks need no such check: the catalog commits none on a draining worker. */
+  private void requireStaying(Holding holding) {
+    if (draining && Holdings.isDrafts(holding)) {
+      throw SpinecutException.unavailable(DRAINING, "the worker is draining");
     }
   }
 

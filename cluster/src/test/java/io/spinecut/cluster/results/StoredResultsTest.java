@@ -32,11 +32,13 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a coordinator believes about the cluster may be old, and decides nothing about a result. */
@@ -58,12 +60,21 @@ class StoredResultsTest {
   /** Stands for all three workers. */
   private static final class Keeper extends ResultsGrpc.ResultsImplBase {
     final Map<String, ByteString> files = new ConcurrentHashMap<>();
+    final Set<Long> written = ConcurrentHashMap.newKeySet();
     volatile String failure = "";
 
     @Override
     public void put(PutRequest request, StreamObserver<Bytes> reply) {
       files.put(request.getFile(), ByteString.copyFrom(request.getContent().toByteArray()));
-      Replies.unary(reply, Bytes::getDefaultInstance);
+      Replies.unary(
+          reply,
+          () -> {
+            if (!failure.isEmpty() && request.getDisk() != 1) {
+              throw SpinecutException.unavailable(failure, "as the test wants");
+            }
+            written.add(request.getDisk());
+            return Bytes.getDefaultInstance();
+          });
     }
 
     @Override
@@ -165,6 +176,35 @@ class StoredResultsTest {
                   return emptyTable(shelf);
                 }));
     assertThat(results.confirm(NAME)).as("a recorded result").isPresent();
+  }
+
+  @Test
+  void aRunThatWaitsForItsMergeOutlivesTwoLosses() {
+    keeper.written.clear();
+    storeRun();
+    assertThat(keeper.written).containsExactlyInAnyOrder(1L, 2L, 3L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DISK_FULL, NO_ROOM_FOR_RESULT",
+    "WORKER_DRAINING, RESULT_UNAVAILABLE",
+    "NODE_UNREACHABLE, RESULT_UNAVAILABLE"
+  })
+  void oneCopyOfItIsNotEnough(String failure, String refusal) {
+    keeper.failure = failure;
+    assertRefused(refusal, this::storeRun);
+  }
+
+  private void storeRun() {
+    var _ =
+        results.store(
+            new ResultName(USER, "sorted", "pin", true),
+            () -> false,
+            shelf -> {
+              var _ = shelf.put(ROWS, false);
+              return emptyTable(shelf);
+            });
   }
 
   /** Its reads that bypass the log know of no upload. */

@@ -34,6 +34,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -123,6 +125,15 @@ final class WorkerStoreTest {
     assertRefused("DISK_FULL", () -> store.write(target, huge, _ -> {}));
     assertThat(store.acceptsData()).isFalse();
     assertThat(store.read(target.getHolding(), name, 0, 1 << 20)).isEqualTo(content);
+  }
+
+  @Test
+  void probesAtOnceDoNotFailASoundDisk() {
+    Runnable probes = () -> IntStream.range(0, 100).forEach(_ -> store.probe());
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      IntStream.range(0, 16).forEach(_ -> threads.execute(probes));
+    }
+    assertThat(store.faults()).isZero();
   }
 
   @Test

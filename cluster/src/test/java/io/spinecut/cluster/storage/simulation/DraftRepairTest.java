@@ -1,9 +1,15 @@
 package io.spinecut.cluster.storage.simulation;
 
+import static io.spinecut.cluster.catalog.Samples.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.ingest.UploadStatus;
+import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.Holdings;
+import io.spinecut.cluster.storage.WorkerStore;
+import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
@@ -13,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an open upload has saved outlives the three workers that it was saved on. */
 final class DraftRepairTest {
@@ -86,6 +93,72 @@ final class DraftRepairTest {
     assertThat(stage.coordinator.openFiles().underReplicated(_ -> true)).isPositive();
     stage.healPatiently();
     assertThat(stage.coordinator.openFiles().underReplicated(_ -> true)).isZero();
+  }
+
+  @Test
+  void aDrainedWorkerTakesNoMoreUntilItsDrainIsUndone() {
+    Worker worker = workers.getFirst();
+    worker.setState(Member.State.DRAINING);
+    stage.heal();
+    assertThat(stage.coordinator.openFiles().canSpare(member(worker))).isTrue();
+    assertRefused(WorkerStore.DRAINING, () -> writeRows(worker, () -> {}));
+    stage.cluster.catalog.undoDrain(worker.id, worker.store().diskId());
+    stage.heal();
+    writeRows(worker, () -> {});
+  }
+
+  @Test
+  void norDoesItConfirmAFileThatWasOnItsWay() {
+    Worker worker = workers.getFirst();
+    Runnable drain =
+        () -> {
+          worker.setState(Member.State.DRAINING);
+          stage.heal();
+        };
+    assertRefused(WorkerStore.DRAINING, () -> writeRows(worker, drain));
+  }
+
+  private void writeRows(Worker worker, Runnable meanwhile) {
+    Target target = Holdings.target(worker.store().diskId(), Holdings.drafts(upload.upload()));
+    var _ = worker.store().write(target, FileName.Kind.ROWS, 1, _ -> meanwhile.run());
+  }
+
+  @Test
+  void aWorkerThatIsDownWithTheLastCopyIsNeededUntilTheUploadEnds() {
+    Member last = takeDownEveryCopy();
+    stage.healPatiently();
+    assertThat(stage.coordinator.openFiles().canSpare(last)).isFalse();
+    assertThat(stage.coordinator.openFiles().dependsOn(last)).isTrue();
+    assertThat(stage.coordinator.openFiles().underReplicated(_ -> true)).isPositive();
+
+    stage.cluster.catalog.abortUpload(upload.upload(), 1, ByteString.EMPTY);
+    stage.heal();
+    assertThat(stage.coordinator.openFiles().canSpare(last)).isTrue();
+    assertThat(stage.coordinator.openFiles().underReplicated(_ -> true)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("storage/12: a restarted coordinator doesn't know of files with no copy in reach")
+  void aCoordinatorThatStartsLaterKnowsThatToo() {
+    Member last = takeDownEveryCopy();
+    stage.coordinator.kill();
+    stage.coordinator.start();
+    stage.healPatiently();
+    assertThat(stage.coordinator.openFiles().canSpare(last)).isFalse();
+  }
+
+  private Member takeDownEveryCopy() {
+    stage.heal();
+    workers.subList(0, 3).forEach(Worker::kill);
+    workers.getFirst().setState(Member.State.DRAINING);
+    return member(workers.getFirst());
+  }
+
+  private Member member(Worker worker) {
+    return stage.cluster.catalog.members().stream()
+        .filter(member -> member.getId().equals(worker.id))
+        .findAny()
+        .orElseThrow();
   }
 
   private void lose(Worker worker) {

@@ -14,7 +14,6 @@ import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.SealRequest;
 import io.spinecut.cluster.ingest.proto.TokenizeRequest;
 import io.spinecut.cluster.storage.Backlog;
-import io.spinecut.cluster.storage.Census;
 import io.spinecut.cluster.storage.Healer;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.OpenFiles;
@@ -247,7 +246,7 @@ public final class SimulatedCluster implements AutoCloseable {
   public final class Coordinator extends Node {
     private @Nullable Uploads uploads;
     private @Nullable Healer healer;
-    private @Nullable Census census;
+    private @Nullable Peers peers;
     private @Nullable Conversions conversions;
 
     Coordinator(String id) {
@@ -263,7 +262,11 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     OpenFiles openFiles() {
-      return Objects.requireNonNull(census).latest();
+      return peers().census().latest();
+    }
+
+    Peers peers() {
+      return Objects.requireNonNull(peers);
     }
 
     public Healer healer() {
@@ -289,7 +292,7 @@ public final class SimulatedCluster implements AutoCloseable {
               manifests,
               new Random(scheduler.random.nextLong()),
               64 << 20);
-      census = peers.census();
+      this.peers = peers;
       healer = new Healer(id, peers, manifests);
       conversions = uploads.conversions(id);
       view.refresh();

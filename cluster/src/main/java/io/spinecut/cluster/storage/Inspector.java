@@ -1,0 +1,128 @@
+package io.spinecut.cluster.storage;
+
+import io.spinecut.cluster.catalog.proto.Group;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.state.MemberStates;
+import io.spinecut.cluster.scheduler.proto.Heartbeat;
+import io.spinecut.cluster.storage.proto.Target;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Looks at the disk of a worker that has restarted or found damage, for this coordinator's status.
+ * The healer records the same in the catalog, but only between two rounds of copying.
+ */
+public final class Inspector {
+  /** What a heartbeat says that can mean lost files. */
+  private record Stamp(long boot, long corruptCopies) {
+    Stamp(Heartbeat heartbeat) {
+      this(heartbeat.getBoot(), heartbeat.getCorruptCopies());
+    }
+  }
+
+  /** What was last found. */
+  public static final class Findings {
+    public static final Findings NONE = new Findings(Map.of(), Set.of());
+
+    private final Map<Long, Stamp> stamps;
+
+    /** The incomplete holdings that the catalog still counted. */
+    private final Set<Target> lacking;
+
+    private Findings(Map<Long, Stamp> stamps, Set<Target> lacking) {
+      this.stamps = stamps;
+      this.lacking = lacking;
+    }
+
+    /** Whether its disk has been looked at since it first sent such a heartbeat. */
+    public boolean cover(Member worker, Heartbeat heartbeat) {
+      return new Stamp(heartbeat).equals(stamps.get(worker.getDiskId()));
+    }
+
+    boolean lack(Placement placement, int group, long disk) {
+      return !lacking.isEmpty()
+          && placement.getGroups(group).containsJoined(disk)
+          && lacking.contains(Holdings.target(disk, Groups.holding(placement, group, disk)));
+    }
+  }
+
+  private final Peers peers;
+  private final Function<Member, Optional<Heartbeat>> heartbeats;
+  private volatile Findings latest = Findings.NONE;
+  private long lookedNanos;
+
+  public Inspector(Peers peers, Function<Member, Optional<Heartbeat>> heartbeats) {
+    this.peers = peers;
+    this.heartbeats = heartbeats;
+    lookedNanos = peers.concurrency().nanoTime() - Census.LEAST_REST_NANOS;
+  }
+
+  /** Read it before the catalog's view and the census, which are then no older. */
+  public Findings latest() {
+    return latest;
+  }
+
+  /** Call it often, from one thread. */
+  public void tick() {
+    List<Member> members = peers.view().members();
+    Map<Long, Stamp> due = due(members);
+    long rest = Math.max(Census.LEAST_REST_NANOS, Survey.REST_NANOS_PER_MEMBER * members.size());
+    if (due.isEmpty() || peers.concurrency().nanoTime() - lookedNanos < rest) {
+      return;
+    }
+    lookedNanos = peers.concurrency().nanoTime();
+    Map<String, Assignment> assignments = new HashMap<>();
+    peers.view().placements().forEach(it -> assignments.put(it.getUploadId(), Assignment.of(it)));
+    List<Member> workers = members.stream().filter(it -> due.containsKey(it.getDiskId())).toList();
+    Survey survey = Survey.take(workers, assignments, peers);
+    due.keySet().removeIf(disk -> survey.report(disk).isEmpty());
+    if (!latest.stamps.entrySet().containsAll(due.entrySet())) {
+      var _ = peers.census().take(members, Survey.ofDrafts(members, peers), peers);
+    }
+
+    Map<Long, Stamp> stamps = new HashMap<>(latest.stamps);
+    stamps.putAll(due);
+    stamps.keySet().removeIf(disk -> peers.view().holder(disk).isEmpty());
+    Set<Target> lacking = new HashSet<>(latest.lacking);
+    lacking.removeIf(it -> due.containsKey(it.getDisk()) || !stamps.containsKey(it.getDisk()));
+    assignments.values().forEach(it -> addLacking(it.placement(), survey, lacking));
+    latest = new Findings(stamps, lacking);
+  }
+
+  /** A disk that lacked files is looked at until the catalog says so too, or they are back. */
+  private Map<Long, Stamp> due(List<Member> members) {
+    Set<Long> lacking = new HashSet<>();
+    latest.lacking.forEach(target -> lacking.add(target.getDisk()));
+    Map<Long, Stamp> due = new HashMap<>();
+    for (Member member : members) {
+      if (member.getRole() == Member.Role.WORKER && !MemberStates.isDead(member)) {
+        heartbeats
+            .apply(member)
+            .filter(it -> !latest.cover(member, it) || lacking.contains(member.getDiskId()))
+            .ifPresent(it -> due.put(member.getDiskId(), new Stamp(it)));
+      }
+    }
+    return due;
+  }
+
+  private static void addLacking(Placement placement, Survey survey, Set<Target> lacking) {
+    for (int index = 0; index < placement.getGroupsCount(); index++) {
+      Group group = placement.getGroups(index);
+      GroupState state = new GroupState(placement, index, survey);
+      for (long disk : group.getDisksList()) {
+        if (survey.report(disk).isPresent()
+            && group.containsJoined(disk)
+            && !group.getDamagedList().contains(disk)
+            && !state.isComplete(disk)) {
+          lacking.add(state.target(disk));
+        }
+      }
+    }
+  }
+}
