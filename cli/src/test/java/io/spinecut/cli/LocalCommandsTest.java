@@ -60,6 +60,8 @@ class LocalCommandsTest {
     Path file = Files.writeString(folder.resolve("a.json"), "{\"é\": [0.1, 0.2]}");
     assertThat(shell().withInput("sum(//é/_)").output("eval", file.toString(), "-"))
         .isEqualTo("0.3\n");
+    Shell savedOnWindows = shell().withInput("\uFEFFstring-length('a\r\nb')\r\n");
+    assertThat(savedOnWindows.output("eval", file.toString(), "-")).isEqualTo("3\n");
   }
 
   @Test

@@ -38,7 +38,7 @@ final class QueryText {
           "QUERY_TOO_LONG", "a query has at most " + Parser.MAX_LENGTH + " characters");
     }
     try {
-      return StandardCharsets.UTF_8.newDecoder().decode(bytes).toString();
+      return StandardCharsets.UTF_8.newDecoder().decode(bytes).toString().replace("\r\n", "\n");
     } catch (CharacterCodingException e) {
       throw SpinecutException.invalid("BAD_ENCODING", "the query is not UTF-8");
     }

@@ -6,10 +6,11 @@ import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.security.ClusterSecrets;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,10 +47,12 @@ public final class NodeConfig {
       if (!parts.matches()) {
         throw bad("a catalog node is written id@host:port, not '" + text + "'");
       }
+      int port = Integer.parseInt(parts.group(4));
+      if (port < 1 || port > 65_535) {
+        throw bad("a catalog node's port is a number from 1 to 65535, not " + port);
+      }
       return new Voter(
-          parts.group(1),
-          parts.group(2) != null ? parts.group(2) : parts.group(3),
-          Integer.parseInt(parts.group(4)));
+          parts.group(1), parts.group(2) != null ? parts.group(2) : parts.group(3), port);
     }
 
     public String address() {
@@ -112,7 +115,10 @@ public final class NodeConfig {
             runningQueries(),
             waitingQueries(),
             workerThreads(),
-            warmup());
+            warmup(),
+            machine(),
+            flag("api.tls", true),
+            flag("api", true));
     if (catalog().stream().map(Voter::id).distinct().count() != catalog().size()) {
       throw bad("'catalog' lists a node twice");
     }
@@ -129,8 +135,10 @@ public final class NodeConfig {
   /** Relative paths in the file are taken from the file's folder. */
   public static NodeConfig load(Path file) {
     Properties properties = new Properties();
-    try (Reader reader = Files.newBufferedReader(file, UTF_8)) {
-      properties.load(reader);
+    try {
+      properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+    } catch (CharacterCodingException e) {
+      throw bad(file + " is not UTF-8");
     } catch (IOException | IllegalArgumentException e) {
       throw bad("cannot read " + file + ": " + e);
     }
@@ -213,8 +221,7 @@ public final class NodeConfig {
 
   /** Nodes with the same machine never hold two copies of a chunk. */
   public String machine() {
-    String machine = values.get("machine");
-    return machine != null ? machine : HostIdentity.read();
+    return values.containsKey("machine") ? required("machine") : HostIdentity.read();
   }
 
   public String rack() {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +53,19 @@ class NodeConfigTest {
         .forEach((key, value) ->
             assertThatThrownBy(() -> config(Map.of(key, value))).hasMessageContaining(key));
     assertThatThrownBy(() -> config(Map.of("role", "catalog"))).hasMessageContaining("must list");
+    Map.of("catalog", "c1@127.0.0.1:99999", "machine", "", "api", "maybe")
+        .forEach((key, value) ->
+            assertThatThrownBy(() -> config(Map.of(key, value))).hasMessageContaining(key));
+  }
+
+  @Test
+  void aFileMayBeSavedOnWindows(@TempDir Path dir) throws IOException {
+    Path file = dir.resolve("node.properties");
+    String text = "role=worker\r\nid=w\r\ndir=é\r\nsecrets=s\r\ncatalog=c1@127.0.0.1:7401\r\n";
+    assertThat(NodeConfig.load(Files.writeString(file, "\uFEFF" + text.replace('é', 'd'))).id())
+        .isEqualTo("w");
+    Files.writeString(file, text, StandardCharsets.ISO_8859_1);
+    assertThatThrownBy(() -> NodeConfig.load(file)).hasMessageContaining("is not UTF-8");
   }
 
   /** A worker with such a name would register, and then break every round of heartbeats. */

@@ -30,6 +30,8 @@ final class Lexer {
   private Lexer(Source source) {
     this.source = source;
     this.text = source.text();
+    // An editor's byte order mark would be the first letter of a name.
+    this.next = text.startsWith("\uFEFF") ? 1 : 0;
   }
 
   /** The last token is the END. */

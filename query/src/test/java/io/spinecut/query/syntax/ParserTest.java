@@ -47,6 +47,11 @@ class ParserTest {
   }
 
   @Test
+  void aByteOrderMarkIsNoPartOfTheFirstName() {
+    assertThat(withoutPositions("\uFEFFa/b")).isEqualTo(withoutPositions("a/b"));
+  }
+
+  @Test
   void keepsHyphensAndDotsInNames() {
     assertThat(Parser.parse("a-b.c").body())
         .isEqualTo(
