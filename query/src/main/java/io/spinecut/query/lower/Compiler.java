@@ -48,15 +48,19 @@ public final class Compiler {
           () ->
               Effort.bounded(() -> {
                 boolean expanded = Views.needsExpanded(plan, profile);
-                Compilation compilation = new Compilation(arguments, profile, form, sets, expanded);
-                return new Lowered(lower(plan, compilation, form), compilation.gathersByKey());
+                try {
+                  return lower(
+                      plan, new Compilation(arguments, profile, form, sets, expanded), form);
+                } catch (Compilation.NeedsExpandedView _) {
+                  return lower(plan, new Compilation(arguments, profile, form, sets, true), form);
+                }
               }));
     } catch (Refusal refusal) {
       throw refusal.at(arguments.pointAt(plan.body().position()));
     }
   }
 
-  private static Output lower(Program plan, Compilation compilation, AnswerForm form) {
+  private static Lowered lower(Program plan, Compilation compilation, AnswerForm form) {
     Context context = Context.outermost(compilation);
     Output.Result result =
         Results.of(context, new Translator(plan).translate(context, plan.body()), form);
@@ -64,6 +68,8 @@ public final class Compiler {
       throw new IllegalStateException(
           "the query's types didn't show that it needs the expanded view");
     }
-    return new Output(result, compilation.checks(), compilation.isExpanded());
+    return new Lowered(
+        new Output(result, compilation.checks(), compilation.isExpanded()),
+        compilation.gathersByKey());
   }
 }

@@ -10,6 +10,7 @@ import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.ItemTypes;
 import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.MixedSteps;
+import io.spinecut.query.lower.value.MixedSteps.Use;
 import io.spinecut.query.lower.value.NodeSets;
 import io.spinecut.query.lower.value.SortKey;
 import io.spinecut.query.lower.value.Value;
@@ -70,25 +71,42 @@ final class Paths {
     return kept;
   }
 
-  Value path(Context context, Expr.Path path) {
+  Value path(Context context, Expr.Path path, Use use) {
     Expr start = Exprs.beforeDoubleSlash(path);
     Value left = translator.translate(context, start == null ? path.left() : start);
     if (left instanceof Nodes && left.isConstant() && isAbsent(context, path.right())) {
       return new Nodes(Route.NOWHERE, null);
     }
     if (start != null) {
-      Nodes below = new Nodes(Route.move(Reach.DESCENDANT_OR_SELF), null);
-      return slash(
-          context,
-          left,
-          (inner, self) -> {
-            if (self.attribute() != null) {
-              context.compilation().requireExpandedView();
-            }
-            return slash(inner, below, path.right());
-          });
+      // Values would come again for each node on the left that is above theirs.
+      return givesNodes(path.right())
+          ? slash(
+              context,
+              left,
+              (inner, self) -> slash(inner, below(inner, self), path.right(), use),
+              use)
+          : slash(context, slash(context, left, Paths::below, use), path.right(), use);
     }
-    return slash(context, left, path.right());
+    return slash(context, left, path.right(), use);
+  }
+
+  /** The nodes that {@code //} goes through. */
+  private static Nodes below(Context context, Nodes self) {
+    if (self.attribute() != null) {
+      context.compilation().requireExpandedView();
+    }
+    return new Nodes(Route.move(Reach.DESCENDANT_OR_SELF), null);
+  }
+
+  /** Whether its form shows that an expression gives nothing but nodes. */
+  private static boolean givesNodes(Expr expr) {
+    return switch (expr) {
+      case Expr.Step _, Expr.SetOperation _ -> true;
+      case Expr.Path path -> givesNodes(path.right());
+      case Expr.Filter filter -> givesNodes(filter.base());
+      case Expr.Sequence sequence -> sequence.items().stream().allMatch(Paths::givesNodes);
+      default -> false;
+    };
   }
 
   /** A path from the root to a name that the document lacks takes no pass. */
@@ -98,7 +116,7 @@ final class Paths {
         && !context.compilation().mayOccur(Labels.of(step.test()));
   }
 
-  private Value slash(Context context, Value left, Expr right) {
+  private Value slash(Context context, Value left, Expr right, Use use) {
     if (left instanceof Nodes one
         && Mapping.isOutOfReach(one)
         && !(right instanceof Expr.Step)
@@ -108,13 +126,13 @@ final class Paths {
               context,
               one,
               (inner, item, place) -> translator.translate(inner.withItem(item, place), right));
-      return result(context, each);
+      return result(context, one, each, use);
     }
     if (right instanceof Expr.Step step && !(left instanceof Members)) {
       Nodes from = NodeSets.nodes(context, left);
       return context.compilation().at(step.position(), () -> step(context, from, step));
     }
-    return slash(context, left, (inner, _) -> translator.translate(inner, right));
+    return slash(context, left, (inner, _) -> translator.translate(inner, right), use);
   }
 
   /** What stands right of a slash, given the context of one node on the left and that node. */
@@ -122,42 +140,35 @@ final class Paths {
     Value at(Context context, Nodes self);
   }
 
-  private Value slash(Context context, Value left, Right right) {
-    Value each = united(context, left, right);
-    if (!(left instanceof Members members)) {
-      return result(context, each);
-    }
-    return ItemTypes.isNodes(each)
-        ? each
-        : MixedSteps.of(
-            context,
-            each,
-            nodes -> {
-              Context rows = members.enter(context);
-              return asPath(rows, members, NodeSets.nodes(rows, ((Members) nodes).body()));
-            });
+  private Value slash(Context context, Value left, Right right, Use use) {
+    return result(context, left, each(context, left, right), use);
   }
 
-  /** A set if the right side gives only nodes. Otherwise what it gives for each item in turn. */
-  private Value united(Context context, Value left, Right right) {
+  /** What the right side gives for each item in turn. */
+  private Value each(Context context, Value left, Right right) {
     if (left instanceof Members members) {
-      Context rows = members.enter(context);
-      Value each =
-          united(
-              rows,
+      return members.with(
+          each(
+              members.enter(context),
               members.body(),
-              (inner, self) -> right.at(inner.withItem(self, Mapping.UNKNOWN_PLACE), self));
-      return ItemTypes.isNodes(each) ? asPath(rows, members, each) : members.with(each);
+              (inner, self) -> right.at(inner.withItem(self, Mapping.UNKNOWN_PLACE), self)));
     }
-    Value each =
-        Mapping.map(
-            context,
-            left,
-            (inner, item, place) -> {
-              Nodes self = NodeSets.nodes(inner, item);
-              return right.at(inner.withItem(self, place), self);
-            });
-    return ItemTypes.isNodes(each) ? NodeSets.nodes(context, each) : each;
+    return Mapping.map(
+        context,
+        left,
+        (inner, item, place) -> {
+          Nodes self = NodeSets.nodes(inner, item);
+          return right.at(inner.withItem(self, place), self);
+        });
+  }
+
+  /** The set of the nodes that the items on the left give. */
+  private static Value asSet(Context context, Value left, Value nodes) {
+    if (left instanceof Members members && nodes instanceof Members given) {
+      Context rows = members.enter(context);
+      return asPath(rows, members, asSet(rows, members.body(), given.body()));
+    }
+    return NodeSets.nodes(context, nodes);
   }
 
   /** A group's set of the nodes that its members give. */
@@ -176,10 +187,10 @@ final class Paths {
   }
 
   /** Values come in the order of the left side, with its duplicates. Nodes come as a set. */
-  private static Value result(Context context, Value each) {
+  private static Value result(Context context, Value left, Value each, Use use) {
     return ItemTypes.isNodes(each)
-        ? NodeSets.nodes(context, each)
-        : MixedSteps.of(context, each, nodes -> NodeSets.nodes(context, nodes));
+        ? asSet(context, left, each)
+        : MixedSteps.of(context, each, use, nodes -> asSet(context, left, nodes));
   }
 
   /** A path drops duplicates, which a group's sum can do only if no two members share a node. */

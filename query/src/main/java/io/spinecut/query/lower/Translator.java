@@ -20,6 +20,7 @@ import io.spinecut.query.lower.value.Comparisons;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Dates;
 import io.spinecut.query.lower.value.Mapping;
+import io.spinecut.query.lower.value.MixedSteps.Use;
 import io.spinecut.query.lower.value.NodeSets;
 import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Text;
@@ -50,6 +51,13 @@ final class Translator implements Translation {
   @Override
   public Value translate(Context context, Expr expr) {
     return context.compilation().at(expr.position(), () -> bounded(dispatch(context, expr)));
+  }
+
+  /** The same for a use that may not tell all about a sequence. */
+  private Value translate(Context context, Expr expr, Use use) {
+    return expr instanceof Expr.Path path
+        ? context.compilation().at(path.position(), () -> bounded(paths.path(context, path, use)))
+        : translate(context, expr);
   }
 
   /** Variables can double a value at each step, and everything that takes one walks all of it. */
@@ -124,7 +132,7 @@ final class Translator implements Translation {
       case Expr.ContextItem _ -> context.contextItem();
       case Expr.Root _ -> context.root();
       case Expr.Step step -> paths.step(context, step);
-      case Expr.Path path -> paths.path(context, path);
+      case Expr.Path path -> paths.path(context, path, Use.IN_ORDER);
       case Expr.SimpleMap(_, Expr left, Expr right) ->
           Mapping.map(
               context,
@@ -176,6 +184,15 @@ final class Translator implements Translation {
     return List.copyOf(values);
   }
 
+  /** The arguments of a function that makes some use of its first. */
+  private List<Value> arguments(Context context, Expr.Call call, Use use) {
+    List<Value> values = new ArrayList<>();
+    for (Expr argument : call.arguments()) {
+      values.add(translate(context, argument, values.isEmpty() ? use : Use.IN_ORDER));
+    }
+    return List.copyOf(values);
+  }
+
   private Value.Nodes nodes(Context context, Expr expr) {
     return NodeSets.nodes(context, translate(context, expr));
   }
@@ -188,14 +205,17 @@ final class Translator implements Translation {
     Relation relation = relation(comparison.relation());
     if (comparison.general() && relation == Relation.EQUAL) {
       if (longList(comparison.right()) instanceof LiteralSet list) {
-        return Truth.of(Comparisons.anyIn(context, translate(context, comparison.left()), list));
+        return Truth.of(
+            Comparisons.anyIn(context, translate(context, comparison.left(), Use.WHICH), list));
       }
       if (longList(comparison.left()) instanceof LiteralSet list) {
-        return Truth.of(Comparisons.anyIn(context, translate(context, comparison.right()), list));
+        return Truth.of(
+            Comparisons.anyIn(context, translate(context, comparison.right(), Use.WHICH), list));
       }
     }
-    Value left = translate(context, comparison.left());
-    Value right = translate(context, comparison.right());
+    Use use = comparison.general() ? Use.WHICH : Use.HOW_OFTEN;
+    Value left = translate(context, comparison.left(), use);
+    Value right = translate(context, comparison.right(), use);
     Dates.refuseUnquoted(context, comparison.left(), right);
     Dates.refuseUnquoted(context, comparison.right(), left);
     return comparison.general()
@@ -217,7 +237,7 @@ final class Translator implements Translation {
   }
 
   private Value quantify(Context context, Expr.Quantified quantified) {
-    Value source = translate(context, quantified.source());
+    Value source = translate(context, quantified.source(), Use.WHICH);
     if (new Witnesses(this, context).of(quantified, source) instanceof Mask found) {
       return Truth.of(found);
     }
@@ -244,8 +264,16 @@ final class Translator implements Translation {
       return body.call(
           context,
           switch (call.name()) {
-            case "exists", "empty" -> List.of(existence(context, call.arguments().getFirst()));
+            case "exists", "empty" ->
+                List.of(
+                    asCondition(
+                        context,
+                        call.arguments().getFirst(),
+                        (inner, items) -> translate(inner, items, Use.WHICH)));
             case "boolean", "not" -> List.of(condition(context, call.arguments().getFirst()));
+            case "min", "max", "distinct-values" -> arguments(context, call, Use.WHICH);
+            case "count", "sum", "avg", "median", "quantile" ->
+                arguments(context, call, Use.HOW_OFTEN);
             default -> translateAll(context, call.arguments());
           });
     }

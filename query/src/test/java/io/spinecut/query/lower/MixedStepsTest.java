@@ -6,7 +6,6 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalIngest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steps that might give nodes and values, and give only nodes. */
 class MixedStepsTest {
@@ -14,24 +13,62 @@ class MixedStepsTest {
     return Answers.of(query, LocalIngest.inMemory(xml, IngestOptions.of(Format.XML)));
   }
 
+  private static int passes(String query) {
+    var document = LocalIngest.inMemory("<p><w>1</w><v>2</v></p>", IngestOptions.of(Format.XML));
+    return Answers.run(query, document).supersteps() / 2;
+  }
+
   @Test
-  @ExpectedToFail("compose/12: children with an unused default come in the order of their parents")
   void childrenOfNestedNodesComeInDocumentOrder() {
     assertThat(answer("string-join(//a/(w, 'x')[1])", "<a><a><w>1</w></a><w>2</w></a>"))
         .isEqualTo("12");
   }
 
   @Test
-  @ExpectedToFail("compose/12: attributes of two names with an unused default can come twice")
   void sharedAttributesOfTwoNamesComeOnce() {
     assertThat(answer("count(//b/(../@v, ../@w, 0)[1])", "<a v='1'><b/><b/></a>")).isEqualTo("1");
   }
 
   @Test
-  @ExpectedToFail("compose/12: after two groupings, a node with an unused default can come twice")
   void aParentComesOnceAfterTwoGroupings() {
     String query =
         "for $b in //b group by $g := 1, $h := $b/@k group by $g return count($b/(.., 0)[1])";
     assertThat(answer(query, "<a><b k='1'/><b k='2'/></a>")).isEqualTo("1");
+  }
+
+  @Test
+  void aNodeThatIsGivenByItselfAndByItsParentComesOnce() {
+    assertThat(answer("count(//a/(a, ., 0)[1])", "<a><a/></a>")).isEqualTo("1");
+  }
+
+  @Test
+  void eachGroupDecidesBetweenTheSetAndTheList() {
+    String query =
+        """
+        for $p in //p order by $p/@id descending group by $k := $p/@k
+        return [string-join($p/(@a, w, '-')[1]), count($p/(../@v, ../@w, 0)[1])]\
+        """;
+    String xml =
+        """
+        <r><h v='1'><p id='1' k='x' a='1'/><p id='2' k='x'><w>2</w></p></h>
+        <h><p id='3' k='y' a='3'/><p id='4' k='y'/></h></r>\
+        """;
+    assertThat(answer(query, xml)).isEqualTo("12, 1; -3, 2");
+  }
+
+  @Test
+  void aNodeThatWordsLeadToComesOnce() {
+    String query = "count(//p/(let $p := . return ((for $w in tokenize(@t) return $p), @n/0)))";
+    assertThat(answer(query, "<p t='a b'/>")).isEqualTo("1");
+  }
+
+  @Test
+  void valuesBelowNestedNodesComeOnce() {
+    assertThat(answer("count(//a//(w/string()))", "<a><a><w/></a><w/></a>")).isEqualTo("2");
+  }
+
+  @Test
+  void aSumWithADefaultTakesNoMorePassesThanOneWithout() {
+    assertThat(passes("sum(//p/(w, v, 0)[1])")).isEqualTo(passes("sum(//p ! (w, v, 0)[1])"));
   }
 }

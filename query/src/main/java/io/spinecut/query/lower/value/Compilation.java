@@ -119,6 +119,22 @@ public final class Compilation {
     lacksRows |= !expanded;
   }
 
+  /** Thrown where only an expression's value shows that it needs the expanded view. */
+  public static final class NeedsExpandedView extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private NeedsExpandedView() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** Has the query lowered again for the expanded view, unless it is in that view. */
+  void restartInExpandedView() {
+    if (!expanded) {
+      throw new NeedsExpandedView();
+    }
+  }
+
   public boolean lacksRows() {
     return lacksRows;
   }

@@ -143,7 +143,16 @@ public final class GroupMembers {
    * each group the first of them keeps it, with its children.
    */
   public static Members withoutOverlap(Context context, Members members) {
+    return withoutOverlap(members.enter(context), members.grouping().memberKeys(), members);
+  }
+
+  /** The same, given the members' rows, and on them the keys of the outermost group. */
+  private static Members withoutOverlap(Context rows, List<Atom> keys, Members members) {
     Value body = members.body();
+    if (body instanceof Members inner) {
+      Context below = inner.reach(rows);
+      return members.withoutOverlap(withoutOverlap(below, adopted(below, keys, rows), inner));
+    }
     Nodes nodes = body instanceof Each each ? each.over() : body instanceof Nodes all ? all : null;
     Route route = nodes == null ? Route.NOWHERE : nodes.route();
     Route toShared = route.upTo(route.functionalPrefix());
@@ -155,8 +164,6 @@ public final class GroupMembers {
               + " If each is to count them all, write sum($p/count(.//a)). Or group nodes of which none"
               + " is inside another, such as /a/b or outermost(//b). min, max and exists take any path");
     }
-    Context rows = members.enter(context);
-    List<Atom> keys = members.grouping().memberKeys();
     List<Atom> item = new ArrayList<>(keys.stream().map(Dates::comparable).toList());
     rows.naturalOrder().forEach(key -> item.add(key.value()));
     ItemSets own =
@@ -168,14 +175,8 @@ public final class GroupMembers {
                 rows,
                 "counting a node that members share",
                 "count the distinct values of an ID, or let each member count it with sum($p/count(..))");
-    return new Members(
-        members.grouping(),
-        body.where(Mask.of(ItemSet.comesFirst(own.cells(), sharing.cells(), keys.size()))),
-        members.groups(),
-        members.order(),
-        false,
-        members.nodeOrder(),
-        members.single());
+    return members.withoutOverlap(
+        body.where(Mask.of(ItemSet.comesFirst(own.cells(), sharing.cells(), keys.size()))));
   }
 
   /** At most one item on each of some rows, and the keys of the row's group. */

@@ -4,14 +4,8 @@ import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Remote;
 import io.spinecut.query.lower.value.Atom.Textual;
-import io.spinecut.query.lower.value.Value.Arranged;
-import io.spinecut.query.lower.value.Value.Each;
 import io.spinecut.query.lower.value.Value.Items;
-import io.spinecut.query.lower.value.Value.Members;
 import io.spinecut.query.lower.value.Value.Nodes;
-import io.spinecut.query.lower.value.Value.Parted;
-import io.spinecut.query.lower.value.Value.Row;
-import io.spinecut.query.lower.value.Value.Table;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -150,15 +144,6 @@ public final class ItemTypes {
       boolean leaf = atoms instanceof Atom || atoms instanceof Words;
       return leaf && test.test(model(atoms)) ? atoms : null;
     }
-    Value body = kept.getFirst();
-    return switch (atoms) {
-      case Items items -> kept.size() == 1 ? body : new Items(kept, items.exclusive());
-      case Each each -> new Each(each.over(), body);
-      case Table table -> new Table(table.rows(), table.order(), body);
-      case Members members -> members.with(body);
-      case Parted parted -> parted.with(body);
-      case Arranged arranged -> arranged.with(body);
-      case Atom _, Words _, Nodes _, Row _ -> throw new IllegalStateException("it has no sources");
-    };
+    return atoms instanceof Items && kept.size() == 1 ? kept.getFirst() : atoms.withSources(kept);
   }
 }

@@ -1,19 +1,43 @@
 package io.spinecut.query.lower.value;
 
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.logical.Labels;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.lower.value.Atom.Numeric;
+import io.spinecut.query.lower.value.Atom.Truth;
+import io.spinecut.query.lower.value.Value.Arranged;
 import io.spinecut.query.lower.value.Value.Each;
 import io.spinecut.query.lower.value.Value.Items;
 import io.spinecut.query.lower.value.Value.Members;
 import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.query.lower.value.Value.Table;
+import io.spinecut.query.operator.item.NumberCombiner;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A step that may give nodes and values, such as {@code a/(.., 0)[1]}. Where it turns out to give
- * only nodes, they are a set like those of any other path.
+ * only nodes, they are a set like those of any other path. Finding that out takes a pass, which is
+ * left out where the step's use can't tell the set from the list.
  */
 public final class MixedSteps {
+  /** What the use of a sequence can tell about it. */
+  public enum Use {
+    /** Only which items it has. */
+    WHICH,
+    /** Also how often it has each. */
+    HOW_OFTEN,
+    /** Also their order. */
+    IN_ORDER
+  }
+
   private static final Value NOTHING = new Items(List.of(), false);
+  private static final List<SortKey> IN_DOCUMENT = List.of(SortKey.DOCUMENT_ORDER);
 
   private MixedSteps() {}
 
@@ -22,52 +46,169 @@ public final class MixedSteps {
    *
    * @param asSet makes a path's result of the same with only its nodes
    */
-  public static Value of(Context context, Value each, UnaryOperator<Value> asSet) {
-    List<Value> leaves = ItemTypes.leaves(each).toList();
-    boolean canUnite =
-        leaves.stream()
-                    .filter(Nodes.class::isInstance)
-                    .map(it -> ((Nodes) it).attribute())
-                    .distinct()
-                    .count()
-                == 1
-            && isOnNodes(
-                each instanceof Members members ? members.body() : each, each.isConstant());
-    if (!canUnite || Singles.isAtMostOne(each) || staysBelow(each)) {
+  public static Value of(Context context, Value each, Use use, UnaryOperator<Value> asSet) {
+    if (use == Use.WHICH || isSet(context, each, use == Use.IN_ORDER)) {
       return each;
     }
-    Mask hasValues = Sequences.exists(context, only(context, each, false));
-    Value set = asSet.apply(only(context, each, true));
+    if (nodesOf(each).stream().map(Nodes::attribute).distinct().count() > 1) {
+      context.compilation().restartInExpandedView();
+    }
+    if (each instanceof Items(List<Value> choices, boolean exclusive) && exclusive) {
+      return new Items(choices.stream().map(it -> of(context, it, use, asSet)).toList(), true);
+    }
+    Mask hasValues =
+        Sequences.exists(
+            context,
+            Mapping.map(context, each, (_, item, _) -> item instanceof Nodes ? NOTHING : item));
+    if (ofMembers(context, each, hasValues, false) instanceof Value arranged) {
+      return arranged;
+    }
+    Value set = asSet.apply(onlyNodes(each));
     return new Items(List.of(set.where(hasValues.not()), each.where(hasValues)), true);
   }
 
-  private static Value only(Context context, Value each, boolean nodes) {
-    return Mapping.map(
-        context, each, (_, item, _) -> item instanceof Nodes == nodes ? item : NOTHING);
+  /**
+   * A group's list, which in the groups without values is sorted by its nodes and has each once. So
+   * it can be used in every way that the list can, which a union of paths can't. Null unless each
+   * item has a row of its own.
+   */
+  private static @Nullable Value ofMembers(
+      Context context, Value list, Mask hasValues, boolean backward) {
+    if (list instanceof Arranged(Value items, Arranged.Kind kind, _)
+        && kind == Arranged.Kind.REVERSED) {
+      Value inner = ofMembers(context, items, hasValues, !backward);
+      return inner == null ? null : Tables.reverse(inner);
+    }
+    if (!(list instanceof Members members && members.body() instanceof Each(Nodes over, Value one))
+        || members.overlapping()
+        || !Singles.isAtMostOne(one)) {
+      return null;
+    }
+    Context all = members.enter(context);
+    if (!all.isInDocument() || !all.focus().leadsBack(over.route())) {
+      return null;
+    }
+    Context rows = all.enter(over);
+    Mask asSet = Atoms.truth(rows, (Atom) rows.adopt(Truth.of(hasValues.not()), context.focus()));
+    Atom node =
+        Numeric.of(Sequences.total(rows, onlyNodes(one), Gathers.MAXIMUM, (_, _) -> Amounts.RANK));
+    Mask repeated = Mask.NONE;
+    if (!isSet(context, members, false)) {
+      List<Atom> keys =
+          new ArrayList<>(GroupMembers.adopted(rows, members.grouping().memberKeys(), all));
+      keys.add(node);
+      repeated =
+          new Groups(rows.where(node.present()), keys)
+              .onMembers(NumberCombiner.MIN, Amounts.RANK)
+              .compare(Relation.LESS, Amounts.RANK);
+    }
+    return members
+        .with(new Each(over, one.where(asSet.and(repeated).not())))
+        .withNodesSorted(
+            SortKey.then(
+                List.of(new SortKey(node.where(asSet), backward, false)),
+                GroupMembers.orderOfNodes(members, all, rows)));
   }
 
-  /** Whether it goes through no words or distinct values, and through tables only from the root. */
-  private static boolean isOnNodes(Value value, boolean fromRoot) {
-    boolean passes =
-        switch (value) {
-          case Nodes _, Atom _, Each _, Items _ -> true;
-          case Value.Arranged arranged -> arranged.kind() != Value.Arranged.Kind.DISTINCT;
-          case Value.Table _, Members _ -> fromRoot;
-          case Value.Parted _, Value.Row _, Words _ -> false;
-        };
-    return passes && value.sources().stream().allMatch(it -> isOnNodes(it, fromRoot));
+  private static List<Nodes> nodesOf(Value value) {
+    return ItemTypes.leaves(value).filter(Nodes.class::isInstance).map(Nodes.class::cast).toList();
   }
 
-  /** Whether each node on the left gives at most one item, and no node that another may give. */
-  private static boolean staysBelow(Value each) {
-    return (each instanceof Each || each instanceof Members)
-        && Singles.isAtMostOne(each.sources().getFirst())
-        && goesDown(each.sources().getFirst());
+  private static Value onlyNodes(Value value) {
+    if (nodesOf(value).isEmpty()) {
+      return NOTHING;
+    }
+    return value.withSources(value.sources().stream().map(MixedSteps::onlyNodes).toList());
   }
 
-  private static boolean goesDown(Value value) {
-    Value path = value instanceof Each each ? each.over() : value;
-    return (!(path instanceof Nodes nodes) || nodes.route().isDownByLevels())
-        && value.sources().stream().allMatch(MixedSteps::goesDown);
+  /** Whether a list that turns out to be all nodes has each once, and if asked, in order. */
+  private static boolean isSet(Context context, Value list, boolean ordered) {
+    if (Singles.isAtMostOne(list) || nodesOf(list).isEmpty() || hasValue(list)) {
+      return true;
+    }
+    return switch (list) {
+      case Nodes _ -> true;
+      case Items(List<Value> items, boolean exclusive) ->
+          (exclusive || items.size() == 1)
+              && items.stream().allMatch(item -> isSet(context, item, ordered));
+      case Arranged arranged -> !ordered && isSet(context, arranged.items(), false);
+      case Each(Nodes over, Value body) -> {
+        Context rows = context.enter(over);
+        boolean apart = over.route().isDownByLevels() || rows.focus().isApart();
+        yield givesSet(rows, over, apart, body, ordered);
+      }
+      case Members members
+          when members.nodeOrder().equals(IN_DOCUMENT)
+              && members.body() instanceof Each(Nodes over, Value body) ->
+          givesSet(members.enter(context).enter(over), over, false, body, ordered);
+      case Members members ->
+          (!ordered || (members.followsMembers() && members.order().equals(IN_DOCUMENT)))
+              && givesSet(members.enter(context), members.body(), ordered);
+      case Table(Context rows, _, Value body) ->
+          !ordered && givesSet(context.enter(rows), body, false);
+      default -> false;
+    };
+  }
+
+  /** Whether the list has a value wherever it has a node. */
+  private static boolean hasValue(Value list) {
+    return list instanceof Items(List<Value> items, boolean exclusive)
+        ? !exclusive
+            && items.stream().anyMatch(it -> it instanceof Atom atom && atom.present().isAll())
+        : !list.sources().isEmpty() && hasValue(list.sources().getFirst());
+  }
+
+  /** The same for what some tuples or groups give between them. */
+  private static boolean givesSet(Context rows, Value body, boolean ordered) {
+    if (rows.grouping() != null) {
+      return !ordered
+          && body instanceof Members inner
+          && givesSet(inner.enter(rows), inner.body(), false);
+    }
+    return rows.isInDocument()
+        && givesSet(rows, new Nodes(Route.SELF, null), rows.focus().isApart(), body, ordered);
+  }
+
+  /** The same for what some nodes give between them, of which none may be inside another. */
+  private static boolean givesSet(
+      Context rows, Nodes left, boolean apart, Value body, boolean ordered) {
+    List<Nodes> paths = new ArrayList<>();
+    if (!isSet(rows, body, ordered) || !addPaths(body, Route.SELF, paths)) {
+      return false;
+    }
+    if (apart && paths.stream().allMatch(path -> path.route().staysInside())) {
+      return true;
+    }
+    boolean fromAttributes = rows.labelsOf(left.each()).meets(Labels.ATTRIBUTES);
+    for (Nodes path : paths) {
+      Route route = path.route();
+      Labels labels = rows.labelsOf(path);
+      // No other node comes between an element and its attributes.
+      boolean staysInPlace =
+          route.moves().isEmpty()
+              || (route.moves().size() == 1
+                  && Labels.ATTRIBUTES.includes(labels)
+                  && !fromAttributes);
+      if (!route.isDownByLevels()
+          || (ordered && !staysInPlace && !route.isEmpty())
+          || paths.stream()
+              .anyMatch(other ->
+                  other.route().moves().size() != route.moves().size()
+                      && rows.labelsOf(other).meets(labels))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Adds the path to each of a list's nodes, or returns false if some have none. */
+  private static boolean addPaths(Value list, Route before, List<Nodes> paths) {
+    return switch (list) {
+      case Nodes nodes -> paths.add(nodes.via(before));
+      case Each(Nodes over, Value body) -> addPaths(body, before.then(over.route()), paths);
+      case Items _, Arranged _ ->
+          list.sources().stream().allMatch(item -> addPaths(item, before, paths));
+      default -> nodesOf(list).isEmpty();
+    };
   }
 }

@@ -2,6 +2,9 @@ package io.spinecut.query.lower.value;
 
 import io.spinecut.query.logical.Expr.SetOperator;
 import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Gathers;
+import io.spinecut.query.lower.path.Link;
+import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.path.SetOperations;
 import io.spinecut.query.lower.value.Value.Arranged;
@@ -39,12 +42,29 @@ public final class NodeSets {
       case Members _ ->
           throw Refusal.unsupported(
               "a group's nodes can be counted, or followed along child and attribute steps");
-      case Parted parted when ItemTypes.isNodes(parted) ->
-          throw Refusal.unsupported(
-              "a path can't go on from nodes that words lead to: test the words in a predicate");
+      case Parted parted when ItemTypes.isNodes(parted) -> {
+        Nodes nodes = nodes(parted.enter(context), parted.body());
+        yield nodes.along(fromOwners(parted, Mask.ALL, nodes.route()));
+      }
       case Atom atom -> throw Refusal.type("expected nodes but found " + atom.type());
       case Words _, Parted _ -> throw Refusal.type("expected nodes but found values");
       case Row _ -> throw Refusal.type("expected nodes but found an array");
+    };
+  }
+
+  /** The route from each owner to where another leads from those of its parts that are kept. */
+  private static Route fromOwners(Parted parted, Mask kept, Route route) {
+    return switch (route.links().getFirst()) {
+      case Link.Keep(Mask rows) -> fromOwners(parted, kept.and(rows), route.from(1));
+      case Link.Owner _ -> Route.SELF.keep(parted.total(Gathers.ANY, kept)).then(route.from(1));
+      case Link.Jump _ -> Route.SELF.keep(parted.total(Gathers.ANY, kept)).then(route);
+      case Link.Fork fork ->
+          SetOperations.fork(
+                  fork.branches().stream().map(it -> fromOwners(parted, kept, it)).toList(), false)
+              .then(route.from(1));
+      default ->
+          throw Refusal.unsupported(
+              "a path can't go on from these nodes that words lead to: test the words in a predicate");
     };
   }
 

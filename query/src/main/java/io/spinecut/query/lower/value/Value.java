@@ -50,6 +50,19 @@ public sealed interface Value
     };
   }
 
+  /** The same, made of other values in place of its {@link #sources}. */
+  default Value withSources(List<Value> others) {
+    return switch (this) {
+      case Items items -> new Items(others, items.exclusive());
+      case Each each -> new Each(each.over(), others.getFirst());
+      case Table table -> new Table(table.rows(), table.order(), others.getFirst());
+      case Members members -> members.with(others.getFirst());
+      case Parted parted -> parted.with(others.getFirst());
+      case Arranged arranged -> arranged.with(others.getFirst());
+      case Atom _, Nodes _, Row _, Words _ -> this;
+    };
+  }
+
   /**
    * The targets of a route, or if an attribute is named, that attribute of theirs: attributes have
    * no rows unless the query needs the expanded view.
@@ -202,6 +215,11 @@ public sealed interface Value
       implements Value {
     public Members with(Value other) {
       return new Members(grouping, other, groups, order, overlapping, nodeOrder, single);
+    }
+
+    /** The same items, from a body in which no two members give the same. */
+    Members withoutOverlap(Value other) {
+      return new Members(grouping, other, groups, order, false, nodeOrder, single);
     }
 
     Members sorted(List<SortKey> keys) {
