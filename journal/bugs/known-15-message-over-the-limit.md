@@ -1,12 +1,14 @@
-# known/15: a message over the limit gets an error that invites retries (open)
+# known/15: a message over the limit got an error that invites retries
 
 **Found by** a model checking what the code assumes of its libraries (library-assumptions.md).
 
-**How it shows.** A node takes a message of at most an eighth of its heap, and 256 MiB. A larger one, such as a very long list of documents, fails as the retryable `NODE_UNREACHABLE`, though no retry on that node can help.
+**How it showed.** A node takes a message of at most an eighth of its heap, and 256 MiB. A larger one, such as a very long list of documents, failed as the retryable `NODE_UNREACHABLE`,
+or after ten seconds of asking the leader again as `CATALOG_UNAVAILABLE`, though no retry on that node could help.
 
-**Cause.** `RpcErrors.fromStatus` takes every failure of the call itself for a node out of reach.
+**Cause.** `RpcErrors.fromStatus` took every failure of the call itself for a node out of reach.
 
-**Not fixed, and not tried.** Making the error final is a few lines, but it would stop clients from moving on to a coordinator with a larger heap, and a query's final error is recorded for its ID.
-The fix is to send the list of documents in pages.
+**Fix.** A request or a reply over the limit is `MESSAGE_TOO_LARGE`, which isn't retryable and says to give the node more heap. It is a 500, since a query's 400 would be recorded as the answer of its ID.
 
-**Test.** `RpcServerTest.aReplyOverTheLimitIsNotWorthAnotherTry`, expected to fail. It lowers the limit for one call.
+**Cost.** A client no longer moves on to a coordinator that may have a larger heap.
+
+**Tests.** `RpcServerTest.aReplyOverTheLimitIsNotWorthAnotherTry` and `norIsARequest`.

@@ -123,8 +123,11 @@ final class LeaderCalls {
       waiting.remove(outcome.address);
       addresses.hearOf(named);
       if (outcome.failure != null) {
-        lastFailure =
-            "; " + outcome.address + ": " + RpcErrors.fromStatus(outcome.failure).getMessage();
+        SpinecutException failure = RpcErrors.fromStatus(outcome.failure);
+        if (failure.code().equals(RpcErrors.MESSAGE_TOO_LARGE)) {
+          throw failure;
+        }
+        lastFailure = "; " + outcome.address + ": " + failure.getMessage();
       }
       if (round == 1) {
         nextRound = System.nanoTime();

@@ -11,6 +11,9 @@ import java.util.concurrent.ExecutionException;
 
 /** Carries a {@link SpinecutException}'s kind, code and message across a call. */
 public final class RpcErrors {
+  /** The code for a message over {@link RpcServer#MAX_MESSAGE_BYTES}, which no retry cures. */
+  public static final String MESSAGE_TOO_LARGE = "MESSAGE_TOO_LARGE";
+
   private static final Metadata.Key<String> KIND =
       Metadata.Key.of("spinecut-kind", Metadata.ASCII_STRING_MARSHALLER);
   private static final Metadata.Key<String> CODE =
@@ -61,6 +64,17 @@ public final class RpcErrors {
     }
     if (trailers == null && status.getCode() == Status.Code.UNKNOWN) {
       return new SpinecutException(Kind.INTERNAL, "INTERNAL", cause.toString(), cause);
+    }
+    if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED
+        && String.valueOf(status.getDescription()).contains("exceeds maximum size")) {
+      // It depends on a node's heap, so it must not be recorded as a query's answer.
+      return new SpinecutException(
+          Kind.INTERNAL,
+          MESSAGE_TOO_LARGE,
+          "a node takes messages of up to an eighth of its heap and 256 MiB, so give it more heap ("
+              + status.getDescription()
+              + ")",
+          cause);
     }
     String detail = status.getCause() == null ? "" : " (" + status.getCause().getMessage() + ")";
     return new SpinecutException(

@@ -26,7 +26,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RpcServerTest {
   private final AtomicInteger served = new AtomicInteger();
@@ -70,7 +69,6 @@ class RpcServerTest {
   }
 
   @Test
-  @ExpectedToFail("known/15: a reply that is too large to take counts as a node out of reach")
   void aReplyOverTheLimitIsNotWorthAnotherTry() {
     int limit = 1 << 10;
     var service =
@@ -91,6 +89,24 @@ class RpcServerTest {
           RpcErrors.fromStatus(catchThrowable(() -> caller.fetch(Part.getDefaultInstance())));
 
       assertThat(error.retryable()).as(error.getMessage()).isFalse();
+    }
+  }
+
+  @Test
+  void norIsARequest() {
+    // One block many times over, which takes no heap.
+    ByteString bytes = ByteString.copyFrom(new byte[1 << 20]);
+    while (bytes.size() <= RpcServer.MAX_MESSAGE_BYTES) {
+      bytes = bytes.concat(bytes.substring(0, Math.min(bytes.size(), 8 << 20)));
+    }
+    Part request = Part.newBuilder().setBytes(bytes).build();
+    try (RpcServer server = server(TestIdentity.NODE);
+        Channels channels = new Channels(TestIdentity.NODE)) {
+      var caller = TasksGrpc.newBlockingStub(channels.get(server.address()));
+
+      SpinecutException error = RpcErrors.fromStatus(catchThrowable(() -> caller.fetch(request)));
+
+      assertThat(error.code()).as(error.getMessage()).isEqualTo(RpcErrors.MESSAGE_TOO_LARGE);
     }
   }
 
