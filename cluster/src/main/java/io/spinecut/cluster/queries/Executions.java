@@ -1,5 +1,7 @@
 package io.spinecut.cluster.queries;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.queries.Execution.Key;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
@@ -19,10 +21,24 @@ import org.slf4j.LoggerFactory;
 final class Executions {
   private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
 
+  private static final int BYTES_BESIDE_A_PAGE = 1 << 10;
+
   private final Admission admission;
   private final Recorder recorder;
   private final QueryService.Observer observer;
   private final ConcurrentHashMap<Key, Execution> executions = new ConcurrentHashMap<>();
+
+  /** Later pages aren't in the ledger, and one that ends between two polls must not start over. */
+  private final Cache<Key, QueryState.Done> uncollected =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .expireAfterWrite(Leases.LEASE)
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
+          .weigher((Key _, QueryState.Done page) ->
+              page.entry().getSerializedSize()
+                  + page.outcome().getSerializedSize()
+                  + BYTES_BESIDE_A_PAGE)
+          .build();
 
   Executions(Admission admission, Recorder recorder, QueryService.Observer observer) {
     this.recorder = recorder;
@@ -47,9 +63,18 @@ final class Executions {
     executions.remove(execution.key, execution);
   }
 
+  /** A later page that has ended here, and that nobody has had yet. */
+  QueryState.@Nullable Done collect(Key key) {
+    return uncollected.asMap().remove(key);
+  }
+
   QueryState await(Execution execution, Duration wait) {
     try {
-      return execution.await(wait);
+      QueryState state = execution.await(wait);
+      if (state instanceof QueryState.Done && execution.key.laterPage() != null) {
+        uncollected.invalidate(execution.key);
+      }
+      return state;
     } catch (SpinecutException e) {
       forget(execution);
       if (e.kind() == Kind.INTERNAL && execution.key.laterPage() == null) {
@@ -74,8 +99,12 @@ final class Executions {
     }
     execution.endedNanos = System.nanoTime();
     admission.leave(execution.ticket);
-    // The ledger can't tell of an attempt's own failure, so that stays here until it is collected.
-    if (error == null || !(error.retryable() || error.kind() == Kind.INTERNAL)) {
+    boolean isLater = execution.key.laterPage() != null;
+    if (done != null && isLater && execution.key.storing() == null) {
+      uncollected.put(execution.key, done);
+    }
+    // A failure that the ledger can't tell of stays here until it is collected.
+    if (error == null || !(isLater || error.retryable() || error.kind() == Kind.INTERNAL)) {
       forget(execution);
     }
     boolean first =

@@ -137,9 +137,11 @@ public final class QueryService implements AutoCloseable {
 
   private QueryState join(Key key, QueryEntry entry, Duration wait) {
     Execution known = executions.get(key);
-    return known != null
-        ? executions.await(known, wait)
-        : adopt(key, entry, () -> leases.hold(entry), wait);
+    if (known != null) {
+      return executions.await(known, wait);
+    }
+    QueryState ended = executions.collect(key);
+    return ended != null ? ended : adopt(key, entry, () -> leases.hold(entry), wait);
   }
 
   public static SpinecutException noSuchQuery(String id) {
