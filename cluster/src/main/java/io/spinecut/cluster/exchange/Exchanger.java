@@ -13,6 +13,7 @@ import io.spinecut.query.exchange.ExchangeExecutor;
 import io.spinecut.query.exchange.ExchangeSettings;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,11 +77,18 @@ public final class Exchanger implements AutoCloseable {
     return sound.isEmpty() ? all : sound;
   }
 
+  /** Those of some workers that have broken a call, fallen silent or been marked dead. */
+  Set<String> doubted(Set<String> ids) {
+    Set<String> doubted = new HashSet<>(ids);
+    soundWorkers(Set.of()).forEach(worker -> doubted.remove(worker.getId()));
+    return doubted;
+  }
+
   /** Those of some workers that answer a ping in time. */
   Set<String> answering(Set<String> ids, Duration patience) {
     Map<String, Future<Done>> pings = new HashMap<>();
     for (Member worker : workers()) {
-      if (ids.contains(worker.getId()) && !isSuspect.test(worker.getId())) {
+      if (ids.contains(worker.getId())) {
         pings.put(worker.getId(), SentFetch.ping(channels.apply(worker.getAddress()), patience));
       }
     }

@@ -1,12 +1,14 @@
 package io.spinecut.cluster.exchange;
 
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.scheduler.Avoiding;
 import io.spinecut.cluster.scheduler.ClusterExecutor;
 import io.spinecut.cluster.scheduler.Locations;
 import io.spinecut.query.exchange.ExchangeExecutor;
 import io.spinecut.query.exchange.ExchangeSettings;
 import io.spinecut.query.model.Superstep;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +20,9 @@ final class ExchangingExecutor implements ExchangeExecutor {
   private final Exchanger exchanger;
   private final ClusterExecutor executor;
   private final Pin pin;
+
+  /** By superstep, where its partitions were first sent. */
+  private final Map<Integer, Reducers> rounds = new HashMap<>();
 
   ExchangingExecutor(Exchanger exchanger, ClusterExecutor executor, Pin pin) {
     this.exchanger = exchanger;
@@ -41,7 +46,9 @@ final class ExchangingExecutor implements ExchangeExecutor {
   @Override
   public void streamPartitions(Set<String> avoided, Superstep superstep, Receiver receiver) {
     pin.await();
-    executor.streamOn(new Reducers(exchanger.soundWorkers(avoided)), superstep, 0, receiver);
+    List<Member> sound = exchanger.soundWorkers(avoided);
+    Reducers first = rounds.computeIfAbsent(superstep.number(), _ -> new Reducers(sound));
+    executor.streamOn(first.among(sound), superstep, 0, receiver);
   }
 
   @Override
@@ -67,6 +74,11 @@ final class ExchangingExecutor implements ExchangeExecutor {
   }
 
   @Override
+  public Set<String> doubted(Set<String> holders) {
+    return exchanger.doubted(holders);
+  }
+
+  @Override
   public void open(long exchange) {
     exchanger.open(exchange);
   }
@@ -79,35 +91,5 @@ final class ExchangingExecutor implements ExchangeExecutor {
   @Override
   public void release(long exchange, boolean used) {
     exchanger.release(exchange, used);
-  }
-
-  /** A version's chunks, without their copies on some workers unless those are the only ones. */
-  private record Avoiding(Locations all, Set<String> avoided) implements Locations {
-    @Override
-    public void refresh() {
-      all.refresh();
-    }
-
-    @Override
-    public String upload() {
-      return all.upload();
-    }
-
-    @Override
-    public int checksum(int chunk) {
-      return all.checksum(chunk);
-    }
-
-    @Override
-    public long cost(int chunk) {
-      return all.cost(chunk);
-    }
-
-    @Override
-    public List<Holder> holders(int chunk) {
-      List<Holder> holders = all.holders(chunk);
-      List<Holder> others = holders.stream().filter(it -> !avoided.contains(it.worker())).toList();
-      return others.isEmpty() ? holders : others;
-    }
   }
 }

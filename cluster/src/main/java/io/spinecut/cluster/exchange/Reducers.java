@@ -2,6 +2,9 @@ package io.spinecut.cluster.exchange;
 
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.scheduler.Locations;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +24,34 @@ public final class Reducers implements Locations {
   private static final int CHOICES = 3;
 
   private final List<Member> workers;
-  private final int first;
+
+  /** Partitions go to these in turn, as long as they are among the workers. */
+  private final List<String> homes;
+
+  private final Map<String, Integer> places = new HashMap<>();
   private final Map<Integer, List<Holder>> choices = new ConcurrentHashMap<>();
 
   Reducers(List<Member> workers) {
+    this(workers, fromAnyOn(workers));
+  }
+
+  private Reducers(List<Member> workers, List<String> homes) {
     this.workers = workers;
-    first = ThreadLocalRandom.current().nextInt(workers.size());
+    this.homes = homes;
+    workers.forEach(worker -> places.put(worker.getId(), places.size()));
+  }
+
+  private static List<String> fromAnyOn(List<Member> workers) {
+    List<String> ids = new ArrayList<>(workers.stream().map(Member::getId).toList());
+    Collections.rotate(ids, ThreadLocalRandom.current().nextInt(ids.size()));
+    return ids;
+  }
+
+  /**
+   * A partition stays with its worker, which may have merged some of it, if that is one of these.
+   */
+  Reducers among(List<Member> sound) {
+    return new Reducers(sound, homes);
   }
 
   @Override
@@ -46,7 +71,9 @@ public final class Reducers implements Locations {
 
   @Override
   public List<Holder> holders(int partition) {
-    return choices.computeIfAbsent((first + partition) % workers.size(), this::from);
+    int turn = partition % homes.size();
+    int substitute = (turn + partition / homes.size()) % workers.size();
+    return choices.computeIfAbsent(places.getOrDefault(homes.get(turn), substitute), this::from);
   }
 
   private List<Holder> from(int start) {

@@ -56,7 +56,12 @@ final class Assignment {
       copies[copy] =
           run.shares.computeIfAbsent(
               holder.worker(),
-              id -> new Share(workers.apply(id), holder.threads(), run.startNanos));
+              id ->
+                  new Share(
+                      workers.apply(id),
+                      holder.threads(),
+                      run.job.locations().avoids(id),
+                      run.startNanos));
     }
     return copies;
   }

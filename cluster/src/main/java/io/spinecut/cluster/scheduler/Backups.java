@@ -58,7 +58,7 @@ final class Backups {
       }
       Share share = slot.copies[copy];
       if (slot.attempts[copy] == null
-          && (call.lags(now) ? share.isDone() : share.worker.isIdle())
+          && (call.lags(now) ? share.isDone() : share.isIdle())
           && share.load * median.taskNanosPerCost() < PORTION * median.callNanos()
           && (best < 0 || slot.finishOn(share) < slot.finishOn(slot.copies[best]))) {
         best = copy;

@@ -19,7 +19,7 @@ final class Balancer {
   static void balance(Slot[] slots, Collection<Share> shares, double slack) {
     double cost = 0;
     for (Slot slot : slots) {
-      if (slot.copies[slot.chosen].worker.suspect) {
+      if (slot.copies[slot.chosen].distrust() > 0) {
         slot.chosen = slot.bestUntried();
       }
       Share share = slot.copies[slot.chosen];
@@ -28,7 +28,7 @@ final class Balancer {
     }
     double speed = 0;
     for (Share share : shares) {
-      speed += share.worker.suspect ? 0 : 1 / share.pace;
+      speed += share.distrust() > 0 ? 0 : 1 / share.pace;
     }
     double limit = cost / speed * (1 + slack);
     boolean moved = true;

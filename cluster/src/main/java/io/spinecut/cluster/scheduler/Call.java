@@ -26,7 +26,7 @@ public final class Call {
   final boolean first;
   final List<Slot> slots = new ArrayList<>();
 
-  /** Whether it has a task that was lost with another worker. */
+  /** Whether it has a task that was lost with another worker, or that another is silent about. */
   boolean followsALoss;
 
   boolean everHeard;
@@ -62,11 +62,16 @@ public final class Call {
   /** Makes this call the attempt at the task on that copy. */
   void add(Slot slot, int copy) {
     slots.add(slot);
-    followsALoss |= slot.losses > 0;
+    followsALoss |= !first && slot.hasLoss();
     awaited++;
     awaitedCost += slot.cost;
     share.load = slot.finishOn(share);
     slot.attempts[copy] = this;
+  }
+
+  /** Whether its worker was alive after another had died or fallen silent with one of its tasks. */
+  boolean cameInTurn() {
+    return everHeard && followsALoss;
   }
 
   /** How long neither this call nor any other has heard from the worker. */

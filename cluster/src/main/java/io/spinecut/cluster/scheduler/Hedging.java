@@ -87,6 +87,10 @@ final class Hedging {
           && (lateness == Lateness.HOPELESS
               || call.silentNanos(now) > policy.giveUp().toNanos() / 4);
     }
+    if (helper.avoided) {
+      return lateness.compareTo(Lateness.LOST) >= 0
+          || call.stalledNanos > policy.giveUp().toNanos();
+    }
     int tasks = call.run.slots.length;
     return switch (lateness) {
       case ON_TIME -> false;

@@ -33,4 +33,9 @@ public interface Locations {
    * that have the same holders are scheduled faster if they share one list.
    */
   List<Holder> holders(int chunk);
+
+  /** Whether a worker is to get a task only when its other copies have failed or are stuck. */
+  default boolean avoids(String worker) {
+    return false;
+  }
 }

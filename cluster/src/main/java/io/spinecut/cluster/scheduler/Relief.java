@@ -30,9 +30,7 @@ final class Relief {
   List<Call> lateCalls(SuperstepRun run, boolean alone, long now) {
     long handover = run.handoverNanos();
     boolean idleHands =
-        alone
-            && !run.isMerged()
-            && run.shares.values().stream().anyMatch(each -> each.worker.isIdle());
+        alone && !run.isMerged() && run.shares.values().stream().anyMatch(each -> each.isIdle());
     return run.open.stream()
         .filter(call -> call.first && call.doneCost > 0)
         .filter(call -> (idleHands && !call.share.worker.busy) || call.lags(now))
@@ -52,7 +50,7 @@ final class Relief {
         SHARE_OF_TIME_LEFT * (nanosToDo(call, ownCost, now) - call.run.handoverNanos());
     for (int copy = 0; copy < slot.copies.length; copy++) {
       Share share = slot.copies[copy];
-      boolean free = call.lags(now) ? share.isDone() : share.worker.isIdle();
+      boolean free = call.lags(now) ? share.isDone() : share.isIdle();
       if (free && slot.attempts[copy] == null) {
         Share sample = share.measuredTasks > 0 ? share : call.share;
         double nanos = share.costUntilEndOf(slot) * sample.meanNanosPerCost();

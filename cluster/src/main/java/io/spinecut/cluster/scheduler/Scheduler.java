@@ -273,7 +273,7 @@ public final class Scheduler {
     slot.fail(copy, cause);
     call.share.stats.setFailures(call.share.stats.getFailures() + 1);
     release(call, slot, now);
-    if (slot.lateness() == Lateness.ON_TIME) {
+    if (slot.lateness() == Lateness.ON_TIME || slot.isInDoubt(now)) {
       return;
     }
     int next = slot.bestUntried();
@@ -337,7 +337,9 @@ public final class Scheduler {
         run.fail(slot.outOfReach(policy.giveUp()), now);
         return;
       }
-      if (next >= 0 && hedging.allows(call, slot, slot.copies[next], costUpTo, isolated, now)) {
+      if (next >= 0
+          && !slot.isInDoubt(now)
+          && hedging.allows(call, slot, slot.copies[next], costUpTo, isolated, now)) {
         taken.add(takeOver(run, slot, next, now));
         run.hedged++;
       }
@@ -381,7 +383,8 @@ public final class Scheduler {
   private void backUp(Call call, long now) {
     List<Integer> taken = new ArrayList<>();
     for (Slot slot : call.slots.reversed()) {
-      int helper = slot.awaitedCopy(call) < 0 ? -1 : backups.helper(call, slot, now);
+      int helper =
+          slot.awaitedCopy(call) < 0 || slot.isInDoubt(now) ? -1 : backups.helper(call, slot, now);
       if (helper >= 0) {
         taken.add(takeOver(call.run, slot, helper, now));
         call.share.wasBackedUp |= call.first;

@@ -8,6 +8,9 @@ final class Share {
   final WorkerState worker;
   final int threads;
 
+  /** See {@link Locations#avoids}. */
+  final boolean avoided;
+
   /** The worker's time for a unit of cost on all its threads, as known at the start. */
   final double pace;
 
@@ -27,8 +30,9 @@ final class Share {
   boolean wasSlow;
   boolean wasBackedUp;
 
-  Share(WorkerState worker, int threads, long now) {
+  Share(WorkerState worker, int threads, boolean avoided, long now) {
     this.worker = worker;
+    this.avoided = avoided;
     this.threads = Math.max(1, threads);
     this.pace = worker.slowness(now) / this.threads;
     stats.setId(worker.id);
@@ -41,7 +45,17 @@ final class Share {
 
   /** Whether it is sound, and has nothing of this superstep left. */
   boolean isDone() {
-    return openCalls == 0 && worker.canHelp();
+    return openCalls == 0 && worker.canHelp() && !avoided;
+  }
+
+  /** Whether it is sound, and has nothing of any superstep left. */
+  boolean isIdle() {
+    return worker.isIdle() && !avoided;
+  }
+
+  /** A copy is tried only after those with less. It is 0 for a sound worker. */
+  int distrust() {
+    return (avoided ? 2 : 0) + (worker.suspect ? 1 : 0);
   }
 
   /**

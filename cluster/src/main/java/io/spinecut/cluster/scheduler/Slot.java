@@ -16,6 +16,9 @@ final class Slot {
   private static final Set<String> TELLING_CODES =
       Set.of(Failures.ENDS_ITS_PROCESS, "DISK_FULL", "NO_ROOM_FOR_RESULT");
 
+  /** A JVM that crashes falls silent at once, and its connections close within about this time. */
+  private static final long DYING_NANOS = 3_000_000_000L;
+
   final int index;
   final int chunk;
   final long cost;
@@ -30,8 +33,12 @@ final class Slot {
   /** The copy for the first attempt. */
   int chosen;
 
-  /** How many workers died with it, one after another. One that blamed it counts as two. */
+  /**
+   * How many workers died with it, one after another, up to two. One that blamed it counts as two.
+   */
   volatile int losses;
+
+  private boolean lostFirst;
 
   @Nullable Outcome outcome;
 
@@ -52,12 +59,34 @@ final class Slot {
 
   /** Its worker has said that it is ending by its own fault, so once is enough. */
   void blame() {
-    losses = Math.max(2, losses + 1);
+    losses = 2;
   }
 
   /** Its worker is gone. One that never took up a retry died with the first, and not after it. */
   void lostWith(Call call) {
-    losses = Math.max(1, losses + (call.everHeard && call.followsALoss ? 1 : 0));
+    losses = Math.min(2, losses + (call.cameInTurn() || !lostFirst ? 1 : 0));
+    lostFirst |= !call.cameInTurn();
+  }
+
+  /** Whether a worker has died with it, or all that have it are silent and may be dying. */
+  boolean hasLoss() {
+    Call.Lateness lateness = lateness();
+    return losses > 0 || lateness == Call.Lateness.SILENT || lateness == Call.Lateness.LOST;
+  }
+
+  /**
+   * Whether it may be ending its second worker. The next copy then waits to learn if it must guard
+   * the task.
+   */
+  boolean isInDoubt(long now) {
+    boolean inTurn = false;
+    boolean dying = false;
+    for (int copy = 0; copy < copies.length; copy++) {
+      Call awaited = awaited(copy);
+      inTurn |= attempts[copy] instanceof Call call && call.cameInTurn();
+      dying |= awaited != null && awaited.silentNanos(now) < DYING_NANOS;
+    }
+    return inTurn && dying && !isSuspect() && lateness().compareTo(Call.Lateness.SILENT) >= 0;
   }
 
   /** Chooses this worker's copy, if it has one. */
@@ -106,7 +135,7 @@ final class Slot {
     return least;
   }
 
-  /** The untried copy that would finish soonest, a suspect only if there is no other; or -1. */
+  /** The untried copy that would finish soonest, of those that are trusted most; or -1. */
   int bestUntried() {
     int best = -1;
     for (int copy = 0; copy < copies.length; copy++) {
@@ -166,8 +195,7 @@ final class Slot {
   }
 
   private boolean isBetter(Share one, Share other) {
-    return one.worker.suspect == other.worker.suspect
-        ? finishOn(one) < finishOn(other)
-        : other.worker.suspect;
+    int order = Integer.compare(one.distrust(), other.distrust());
+    return order == 0 ? finishOn(one) < finishOn(other) : order < 0;
   }
 }

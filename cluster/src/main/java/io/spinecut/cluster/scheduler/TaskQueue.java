@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * proportion, so that short queries overtake it and yet its turn always comes. An estimate alone
  * never sets a call back: one task that met a pause would, and nothing would then correct it.
  *
+ * <p>None of that may starve a call. Once others have passed the oldest for a second, it gets a
+ * fifth of the worker, whoever its user is.
+ *
  * <p>A task can't be preempted. So while every thread is held by a long task, one more may run the
  * tasks of calls that aren't known to be long.
  */
@@ -29,6 +32,10 @@ final class TaskQueue<C> {
   private static final long MUCH_SPENT_NANOS = 500_000_000;
   private static final long DEFERRAL_NANOS = 200_000_000;
   private static final int WEIGHT_OF_WORK = 10;
+  private static final long FREE_PASSING_NANOS = 1_000_000_000;
+
+  /** A turn of the oldest call makes up for this many times as much of others'. */
+  private static final int WEIGHT_OF_OLDEST = 4;
 
   /** A thread takes about this much work at once, so that quick tasks share the cost of a turn. */
   static final long TURN_NANOS = 500_000;
@@ -79,7 +86,7 @@ final class TaskQueue<C> {
       return urgent;
     }
 
-    private Turn<C> start(int threads, long now) {
+    private Turn<C> start(int threads, Claim claim, long now) {
       BitSet from = own.isEmpty() ? deferred : own;
       int task = from.nextSetBit(0);
       // Turns shrink toward the end, so that the threads end together.
@@ -94,7 +101,7 @@ final class TaskQueue<C> {
         firstStartNanos = now;
       }
       started += count;
-      return new Turn<>(this, task, count, now);
+      return new Turn<>(this, task, count, claim, now);
     }
 
     private void giveBack(int from, int to) {
@@ -102,13 +109,25 @@ final class TaskQueue<C> {
       started -= to - from;
     }
 
+    private boolean isLong(long now) {
+      return taskNanos(now) >= LONG_TASK_NANOS;
+    }
+
     private long taskNanos(long now) {
       return ended > 0 ? spentNanos / ended : started > 0 ? now - firstStartNanos : 0;
     }
   }
 
+  /** Why a call has a turn. */
+  enum Claim {
+    OLDEST,
+    PASSES_THE_OLDEST,
+    /** Its user isn't charged, or his short queries would wait for as long as this one runs. */
+    OWED
+  }
+
   /** {@code count} tasks from {@code task} on, for one thread. */
-  record Turn<C>(Entry<C> entry, int task, int count, long startNanos) {}
+  record Turn<C>(Entry<C> entry, int task, int count, Claim claim, long startNanos) {}
 
   private final int threads;
   private final List<Entry<C>> waiting = new ArrayList<>();
@@ -116,6 +135,9 @@ final class TaskQueue<C> {
   private final Map<String, Usage> users = new HashMap<>();
   private long movedNanos;
   private long forgotNanos;
+
+  /** The worker's time that went to calls which passed the oldest, and isn't made up for. */
+  private long passedNanos;
 
   TaskQueue(int threads) {
     this.threads = threads;
@@ -157,13 +179,18 @@ final class TaskQueue<C> {
     }
     boolean onlyShort = isFull();
     Entry<C> best = null;
+    Entry<C> oldest = null;
     double leastExcess = Double.POSITIVE_INFINITY;
     double bestRank = Double.POSITIVE_INFINITY;
     for (Entry<C> entry : waiting) {
+      if (entry.held) {
+        continue;
+      }
+      if (!entry.own.isEmpty() && (oldest == null || entry.sinceNanos < oldest.sinceNanos)) {
+        oldest = entry;
+      }
       double excess = entry.user.excess(now);
-      if (excess > leastExcess
-          || entry.held
-          || (onlyShort && entry.taskNanos(now) >= LONG_TASK_NANOS)) {
+      if (excess > leastExcess || (onlyShort && entry.isLong(now))) {
         continue;
       }
       double rank = rank(entry, now);
@@ -176,7 +203,12 @@ final class TaskQueue<C> {
     if (best == null) {
       return null;
     }
-    Turn<C> turn = best.start(threads, now);
+    Claim claim = Claim.OLDEST;
+    if (oldest != null && !oldest.equals(best)) {
+      claim = isOwed(oldest, now) ? Claim.OWED : Claim.PASSES_THE_OLDEST;
+      best = claim == Claim.OWED ? oldest : best;
+    }
+    Turn<C> turn = best.start(threads, claim, now);
     if (best.started == best.tasks) {
       leave(best);
     }
@@ -185,6 +217,12 @@ final class TaskQueue<C> {
     }
     running.add(turn);
     return turn;
+  }
+
+  /** New calls can keep every thread by way of the extra one, so it may need that for itself. */
+  private boolean isOwed(Entry<C> oldest, long now) {
+    boolean isRunning = oldest.started > oldest.ended;
+    return passedNanos > FREE_PASSING_NANOS && !(isFull() && isRunning && oldest.isLong(now));
   }
 
   /** {@code done} of the turn's tasks have run. A thread gives up the rest if they prove slow. */
@@ -197,7 +235,12 @@ final class TaskQueue<C> {
     }
     running.remove(turn);
     movedNanos = now;
-    turn.entry.user.charge((double) (now - turn.startNanos) / threads, now);
+    long nanos = (now - turn.startNanos) / threads;
+    if (turn.claim != Claim.OWED) {
+      turn.entry.user.charge((double) nanos, now);
+    }
+    long passed = turn.claim == Claim.PASSES_THE_OLDEST ? nanos : -WEIGHT_OF_OLDEST * nanos;
+    passedNanos = Math.clamp(passedNanos + passed, 0, 2 * FREE_PASSING_NANOS);
     turn.entry.ended += done;
     turn.entry.spentNanos += now - turn.startNanos;
   }

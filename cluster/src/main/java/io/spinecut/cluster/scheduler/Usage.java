@@ -8,7 +8,7 @@ final class Usage {
   /** A user who has had less than this keeps his place in line, so ordinary queries go in turn. */
   private static final double FREE_NANOS = 1e9;
 
-  /** With this memory, a user who is held back still gets about a fortieth of the worker. */
+  /** With this memory, the allowance comes to a tenth of the worker. */
   private static final double FADE_NANOS = 10e9;
 
   /**

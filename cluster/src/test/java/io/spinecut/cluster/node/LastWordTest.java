@@ -2,6 +2,7 @@ package io.spinecut.cluster.node;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
@@ -20,10 +21,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A task really ends its worker's JVM, and the next copy is told whether to guard it. */
 class LastWordTest {
@@ -36,12 +40,27 @@ class LastWordTest {
   enum Ending {
     SEGMENTATION_FAULT,
     ANOTHER_THREAD_OUT_OF_HEAP,
-    KILL
+    KILL,
+    SEGMENTATION_FAULT_BEFORE_A_COLLECTION
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EXCLUDE, names = "SEGMENTATION_FAULT_BEFORE_A_COLLECTION")
   void theSecondCopyGuardsATaskUnlessItsWorkerWasKilled(Ending ending, @TempDir Path dir)
+      throws IOException, InterruptedException {
+    assertThat(isGuardedAfter(ending, dir)).isEqualTo(ending != Ending.KILL);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "known/2: a crash in Java code that meets a safepoint has no last word",
+      withExceptions = AssertionError.class)
+  void soItDoesIfTheCrashMeetsACollection(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    assertThat(isGuardedAfter(Ending.SEGMENTATION_FAULT_BEFORE_A_COLLECTION, dir)).isTrue();
+  }
+
+  private static boolean isGuardedAfter(Ending ending, Path dir)
       throws IOException, InterruptedException {
     var _ = ClusterSecrets.create(dir, List.of());
     NodeIdentity identity = NodeIdentity.load(dir);
@@ -73,8 +92,9 @@ class LastWordTest {
       List<byte[]> outputs =
           dispatcher.executor("q", copies).run(new Superstep(1, new byte[0], tasks));
 
-      assertThat(outputs.getFirst()).containsExactly(ending == Ending.KILL ? 0 : 1);
       assertThat(doomed.waitFor(LONG)).isTrue();
+      assertThat(outputs.getFirst()).hasSize(1);
+      return outputs.getFirst()[0] == 1;
     } finally {
       doomed.destroyForcibly().waitFor();
     }
@@ -129,11 +149,31 @@ class LastWordTest {
       }
     }
 
+    /** The collection waits for the crashed thread, and every other thread for the collection. */
+    private static void crashInJavaCodeAmidCollections() {
+      var collecting = new CompletableFuture<Boolean>();
+      Thread.ofPlatform()
+          .start(() -> {
+            while (true) {
+              System.gc();
+              collecting.complete(true);
+            }
+          });
+      var _ = collecting.join();
+      writeToAddressZero();
+    }
+
+    @SuppressWarnings("restricted")
+    private static void writeToAddressZero() {
+      MemorySegment.NULL.reinterpret(Long.BYTES).set(JAVA_LONG, 0, 1);
+    }
+
     private static byte[] end(Ending ending) {
       switch (ending) {
         case SEGMENTATION_FAULT -> crashInNativeCode();
         case ANOTHER_THREAD_OUT_OF_HEAP ->
             Thread.ofPlatform().start(() -> System.out.println(new long[1 << 30].length));
+        case SEGMENTATION_FAULT_BEFORE_A_COLLECTION -> crashInJavaCodeAmidCollections();
         case KILL -> Runtime.getRuntime().halt(137);
       }
       while (true) {

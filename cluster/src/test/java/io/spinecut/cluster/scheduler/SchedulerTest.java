@@ -12,7 +12,13 @@ import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single scenarios. Every time here is on the simulated clock. */
 class SchedulerTest {
@@ -275,6 +281,34 @@ class SchedulerTest {
     assertThat(heavy.waitMillis()).isGreaterThan(5_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 3", "200, 3", "1, 40", "200, 40"})
+  void aHeavyQueryGetsAFifthBesideShortOnesThatNeverLetUp(int users, int taskMillis) {
+    // Alone it takes 3 s.
+    SimulatedQuery heavy =
+        cluster.submit(0, cluster.document(12_000 / taskMillis, taskMillis * MILLIS), 2);
+    heavy.job.user = "0";
+    Document small = cluster.document(taskMillis > 10 ? 4 : 8, taskMillis * MILLIS);
+    for (int client = 0; client < 40; client++) {
+      keepAsking(small, users, () -> heavy.ended < 0 && cluster.now < 40_000 * MILLIS);
+    }
+    cluster.runToEnd();
+    assertThat(heavy.waitMillis()).isLessThan(25_000);
+    var waits = cluster.queries.stream().skip(1).mapToDouble(SimulatedQuery::waitMillis);
+    assertThat(waits.max().orElseThrow()).isLessThan(300.0 * taskMillis);
+  }
+
+  private void keepAsking(Document asked, int users, BooleanSupplier goesOn) {
+    SimulatedQuery query = cluster.submit(cluster.now + MILLIS, asked, 1);
+    query.job.user = String.valueOf(cluster.queries.size() % users);
+    query.onSuperstep =
+        run -> {
+          if (goesOn.getAsBoolean()) {
+            var _ = run.result().thenRun(() -> keepAsking(asked, users, goesOn));
+          }
+        };
+  }
+
   @Test
   void equalQueriesFinishInOrderRatherThanAllLate() {
     for (int i = 0; i < 5; i++) {
@@ -330,6 +364,69 @@ class SchedulerTest {
       assertThat(calls).hasSize(3);
       assertThat(run.slots[0].isSuspect()).isEqualTo(inTurn);
     }
+  }
+
+  /** A crash that meets a safepoint is silent for a second or so, and then looks like a kill. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 1_500})
+  void aTaskThatSilencesEachWorkerBeforeItDiesIsGuardedOnTheLastCopy(int firstDiesAfterMillis) {
+    List<Call> calls = new ArrayList<>();
+    AtomicLong now = new AtomicLong();
+    Scheduler scheduler = new Scheduler(now::get, recordingTo(calls), HedgePolicy.DEFAULT);
+    var task = List.of(new Superstep.Task(0, new byte[0]));
+    SuperstepRun run =
+        scheduler.start(
+            scheduler.assign(new Job("q", document, 0), new Superstep(1, new byte[0], task)));
+    while (calls.size() < 3 && now.addAndGet(10 * MILLIS) < 60_000 * MILLIS) {
+      for (Call call : List.copyOf(calls)) {
+        if (!call.everHeard) {
+          scheduler.received(call, new Batch(List.of(), false, 0));
+        } else if (now.get() - call.sentNanos
+            > (call.first ? firstDiesAfterMillis : 1_000) * MILLIS) {
+          scheduler.ended(call, SpinecutException.unavailable("NODE_UNREACHABLE", "reset"));
+        }
+      }
+      scheduler.tick();
+    }
+    assertThat(calls).hasSize(3);
+    assertThat(run.slots[0].isSuspect()).isTrue();
+  }
+
+  @Test
+  void anAvoidedCopyIsTriedLast() {
+    List<Call> calls = new ArrayList<>();
+    Scheduler scheduler = new Scheduler(() -> 0, recordingTo(calls), HedgePolicy.DEFAULT);
+    String avoided = startAvoidingThePreferredCopy(scheduler);
+    var full = new Outcome.Failed(0, SpinecutException.unavailable("DISK_FULL", "full"));
+    for (int copy = 0; copy < 2; copy++) {
+      scheduler.received(calls.get(copy), new Batch(List.of(full), false, 0));
+    }
+    assertThat(calls).hasSize(3).last().extracting(Call::worker).isEqualTo(avoided);
+  }
+
+  @Test
+  void anAvoidedCopyIsTriedWhenTheOthersAreStuck() {
+    List<Call> calls = new ArrayList<>();
+    AtomicLong now = new AtomicLong();
+    Scheduler scheduler = new Scheduler(now::get, recordingTo(calls), HedgePolicy.DEFAULT);
+    String avoided = startAvoidingThePreferredCopy(scheduler);
+    while (calls.size() < 3 && now.addAndGet(10 * MILLIS) < 60_000 * MILLIS) {
+      for (Call call : List.copyOf(calls)) {
+        scheduler.received(call, new Batch(List.of(), false, now.get() - call.sentNanos));
+      }
+      scheduler.tick();
+    }
+    assertThat(calls).hasSize(3).last().extracting(Call::worker).isEqualTo(avoided);
+    assertThat(now.get()).isGreaterThan(HedgePolicy.DEFAULT.giveUp().toNanos());
+  }
+
+  /** Starts one task, and returns the worker that it avoids. */
+  private String startAvoidingThePreferredCopy(Scheduler scheduler) {
+    String worker = document.holders(0).getFirst().worker();
+    var task = List.of(new Superstep.Task(0, new byte[0]));
+    Job job = new Job("q", new Avoiding(document, Set.of(worker)), 0);
+    var _ = scheduler.start(scheduler.assign(job, new Superstep(1, new byte[0], task)));
+    return worker;
   }
 
   private static Network recordingTo(List<Call> calls) {

@@ -67,6 +67,7 @@ final class Asking {
       own[id] = GroupTable.standingFor(askers.getLast());
     });
     return Exchange.output(out -> {
+      answers.values().forEach(batches -> batches.forEach(Inputs::requireAllHolders));
       byte[] output = {};
       SpinecutException error = null;
       try {

@@ -34,6 +34,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -380,6 +381,7 @@ final class Exchange implements AutoCloseable {
       if (attempt > MAX_ATTEMPTS) {
         throw LostInput.error("workers keep losing the query's groups: " + losses.avoided());
       }
+      giveUpSilentHolders(tables.get());
       // Making one table's runs again may show that some of another's are lost.
       for (int tries = 0; tables.get().stream().anyMatch(Spread::hasLost); tries++) {
         if (tries == MAX_ATTEMPTS) {
@@ -405,12 +407,32 @@ final class Exchange implements AutoCloseable {
             }
           });
       if (!reports.isEmpty()) {
-        Set<String> lost =
-            losses.judge(reports, holders -> executor().answering(holders, patience.dividedBy(2)));
-        all.forEach(spread -> lost.forEach(spread::lose));
-        patience = patience().multipliedBy(2);
+        lose(
+            losses.judge(reports, holders -> executor().answering(holders, patience.dividedBy(2))));
       }
     }
+  }
+
+  /** Spares the tasks from finding out, each for itself. */
+  private void giveUpSilentHolders(List<Spread> tables) {
+    Set<String> holders =
+        tables.stream().flatMap(Spread::holders).collect(Collectors.toCollection(HashSet::new));
+    // Their runs are lost already, or could be made nowhere else.
+    holders.removeAll(losses.avoided());
+    Set<String> silent = new HashSet<>(executor().doubted(holders));
+    // One miss alone may mean that this process stood still.
+    for (int pings = 0; pings < 2 && !silent.isEmpty(); pings++) {
+      silent.removeAll(executor().answering(Set.copyOf(silent), patience().dividedBy(2)));
+    }
+    if (!silent.isEmpty()) {
+      losses.giveUp(silent);
+      lose(silent);
+    }
+  }
+
+  private void lose(Set<String> holders) {
+    all.forEach(spread -> holders.forEach(spread::lose));
+    patience = patience().multipliedBy(2);
   }
 
   @Override

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.exchange.Inputs;
 import io.spinecut.query.exchange.Inquiries;
+import io.spinecut.query.exchange.LostInput;
+import io.spinecut.query.exchange.Merge;
 import io.spinecut.query.exchange.Outboxes;
 import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.exchange.Site;
@@ -123,14 +125,23 @@ public final class Reduction {
 
   private List<GroupTable> fetch(int partition, DataInput in, BooleanSupplier cancelled)
       throws IOException {
-    List<GroupTable> tables = new ArrayList<>();
-    for (TableKind kind : work.kinds()) {
-      GroupTable table = kind.start();
-      table.addAll(in);
-      inputs.get(tables.size()).addTo(table, Buckets.partition(partition, partitions), cancelled);
-      tables.add(table);
+    inputs.forEach(Inputs::requireAllHolders);
+    List<Merge> merges = new ArrayList<>();
+    try {
+      for (TableKind kind : work.kinds()) {
+        GroupTable table = kind.start();
+        table.addAll(in);
+        Inputs from = inputs.get(merges.size());
+        merges.add(from.resume(Buckets.partition(partition, partitions), table));
+        from.finish(merges.getLast(), cancelled);
+      }
+    } catch (LostInput e) {
+      for (int at = 0; at < merges.size(); at++) {
+        inputs.get(at).putAside(merges.get(at));
+      }
+      throw e;
     }
-    return tables;
+    return merges.stream().map(Merge::table).toList();
   }
 
   /**

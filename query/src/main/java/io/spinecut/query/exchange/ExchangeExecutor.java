@@ -23,7 +23,12 @@ public interface ExchangeExecutor extends SuperstepExecutor.Streaming {
 
   /** Those of some holders that answer this process within so long. */
   default Set<String> answering(Set<String> holders, Duration patience) {
-    return Set.of();
+    return holders;
+  }
+
+  /** Those of some holders that are worth asking before tasks are sent to fetch from them. */
+  default Set<String> doubted(Set<String> holders) {
+    return holders;
   }
 
   /**

@@ -38,13 +38,20 @@ record Fetch(long exchange, Buckets buckets, int expectedGroups, List<Fetch.Lot>
   static Fetch read(DataInput in) throws IOException {
     long exchange = in.readLong();
     Buckets buckets = new Buckets(Wire.readInt(in), Wire.readInt(in));
-    int expectedGroups = Wire.readInt(in);
+    return new Fetch(exchange, buckets, Wire.readInt(in), readLots(in));
+  }
+
+  static List<Lot> decodeLots(byte[] lots) {
+    return Wire.decode(lots, Fetch::readLots);
+  }
+
+  private static List<Lot> readLots(DataInput in) throws IOException {
     List<Lot> lots = new ArrayList<>();
     long number = 0;
     for (int left = Wire.readInt(in); left > 0; left--) {
       number += Wire.readLong(in);
       lots.add(new Lot(number, Wire.readInt(in)));
     }
-    return new Fetch(exchange, buckets, expectedGroups, lots);
+    return lots;
   }
 }

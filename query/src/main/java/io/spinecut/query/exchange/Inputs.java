@@ -1,5 +1,7 @@
 package io.spinecut.query.exchange;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.spinecut.query.group.Buckets;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.physical.Wire;
@@ -11,7 +13,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -30,7 +34,11 @@ public final class Inputs {
   private static final int MOST_IN_FLIGHT = 32;
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Holder(String name, String address, byte[] lots, int groups) {}
+  private record Holder(String name, String address, byte[] lots, int groups) {
+    Merge.Part part() {
+      return new Merge.Part(name, lots);
+    }
+  }
 
   private record Reply(Holder holder, CompletableFuture<byte[]> bytes) {}
 
@@ -59,36 +67,107 @@ public final class Inputs {
     window = Math.clamp(BYTES_IN_FLIGHT / (Wire.readLong(in) + 1), 2, MOST_IN_FLIGHT);
   }
 
-  /** Adds a partition's groups from every holder to a table, or throws {@link LostInput}. */
-  public void addTo(GroupTable table, Buckets buckets, BooleanSupplier cancelled) {
+  /** Throws {@link LostInput} if a task here has lost a holder, since the next would too. */
+  public void requireAllHolders() {
     if (lost instanceof LostInput.Report report) {
       throw new LostInput(report);
     }
-    List<Holder> others = new ArrayList<>(holders);
+  }
+
+  /** The merge that an earlier attempt left here, or else one that starts with the driver's. */
+  public Merge resume(Buckets buckets, GroupTable driversGroups) {
+    Merge left = site.runs().takeUnfinished(ticket.exchange(), buckets, this::counts);
+    return left != null ? left : new Merge(driversGroups, buckets);
+  }
+
+  /** Lots that were given up have been made again, and their groups must not be added twice. */
+  private boolean counts(Merge merge) {
+    Map<String, byte[]> lots = holders.stream().collect(toMap(Holder::name, Holder::lots));
+    return merge.parts.stream()
+        .allMatch(part ->
+            lots.get(part.holder()) instanceof byte[] now
+                && Set.copyOf(Fetch.decodeLots(now)).containsAll(Fetch.decodeLots(part.lots())));
+  }
+
+  /** Keeps a merge for {@link #resume}. Nothing but {@link #finish} may have used its table. */
+  public void putAside(Merge merge) {
+    if (!merge.parts.isEmpty()) {
+      site.runs().putUnfinished(ticket.exchange(), merge);
+    }
+  }
+
+  /** Adds a partition's groups from every holder to a table, or throws {@link LostInput}. */
+  void addTo(GroupTable table, Buckets buckets, BooleanSupplier cancelled) {
+    finish(new Merge(table, buckets), cancelled);
+  }
+
+  /** Adds what a merge lacks. If a holder is lost, it adds what is on its way, and throws that. */
+  public void finish(Merge merge, BooleanSupplier cancelled) {
+    requireAllHolders();
+    List<Holder> missing = missingFrom(merge);
+    List<Holder> others = new ArrayList<>(missing);
     others.removeIf(holder -> holder.name.equals(site.name()));
     Collections.rotate(others, ThreadLocalRandom.current().nextInt(others.size() + 1));
     Iterator<Holder> unasked = others.iterator();
     List<Reply> awaited = new ArrayList<>();
     BlockingQueue<Reply> arrived = new LinkedBlockingQueue<>();
+    LostInput loss = null;
     try {
-      ask(unasked, buckets, awaited, arrived);
-      table.expect(groups);
-      for (Holder holder : holders) {
+      ask(unasked, merge.buckets, awaited, arrived);
+      merge.table().expect(groups);
+      for (Holder holder : missing) {
         if (holder.name.equals(site.name())) {
-          Fetch own = Wire.decode(request(holder, buckets), Fetch::read);
-          var _ = from(holder, () -> site.runs().merge(own, table));
+          addOwn(holder, merge);
         }
       }
       while (!awaited.isEmpty()) {
         Reply reply = next(arrived, cancelled);
         awaited.remove(reply);
-        ask(unasked, buckets, awaited, arrived);
-        table.addAll(Wire.reader(from(reply.holder, reply.bytes::join)));
+        try {
+          byte[] bytes = from(reply.holder, reply.bytes::join);
+          if (loss == null) {
+            ask(unasked, merge.buckets, awaited, arrived);
+          }
+          merge.table().addAll(Wire.reader(bytes));
+          merge.parts.add(reply.holder.part());
+        } catch (LostInput e) {
+          loss = loss != null ? loss : e;
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException("a holder's reply is malformed", e);
     } finally {
       awaited.forEach(reply -> reply.bytes.cancel(false));
+    }
+    if (loss != null) {
+      throw loss;
+    }
+  }
+
+  private List<Holder> missingFrom(Merge merge) {
+    if (merge.parts.isEmpty()) {
+      return holders;
+    }
+    List<Holder> missing = new ArrayList<>();
+    for (Holder holder : holders) {
+      List<Fetch.Lot> lots = Fetch.decodeLots(holder.lots);
+      lots.removeAll(Set.copyOf(merge.lotsOf(holder.name)));
+      if (!lots.isEmpty()) {
+        missing.add(new Holder(holder.name, holder.address, Fetch.encodeLots(lots), holder.groups));
+      }
+    }
+    return missing;
+  }
+
+  private void addOwn(Holder holder, Merge merge) {
+    Fetch own = Wire.decode(request(holder, merge.buckets), Fetch::read);
+    try {
+      var _ = from(holder, () -> site.runs().merge(own, merge.table()));
+      merge.parts.add(holder.part());
+    } catch (LostInput e) {
+      // The table may have some of these runs.
+      merge.parts.clear();
+      throw e;
     }
   }
 

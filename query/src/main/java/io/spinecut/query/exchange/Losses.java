@@ -56,8 +56,12 @@ public final class Losses {
             .collect(Collectors.toSet());
     Set<String> alive = doubted.isEmpty() ? Set.of() : answering.apply(doubted);
     doubted.stream().filter(holder -> !alive.contains(holder)).forEach(given::add);
-    complaints.keySet().removeAll(given);
-    lost.addAll(given);
+    giveUp(given);
     return given;
+  }
+
+  public void giveUp(Set<String> holders) {
+    complaints.keySet().removeAll(holders);
+    lost.addAll(holders);
   }
 }

@@ -1,5 +1,6 @@
 package io.spinecut.query.exchange;
 
+import io.spinecut.query.group.Buckets;
 import io.spinecut.query.group.GroupRun;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.physical.Wire;
@@ -18,6 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ public final class RunStore implements AutoCloseable {
 
   private static final class Held {
     final Map<Long, Lot> lots = new ConcurrentHashMap<>();
+    final List<Merge> unfinished = new ArrayList<>();
     volatile long usedNanos;
     long heapBytes;
     @Nullable SpillFile file;
@@ -127,6 +130,35 @@ public final class RunStore implements AutoCloseable {
       throw LostInput.error("runs on disk were dropped or can't be read: " + e);
     }
     return table;
+  }
+
+  /** Keeps it if there is room in the heap's budget. */
+  synchronized void putUnfinished(long exchange, Merge merge) {
+    long bytes = merge.table().footprint();
+    if (heapBytes + bytes <= memoryBytes) {
+      Held held = exchanges.computeIfAbsent(exchange, _ -> new Held());
+      held.usedNanos = System.nanoTime();
+      held.unfinished.add(merge);
+      held.heapBytes += bytes;
+      heapBytes += bytes;
+    }
+  }
+
+  /** Each is given out once. */
+  synchronized @Nullable Merge takeUnfinished(
+      long exchange, Buckets buckets, Predicate<Merge> fits) {
+    if (exchanges.get(exchange) instanceof Held held) {
+      for (Merge merge : held.unfinished) {
+        if (merge.buckets.equals(buckets) && fits.test(merge)) {
+          long bytes = merge.table().footprint();
+          held.unfinished.remove(merge);
+          held.heapBytes -= bytes;
+          heapBytes -= bytes;
+          return merge;
+        }
+      }
+    }
+    return null;
   }
 
   /** Shows that an exchange's driver is still there. */

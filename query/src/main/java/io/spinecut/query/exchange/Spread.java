@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +90,10 @@ public final class Spread {
     sketch.add(hashes);
     groups += table.size();
     footprint += table.footprint();
+  }
+
+  public Stream<String> holders() {
+    return slots.values().stream().map(Slot::holder);
   }
 
   public void lose(String holder) {

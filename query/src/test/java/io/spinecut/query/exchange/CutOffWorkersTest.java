@@ -12,14 +12,17 @@ import io.spinecut.query.TaskRunner;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Superstep;
+import io.spinecut.query.physical.Wire;
 import io.spinecut.results.store.NoShelf;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
@@ -28,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five workers, of which some can't reach some others once they hold their runs. */
 class CutOffWorkersTest {
@@ -71,12 +73,37 @@ class CutOffWorkersTest {
   }
 
   @Test
-  @ExpectedToFail("seen/06: each unfinished partition is sent again after a holder is lost")
   void aDeadWorkerCostsNoOtherWorkersPartition() {
     Workers sound = new Workers((_, _) -> false, "");
     Workers workers = new Workers((_, holder) -> holder.equals("b"), "b");
     assertThat(workers.answer(DISTINCT)).isEqualTo(sound.answer(DISTINCT));
     assertThat(workers.partitionTasks).isLessThan(sound.partitionTasks * 3 / 2);
+  }
+
+  /** The driver reaches the holder, so the tasks find out with their merges under way. */
+  @ParameterizedTest
+  @ValueSource(strings = {DISTINCT, "sum(for $x in /r/x group by $k := $x/@k return count($x))"})
+  void whatWasMergedBeforeALossIsNotFetchedAgain(String query) {
+    Workers workers = new Workers((_, holder) -> holder.equals("b"), "");
+    workers.partitionsStay = true;
+    assertThat(workers.answer(query)).isEqualTo(KEYS);
+    assertThat(workers.repeatedChunks).isPositive();
+    assertThat(workers.served).doesNotHaveDuplicates();
+  }
+
+  /** A merge has the runs of a holder that is given up later, and those are made again. */
+  @Test
+  void aMergeWithRunsThatWereGivenUpIsNotResumed() {
+    AtomicInteger fetchesFromC = new AtomicInteger();
+    Workers workers =
+        new Workers(
+            (_, holder) ->
+                holder.equals("b") || (holder.equals("c") && fetchesFromC.incrementAndGet() > 2),
+            "");
+    workers.partitionsStay = true;
+    assertThat(workers.answer("sum(for $x in /r/x group by $k := $x/@k return count($x))"))
+        .isEqualTo(KEYS);
+    assertThat(workers.repeatedChunks).isGreaterThan(share());
   }
 
   private static int share() {
@@ -90,6 +117,10 @@ class CutOffWorkersTest {
     private final String dead;
     int repeatedChunks;
     int partitionTasks;
+    boolean partitionsStay;
+
+    /** Each part of a lot that a holder has given out. */
+    final List<String> served = new ArrayList<>();
 
     Workers(BiPredicate<String, String> isCut, String dead) {
       this.dead = dead;
@@ -99,11 +130,16 @@ class CutOffWorkersTest {
             (holder, request, _) ->
                 isCut.test(name, holder)
                     ? CompletableFuture.failedFuture(LostInput.unreachable("refused"))
-                    : CompletableFuture.supplyAsync(
-                        () -> requireNonNull(stores.get(holder)).serve(request), Runnable::run);
+                    : CompletableFuture.supplyAsync(() -> serve(holder, request), Runnable::run);
         stores.put(name, runs);
         runners.put(name, new TaskRunner(NoShelf.OPENER, new Site(name, runs, peers)));
       }
+    }
+
+    private byte[] serve(String holder, byte[] request) {
+      Fetch fetch = Wire.decode(request, Fetch::read);
+      fetch.lots().forEach(lot -> served.add(holder + lot + fetch.buckets()));
+      return requireNonNull(stores.get(holder)).serve(request);
     }
 
     int answer(String query) {
@@ -153,8 +189,14 @@ class CutOffWorkersTest {
     @Override
     public void streamPartitions(Set<String> avoided, Superstep step, Receiver receiver) {
       partitionTasks += step.tasks().size();
+      List<String> sound = without(avoided);
+      List<String> homes =
+          step.tasks().stream()
+              .map(task -> WORKERS.get(task.chunk() % WORKERS.size()))
+              .map(home -> sound.contains(home) ? home : sound.getFirst())
+              .toList();
       deal(
-          without(avoided),
+          partitionsStay ? homes : sound,
           step,
           (runner, task) -> runner.reduce(step.shared(), task.chunk(), task.input(), () -> false),
           receiver);

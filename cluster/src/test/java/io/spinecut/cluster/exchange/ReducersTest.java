@@ -1,0 +1,36 @@
+package io.spinecut.cluster.exchange;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.cluster.catalog.proto.Member;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ReducersTest {
+  @Test
+  void onlyALostWorkersPartitionsMoveAndTheyAreSharedOut() {
+    List<Member> workers =
+        Stream.of("a", "b", "c", "d", "e")
+            .map(id -> Member.newBuilder().setId(id).setMachine(id).build())
+            .toList();
+    Reducers before = new Reducers(workers);
+    Reducers after = before.among(workers.subList(1, 5));
+
+    var moves =
+        IntStream.range(0, 100)
+            .filter(at -> !home(before, at).equals(home(after, at)))
+            .boxed()
+            .collect(groupingBy(at -> home(before, at) + home(after, at), counting()));
+
+    assertThat(moves).containsOnlyKeys("ab", "ac", "ad", "ae");
+    assertThat(moves.values()).containsOnly(5L);
+  }
+
+  private static String home(Reducers reducers, int partition) {
+    return reducers.holders(partition).getFirst().worker();
+  }
+}
