@@ -20,8 +20,6 @@ import io.spinecut.query.exchange.Site;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -34,6 +32,8 @@ public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
   /** Runs that no coordinator has asked to keep for so long are dropped. */
   static final Duration LEASE = Duration.ofSeconds(20);
 
+  private static final Duration HUNG_READ = Duration.ofSeconds(5);
+
   private static final int PORTION_BYTES = 512 << 10;
 
   private static final int ATTEMPTS_ON_A_FULL_HEAP = 25;
@@ -42,7 +42,7 @@ public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
   private final RunStore runs;
   private final Channels channels;
   private final Site site;
-  private final ExecutorService merging;
+  private final ServingThreads merging;
   private final Chore expiry;
 
   public ExchangeService(String worker, RunStore runs, NodeIdentity identity, int threads) {
@@ -53,9 +53,7 @@ public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
             worker,
             runs,
             (address, request, patience) -> SentFetch.start(channels, address, request, patience));
-    merging =
-        Executors.newFixedThreadPool(
-            threads, Thread.ofPlatform().daemon().name("runs-", 0).factory());
+    merging = new ServingThreads(threads, HUNG_READ);
     expiry = new Chore("run-leases", LEASE, LEASE.dividedBy(4), () -> runs.dropIdle(LEASE));
   }
 
@@ -68,23 +66,26 @@ public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
     var reply = (ServerCallStreamObserver<Portion>) observer;
     // Without a handler, a reply to a cancelled call throws.
     reply.setOnCancelHandler(() -> {});
-    merging.execute(() -> {
-      try {
-        byte[] table = serve(request.getRequest().toByteArray(), reply::isCancelled);
-        for (int from = 0; from < table.length; from += PORTION_BYTES) {
-          int length = Math.min(PORTION_BYTES, table.length - from);
-          reply.onNext(
-              Portion.newBuilder()
-                  .setBytes(UnsafeByteOperations.unsafeWrap(table, from, length))
-                  .build());
-        }
-        reply.onCompleted();
-      } catch (RuntimeException e) {
-        reply.onError(RpcErrors.toStatus(e));
-      } catch (OutOfMemoryError e) {
-        reply.onError(RpcErrors.toStatus(Heap.full()));
-      }
-    });
+    var _ =
+        merging
+            .read(() -> serve(request.getRequest().toByteArray(), reply::isCancelled))
+            .thenAccept(table -> send(table, reply))
+            .whenComplete((_, failure) -> {
+              if (failure != null) {
+                reply.onError(RpcErrors.toStatus(failure));
+              }
+            });
+  }
+
+  private static void send(byte[] table, StreamObserver<Portion> reply) {
+    for (int from = 0; from < table.length; from += PORTION_BYTES) {
+      int length = Math.min(PORTION_BYTES, table.length - from);
+      reply.onNext(
+          Portion.newBuilder()
+              .setBytes(UnsafeByteOperations.unsafeWrap(table, from, length))
+              .build());
+    }
+    reply.onCompleted();
   }
 
   /**
@@ -132,7 +133,7 @@ public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
   @Override
   public void close() {
     expiry.close();
-    merging.shutdown();
+    merging.close();
     channels.close();
     runs.close();
   }
