@@ -56,8 +56,12 @@ final class Json {
   }
 
   static void reply(Context context, int status, JsonNode body) {
+    context.status(status).contentType("application/json").result(bytes(body));
+  }
+
+  static byte[] bytes(JsonNode body) {
     try {
-      context.status(status).contentType("application/json").result(MAPPER.writeValueAsBytes(body));
+      return MAPPER.writeValueAsBytes(body);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }

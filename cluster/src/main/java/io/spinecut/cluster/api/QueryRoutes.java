@@ -2,6 +2,9 @@ package io.spinecut.cluster.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spinecut.cluster.results.Room;
+import io.spinecut.cluster.results.Shares;
+import java.io.ByteArrayInputStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -38,6 +41,12 @@ public final class QueryRoutes {
 
   private static final int MOST_RUNNING_TO_INVITE = 2;
   private static final Duration LONGEST_QUERY_TO_INVITE = Duration.ofSeconds(1);
+
+  /** About what a connection's own buffers take. */
+  private static final int UNCOUNTED_REPLY_BYTES = 64 << 10;
+
+  /** A reply stays on the heap until its client has read it. */
+  private final Shares replies = new Shares(Runtime.getRuntime().maxMemory() / 8);
 
   private final BooleanSupplier besideLeader;
   private final QueryService queries;
@@ -111,7 +120,7 @@ public final class QueryRoutes {
     reply(
         context,
         offset.isEmpty() && limit.isEmpty() && !whole
-            ? queries.get(caller.user(), id(context), waitOf(context))
+            ? results.get(caller.user(), id(context), waitOf(context))
             : results.page(caller.user(), id(context), page, waitOf(context)));
   }
 
@@ -149,12 +158,25 @@ public final class QueryRoutes {
     return Requests.document(Requests.text(body, "document"));
   }
 
-  private static void reply(Context context, QueryState state) {
-    boolean done = state instanceof QueryState.Done;
-    if (done) {
-      audit(context, state.entry());
+  private void reply(Context context, QueryState state) {
+    if (!(state instanceof QueryState.Done done)) {
+      Json.reply(context, 202, QueryJson.of(state));
+      return;
     }
-    Json.reply(context, done ? 200 : 202, QueryJson.of(state));
+    audit(context, state.entry());
+    int bytes = done.outcome().getAnswer().size();
+    byte[] json = Json.bytes(QueryJson.of(state));
+    Room.Place place =
+        bytes <= UNCOUNTED_REPLY_BYTES ? () -> {} : replies.enter(state.entry().getUser(), bytes);
+    // Javalin closes it once it is written, or can't be.
+    var body =
+        new ByteArrayInputStream(json) {
+          @Override
+          public void close() {
+            place.close();
+          }
+        };
+    context.status(200).contentType("application/json").result(body);
   }
 
   static void audit(Context context, QueryEntry fetched) {

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.queries;
 
+import io.spinecut.cluster.results.Room;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
@@ -25,6 +26,9 @@ public final class ResultService {
   /** The errors of a page that only a stored result has. */
   private static final Set<String> OUT_OF_REACH = Set.of("PAGE_TOO_FAR", "RESULT_TOO_LARGE");
 
+  /** The largest entry of the ledger, with its copies on the way here. */
+  private static final long LOOKUP_BYTES = 2 << 20;
+
   /** A query's state, and its rows if that is done. */
   public record Rows(QueryState state, @Nullable StoredResult result) {}
 
@@ -36,6 +40,7 @@ public final class ResultService {
 
   private final QueryService queries;
   private final StoredResults results;
+  private final Room lookups = new Room(Runtime.getRuntime().maxMemory() / 16);
   private final Cache<ResultName, Paging> pagings =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(1_000).build();
 
@@ -48,19 +53,36 @@ public final class ResultService {
     return new Storing(results, whole);
   }
 
+  /** The query's state, with the page that the ledger holds. Only a few are fetched at once. */
+  public QueryState get(String user, String id, Duration wait) {
+    QueryState state;
+    try (var _ = lookups.enter(LOOKUP_BYTES)) {
+      state = queries.get(user, id, Duration.ZERO);
+    }
+    return state instanceof QueryState.Done || wait.isZero() ? state : queries.get(user, id, wait);
+  }
+
+  /** A request that waits for other rows must not keep the first page on the heap. */
+  private static QueryState.Done withoutRows(QueryState.Done done) {
+    return new QueryState.Done(
+        done.entry().toBuilder().clearAnswer().build(),
+        done.outcome().toBuilder().clearAnswer().build());
+  }
+
   /** Waits up to {@code wait} for the query, and as long again for its rows to be stored. */
   public Rows rows(String user, String id, boolean whole, Duration wait) {
-    QueryState state = queries.get(user, id, wait);
+    QueryState state = get(user, id, wait);
     if (!(state instanceof QueryState.Done done)) {
       return new Rows(state, null);
     }
     if (!Outcomes.isTable(done.outcome())) {
       throw SpinecutException.invalid("NOT_A_TABLE", "the answer is one value, which has no rows");
     }
-    return rows(done.entry(), done, whole, wait);
+    return rows(withoutRows(done), whole, wait);
   }
 
-  private Rows rows(QueryEntry entry, QueryState.Done done, boolean whole, Duration wait) {
+  private Rows rows(QueryState.Done done, boolean whole, Duration wait) {
+    QueryEntry entry = done.entry();
     ResultName name = ResultName.of(entry, whole);
     StoredResult found = results.confirm(name).orElse(null);
     if (found != null) {
@@ -94,13 +116,17 @@ public final class ResultService {
    * so a glance into a billion rows stays cheap and paging through them is not quadratic.
    */
   public QueryState page(String user, String id, Page page, Duration wait) {
-    QueryState state = queries.get(user, id, wait);
-    QueryEntry entry = state.entry();
+    QueryState state = get(user, id, wait);
     if (!(state instanceof QueryState.Done done)
         || !Outcomes.isTable(done.outcome())
-        || page.equals(Outcomes.firstPage(entry))) {
+        || page.equals(Outcomes.firstPage(state.entry()))) {
       return state;
     }
+    return laterPage(withoutRows(done), page, wait);
+  }
+
+  private QueryState laterPage(QueryState.Done done, Page page, Duration wait) {
+    QueryEntry entry = done.entry();
     if (done.outcome().getEngine() != Outcomes.ENGINE) {
       return storedPage(done, page, wait);
     }
@@ -117,6 +143,9 @@ public final class ResultService {
       try {
         return storedPage(done, page, wait);
       } catch (SpinecutException e) {
+        if (e.code().equals(Room.FULL)) {
+          throw e; // Computing the page would take more of the heap.
+        }
         paging.cannotStore = true;
       }
     }
@@ -132,7 +161,7 @@ public final class ResultService {
   }
 
   private QueryState storedPage(QueryState.Done done, Page page, Duration wait) {
-    Rows rows = rows(done.entry(), done, page.whole(), wait);
+    Rows rows = rows(done, page.whole(), wait);
     if (rows.result == null) {
       return rows.state;
     }
@@ -142,7 +171,7 @@ public final class ResultService {
         QueryOutcome.newBuilder()
             .setType(outcome.getType())
             .addAllHints(outcome.getHintsList())
-            .setAnswer(AnswerJson.encode(rows.result.page(page.offset(), page.limit())))
+            .setAnswer(rows.result.page(page.offset(), page.limit(), AnswerJson::encode))
             .build());
   }
 

@@ -8,12 +8,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** So many bytes, which short work waits for in turn. Work that needs more has them alone. */
-final class Room {
+public final class Room {
+  /** The code of a refusal. */
+  public static final String FULL = "TOO_MANY_TRANSFERS";
+
   private static final int UNIT_BYTES = 1 << 10;
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   /** Closing it again is harmless. */
-  interface Place extends AutoCloseable {
+  public interface Place extends AutoCloseable {
     @Override
     void close();
   }
@@ -21,13 +24,13 @@ final class Room {
   private final int units;
   private final Semaphore free;
 
-  Room(long bytes) {
+  public Room(long bytes) {
     units = Math.toIntExact(bytes / UNIT_BYTES);
     free = new Semaphore(units, true);
   }
 
   /** Throws a retryable error if its turn is long in coming. */
-  Place enter(long bytes) {
+  public Place enter(long bytes) {
     int wanted = Math.clamp(Math.ceilDiv(bytes, UNIT_BYTES), 1, units);
     try {
       if (!free.tryAcquire(wanted, PATIENCE.toNanos(), TimeUnit.NANOSECONDS)) {
@@ -43,7 +46,7 @@ final class Room {
   static SpinecutException full() {
     return new SpinecutException(
         SpinecutException.Kind.OVERLOADED,
-        "TOO_MANY_TRANSFERS",
+        FULL,
         "too many rows are being read at once; try again later");
   }
 }

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.results;
 
+import java.util.function.Function;
 import io.spinecut.formats.table.TableFormat;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.StoredCells;
@@ -39,10 +40,11 @@ public final class StoredResult {
     return table;
   }
 
-  public Answer.Table page(long offset, int limit) {
+  /** {@code encode} runs within the page's share of the heap. */
+  public <T> T page(long offset, int limit, Function<Answer.Table, T> encode) {
     try (var _ = results.readers().page(table.bytesToReadABlock())) {
-      return results.guard(
-          name, files, () -> StoredCells.page(table, results.shelfOf(files), offset, limit));
+      return encode.apply(results.guard(
+          name, files, () -> StoredCells.page(table, results.shelfOf(files), offset, limit)));
     }
   }
 

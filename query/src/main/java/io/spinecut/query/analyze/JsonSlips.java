@@ -182,6 +182,7 @@ final class JsonSlips {
           checkLiteral(operands.getFirst(), "");
         }
       }
+      case Expr.Variable _ -> {} // It is bound, so it is meant. Only a step is taken for a key.
       default -> checkLiteral(condition, "");
     }
   }

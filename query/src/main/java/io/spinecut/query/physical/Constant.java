@@ -1,5 +1,7 @@
 package io.spinecut.query.physical;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -78,10 +80,38 @@ public final class Constant<T> {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return this == other
-        || (other instanceof Constant<?> that
-            && hash == that.hash
-            && identity.equals(that.identity));
+    return this == other || (other instanceof Constant<?> that && isLike(that, new HashSet<>()));
+  }
+
+  /** {@code $x + $x} has one part twice, so each pair of parts is compared only once. */
+  private boolean isLike(Constant<?> that, Set<Pair> seen) {
+    if (hash != that.hash || identity.size() != that.identity.size()) {
+      return false;
+    }
+    for (int at = 0; at < identity.size(); at++) {
+      boolean alike =
+          identity.get(at) instanceof Constant<?> mine
+                  && that.identity.get(at) instanceof Constant<?> theirs
+              ? mine == theirs || !seen.add(new Pair(mine, theirs)) || mine.isLike(theirs, seen)
+              : identity.get(at).equals(that.identity.get(at));
+      if (!alike) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Two very objects. */
+  private record Pair(Object one, Object other) {
+    @Override
+    public boolean equals(@Nullable Object that) {
+      return that instanceof Pair pair && one == pair.one && other == pair.other;
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * System.identityHashCode(one) + System.identityHashCode(other);
+    }
   }
 
   @Override

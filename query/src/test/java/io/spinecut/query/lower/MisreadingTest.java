@@ -109,6 +109,7 @@ class MisreadingTest {
           JSON ~ count(//(km)/h), count(//@nothing), count(//no.such) ~ 0; 0; 0
           JSON ~ sum(//both/id) ~ 2
           JSON ~ for $r in //rows return (let $r := $r/_ return sum($r/a)) ~ 5
+          JSON ~ for $r in //rows/_ let $ref := number($r/a) where $ref order by $ref return $ref ~ 5
           JSON ~ count(//_[a < 2024 - 01 - 01]) ~ 1
           """)
   void aSoundQueryIsAnswered(Format format, String query, String answer) {
