@@ -38,6 +38,9 @@ import javax.net.ssl.TrustManagerFactory;
 
 /** The HTTP API. Each call is one request to one coordinator: nothing here retries. */
 public final class Api implements AutoCloseable {
+  /** It leaves an upload as it was, so {@link Client} judges it, and the history leaves it out. */
+  static final String CHECKSUM_REQUIRED = "CHECKSUM_REQUIRED";
+
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration PATIENCE = Duration.ofSeconds(8);
   private static final Duration INGEST_PATIENCE = Duration.ofSeconds(40);
@@ -158,7 +161,10 @@ public final class Api implements AutoCloseable {
       request.header("If-Match", Long.toString(of.ifMatch()));
     }
     Reply reply = send(url, request.header("Idempotency-Key", of.key()), patience);
-    history.add(new Event.Ingest(of.document(), of.key(), of.recipe(), of.ifMatch(), reply));
+    boolean isBareCommit = request.build().uri().toString().endsWith("/commit");
+    if (!(isBareCommit && reply.code().equals(CHECKSUM_REQUIRED))) {
+      history.add(new Event.Ingest(of.document(), of.key(), of.recipe(), of.ifMatch(), reply));
+    }
     return reply;
   }
 

@@ -97,7 +97,7 @@ public final class Twins {
             Promise.ONLY_RETRYABLE_ERRORS,
             reply.succeeded()
                 || reply.code().equals("SOURCE_CHANGED")
-                || (reply.code().equals("CHECKSUM_REQUIRED") && path.endsWith("/commit")),
+                || client.rightlyWantsChecksum(path, reply),
             "%s %s, for one of two files: %d %s"
                 .formatted(method, path, reply.status(), reply.code()));
     return reply;
