@@ -27,7 +27,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Floods of pages, and of downloads that nobody reads, on nodes that end if their 256 MB run out. */
+/**
+ * Floods of pages, and of downloads that nobody reads, on nodes that end if their 256 MB run out.
+ */
 class ManyDownloadsTest {
   private static final int ROWS = 12_000;
   private static final int PAGES = 400;
@@ -48,9 +50,7 @@ class ManyDownloadsTest {
       LocalCluster cluster = temporary.cluster();
       new Shell(Map.of("SPINECUT_DIR", cluster.group().dir().toString()), "")
           .output("ingest", "noise", noise().toString());
-      var query =
-          BodyPublishers.ofString(
-              "{\"document\":\"noise\",\"query\":\"//p/string(.)\"}");
+      var query = BodyPublishers.ofString("{\"document\":\"noise\",\"query\":\"//p/string(.)\"}");
       http.send(request(cluster, "/v1/queries/all").PUT(query).build(), BodyHandlers.discarding());
       HttpRequest download = request(cluster, "/v1/queries/all/rows?format=jsonl").build();
       assertThat(http.send(download, BodyHandlers.ofLines()).body().count()).isEqualTo(ROWS);
@@ -61,7 +61,10 @@ class ManyDownloadsTest {
             Stream.generate(() -> http.sendAsync(get, BodyHandlers.discarding()))
                 .limit(PAGES)
                 .toList();
-        assertThat(replies).extracting(it -> it.join().statusCode()).contains(200).isSubsetOf(200, 429);
+        assertThat(replies)
+            .extracting(it -> it.join().statusCode())
+            .contains(200)
+            .isSubsetOf(200, 429);
         // More than the share holds, so each must have given its part back.
         for (int again = 0; again < 50; again++) {
           assertThat(http.send(get, BodyHandlers.discarding()).statusCode()).isEqualTo(200);

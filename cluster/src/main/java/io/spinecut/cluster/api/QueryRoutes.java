@@ -2,9 +2,6 @@ package io.spinecut.cluster.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.spinecut.cluster.results.Room;
-import io.spinecut.cluster.results.Shares;
-import java.io.ByteArrayInputStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -18,12 +15,15 @@ import io.spinecut.cluster.queries.PastErrors;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.queries.QueryState;
 import io.spinecut.cluster.queries.ResultService;
+import io.spinecut.cluster.results.Room;
+import io.spinecut.cluster.results.Shares;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Page;
 import io.spinecut.tree.error.SpinecutException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,11 +1,11 @@
 package io.spinecut.cluster.queries;
 
-import io.spinecut.cluster.results.Room;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.results.ResultName;
+import io.spinecut.cluster.results.Room;
 import io.spinecut.cluster.results.StoredResult;
 import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.query.model.Page;

@@ -1,6 +1,5 @@
 package io.spinecut.cluster.results;
 
-import java.util.function.Function;
 import io.spinecut.formats.table.TableFormat;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.StoredCells;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.function.Function;
 
 /** All the rows of a query, recorded in the catalog. Reading them throws only retryable errors. */
 public final class StoredResult {
@@ -43,8 +43,9 @@ public final class StoredResult {
   /** {@code encode} runs within the page's share of the heap. */
   public <T> T page(long offset, int limit, Function<Answer.Table, T> encode) {
     try (var _ = results.readers().page(table.bytesToReadABlock())) {
-      return encode.apply(results.guard(
-          name, files, () -> StoredCells.page(table, results.shelfOf(files), offset, limit)));
+      return encode.apply(
+          results.guard(
+              name, files, () -> StoredCells.page(table, results.shelfOf(files), offset, limit)));
     }
   }
 

@@ -2,11 +2,11 @@ package io.spinecut.query.lower;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spinecut.query.Query;
-import io.spinecut.formats.LocalIngest;
+import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
-import io.spinecut.formats.Format;
+import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.Query;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,7 +28,8 @@ class DoublingTest {
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void isPlannedAtOnce(String first, String step, String last, String answer) {
     String query = "let $a := " + first + (" let $a := " + step).repeat(40) + " return " + last;
-    LocalDocument document = LocalIngest.inMemory("<r><a n='1'/><a n='7'/></r>", IngestOptions.of(Format.XML));
+    LocalDocument document =
+        LocalIngest.inMemory("<r><a n='1'/><a n='7'/></r>", IngestOptions.of(Format.XML));
 
     assertThat(Answers.of(query, document)).isEqualTo(answer);
     assertThat(Query.parse(query).explain()).hasSizeLessThan(100_000);
