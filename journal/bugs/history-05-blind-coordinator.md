@@ -14,8 +14,10 @@ leases for healing and conversion. Any coordinator may still report a worker ali
 The report suggested "only while it reaches most workers". That stops all repair once most are lost, and does nothing for a coordinator that misses two of six.
 A comparison needs no threshold and no special case for a sole candidate, and no new command or message.
 
-**Still open:** two coordinators that each miss a different worker have equal rank, and still undo each other's marks for those two.
+Two coordinators that each miss a different worker have equal rank, and went on undoing each other's marks. So one that revives a worker also vouches for it by a lease, and no other marks it dead meanwhile (`Disputes`).
+The lease is renewed only while another coordinator says, by a second lease, that it misses the worker. It is shorter than a worker takes to count as dead. Such a worker is still marked dead once, when the link first fails.
+Simply not marking a worker twice would need no lease, but a worker that registers and is never reached would then stay alive for good.
 
 **Cost.** One more catalog write by each coordinator every 3 s, and a few more while it misses a worker.
 
-**Test.** `StandingTest`.
+**Test.** `StandingTest`, `DisputesTest`.

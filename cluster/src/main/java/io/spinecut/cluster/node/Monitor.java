@@ -56,6 +56,7 @@ final class Monitor {
   private final Channels transfers;
   private final Dispatcher dispatcher;
   private final Standing standing;
+  private final Disputes disputes;
   private final Map<String, Watch> watches = new ConcurrentHashMap<>();
   private volatile boolean outdone;
 
@@ -75,6 +76,7 @@ final class Monitor {
     this.channels = channels;
     this.transfers = transfers;
     this.dispatcher = dispatcher;
+    disputes = new Disputes(catalog, node);
   }
 
   /** The member's last heartbeat, if it answered its last ping. */
@@ -130,6 +132,7 @@ final class Monitor {
     } finally {
       outdone = found;
     }
+    disputes.renew(id -> view.member(id).flatMap(this::heartbeat).isPresent());
   }
 
   /**
@@ -146,7 +149,11 @@ final class Monitor {
     view.refresh();
     for (Member worker : workers()) {
       Member.State state = healthOf(worker);
-      if (state != MemberStates.health(worker)) {
+      if (state != MemberStates.health(worker)
+          && (state != Member.State.DEAD || disputes.mayCallDead(worker.getId()))) {
+        if (MemberStates.isDead(worker)) {
+          disputes.vouchFor(worker.getId());
+        }
         catalog.setMemberState(worker.getId(), worker.getDiskId(), state);
         LOG.atInfo()
             .addKeyValue("worker", worker.getId())
@@ -172,7 +179,8 @@ final class Monitor {
     if (last != null) {
       return last.getFreeBytes() > 0 ? Member.State.ACTIVE : Member.State.FULL;
     }
-    return watch.failingNanos > DEAD_AFTER.toNanos() && !outdone ? Member.State.DEAD : recorded;
+    boolean ownFault = outdone || disputes.isConceded(worker.getId());
+    return watch.failingNanos > DEAD_AFTER.toNanos() && !ownFault ? Member.State.DEAD : recorded;
   }
 
   /** One member at one address with one disk. */
