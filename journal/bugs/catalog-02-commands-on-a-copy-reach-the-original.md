@@ -2,14 +2,13 @@
 
 **Found by** a model trying to break the fix for operator/10.
 
-**How it showed.** The copy had been started while the original was down, and ended by a reboot. With the original up again, `rm --dir copy` exited 0.
+**How it showed.** The copy had been started while the original was down, and ended by a reboot. With the original up again, `rm --dir copy` exited 0. Likewise, commands for a crashed original reached a running copy.
 
 **Cause.** A copy was known by the paths in its `cluster.json`, which its own `up` rewrites. The two folders still had the same ports and token.
 
-**Fix.** `up` on a copy makes it an admin token of its own, which the original doesn't know. New ports would have meant replacing all five voters.
+**Fix.** `up` on a copy moves its API to new ports. The first fix gave the copy a token of its own, in the belief that new ports meant replacing all five voters. That is true only of the nodes' own ports,
+and the token protected one direction only. Revoking the original's token in the copy would have left a moment for a client that was retrying, and every other token.
 
-**Left.** The copy still takes the original's token, since programs may hold that. So if the original has crashed and the copy is started, commands for the original reach the copy.
+**Cost.** A copy has other URLs than its original, unless `--port` names one. A folder that was moved keeps its own. `catalog` commands use the nodes' own ports, and still reach whichever of the two runs.
 
-**Cost.** One more token in the copy's list.
-
-**Test.** `EndToEndTest.aCopyThatHasRunNeverStandsForTheOriginal`.
+**Test.** `EndToEndTest.aCopyAndItsOriginalNeverStandForEachOther`. It replaces a test of one direction, which expected the refusal of the token.

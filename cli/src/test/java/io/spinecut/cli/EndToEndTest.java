@@ -104,20 +104,33 @@ class EndToEndTest {
   }
 
   @Test
-  void aCopyThatHasRunNeverStandsForTheOriginal() throws IOException, InterruptedException {
+  void aCopyAndItsOriginalNeverStandForEachOther() throws IOException, InterruptedException {
+    var impatient =
+        new Shell(Map.of("SPINECUT_DIR", dir().toString(), "SPINECUT_RETRY_SECONDS", "1"), "");
     shell().withInput("<r/>").output("ingest", "precious", "-");
-    shell().output("down");
+    new NodeGroup(dir()).kill();
     String copy = folder.resolve("a copy that runs").toString();
     assertThat(new ProcessBuilder("cp", "-a", dir().toString(), copy).start().waitFor()).isZero();
     try {
       shell().output("up", "--dir", copy, QUICK_START);
+      impatient.error(TRY_AGAIN, "rm", "precious");
+      assertThat(shell().output("ls", "--dir", copy)).contains("precious");
     } finally {
       new NodeGroup(Path.of(copy)).kill();
+      shell().output("up", QUICK_START);
     }
-    shell().output("up", QUICK_START);
 
-    assertThat(shell().error(WRONG_INPUT, "rm", "precious", "--dir", copy)).contains("token");
+    impatient.error(TRY_AGAIN, "rm", "precious", "--dir", copy);
     assertThat(shell().output("ls")).contains("precious");
+  }
+
+  @Test
+  void manyWorkersAreNotPutInsideTheFolderOfOne() {
+    String settings = dir().resolve("config/w1.properties").toString();
+
+    assertThat(shell().error(WRONG_INPUT, "workers", "--config", settings, "--count", "2"))
+        .contains("a single worker");
+    assertThat(dir().resolve("data/w1/config")).doesNotExist();
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.spinecut.cli.output.Terminal;
 import io.spinecut.cluster.node.NodeConfig;
 import io.spinecut.cluster.node.NodeConfig.Role;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,6 +45,10 @@ final class WorkersCommand extends BaseCommand {
     NodeConfig template = NodeConfig.load(file);
     if (template.role() != Role.WORKER || count < 1) {
       throw new UsageException("the file needs 'role = worker', and --count is at least 1");
+    }
+    if (!NodeGroup.exists(template.dir()) && Files.exists(template.dir().resolve("data"))) {
+      throw new UsageException(
+          template.dir() + " is the folder of a single worker; give these workers another 'dir'");
     }
     NodeGroup group = new NodeGroup(template.dir());
     try (var _ = group.lock()) {

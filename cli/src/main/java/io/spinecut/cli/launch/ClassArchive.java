@@ -1,5 +1,6 @@
 package io.spinecut.cli.launch;
 
+import io.spinecut.cluster.io.DurableFiles;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -57,6 +58,7 @@ final class ClassArchive {
       java(log, "-XX:DumpLoadedClassList=" + list, NodeTraining.class.getName(), work.toString());
       java(
           log, "-Xshare:dump", "-XX:SharedClassListFile=" + list, "-XX:SharedArchiveFile=" + draft);
+      DurableFiles.sync(draft);
       Files.move(draft, archive, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       TemporaryCluster.deleteTree(work);

@@ -39,9 +39,6 @@ public final class LocalCluster {
   private static final String HOST = "127.0.0.1";
   private static final String BOOTSTRAPPED = "config/bootstrapped";
 
-  /** A copied folder has the original's ports, so only a token of its own tells them apart. */
-  private static final String SHARES_TOKEN = "run/shares-token";
-
   private static final Duration STALLED_AFTER = Duration.ofMinutes(3);
 
   private static final long MANY_NODES = 1_000_000;
@@ -79,18 +76,16 @@ public final class LocalCluster {
       define();
       group.avoidMixingBuilds();
       requireOwnPorts();
-      Path copied = group.dir().resolve(SHARES_TOKEN);
       if (Files.exists(ClusterFile.in(group.dir())) && ClusterFile.isCopied(group.dir())) {
-        Files.writeString(copied, "");
+        moveApi();
       }
       Files.deleteIfExists(ClusterFile.stoppedMark(group.dir()));
       List<NodeProcess> started = start(group.nodes());
       if (!isNew) {
         LostVoters.reseat(group, started);
       }
-      if (!isNew && (isTokenRefused() || Files.exists(copied))) {
+      if (!isNew && isTokenRefused()) {
         renewToken();
-        Files.deleteIfExists(copied);
       }
       awaitReady();
       if (plan.warmup() && !isNew) {
@@ -112,6 +107,27 @@ public final class LocalCluster {
                   .formatted(port, node.id()));
         }
       }
+    }
+  }
+
+  /**
+   * Gives a copied folder URLs of its own. With the original's, whichever of the two ran would
+   * carry out the other's commands.
+   */
+  private void moveApi() throws IOException {
+    Ports ports = new Ports();
+    for (NodeProcess node : group.nodes()) {
+      ports.avoid(node.config().port());
+      ports.avoid(node.config().apiPort());
+    }
+    List<NodeProcess> coordinators = coordinators();
+    for (NodeProcess node : coordinators) {
+      Integer wanted = node == coordinators.getFirst() ? plan.port() : null;
+      Map<String, String> settings = new HashMap<>(node.config().values());
+      settings.put(
+          "api.port",
+          "" + (wanted != null && wanted != 0 && ports.claim(wanted) ? wanted : ports.next()));
+      group.define(node.id(), settings);
     }
   }
 

@@ -27,6 +27,10 @@ final class Ports {
     throw new IOException("found no free port from " + LOWEST + " to " + END);
   }
 
+  void avoid(int port) {
+    taken.add(port);
+  }
+
   /** Whether the port is free and wasn't picked before. */
   boolean claim(int port) {
     return isFree(port) && taken.add(port);
