@@ -17,6 +17,12 @@ Rejected on the way:
 
 A stale revision in a ticket only causes a refusal, so taking one needs no log entry.
 
+**Without a ticket,** as from `curl` or the earlier release's client, [seen/01](seen-01-late-rm-deletes-a-new-document.md) covered only pauses of over 2 s. That client gives up after 0.6 s, and a network can hold a request back too.
+But a client that gives up closes its connection. So the coordinator takes the catalog's position, *then* looks at the connection, and refuses if it is closed. We had rejected that for the time between the look and the command,
+which the position covers. A client that shuts down its sending side while it waits for the reply now needs a ticket. The test is `ClusterAccessTest.aChangeWithoutATicket…`.
+
+**Still open:** a proxy that holds such a request back and keeps its own connection open. The coordinator gets the same bytes at the same time as from a client that means it now. `aRemovalThatAProxyHeldBack…` is expected to fail.
+
 **Cost.** One more round trip for each such command. Under steady ingest, `rm` and `keep` begin again if a commit falls in the milliseconds between ticket and command. The remembered result works in any format. The condition needs format 3.
 
 **Test.** `MandatesTest.aLateCopyOfARetention…` and `aLateUndo…`, `TicketedCallTest`, `ClusterAccessTest.aChangeUnderATicket…`. The checker had counted a request without a reply as free to act at any later time, so it saw nothing. `check races` now sends late copies, and compares the versions with a model.

@@ -17,6 +17,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.Fields;
 import org.eclipse.jetty.util.UrlEncoded;
 
@@ -35,6 +38,7 @@ final class Requests {
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
+  private static final int PEEKED_BYTES = 4 << 10;
 
   private Requests() {}
 
@@ -209,5 +213,26 @@ final class Requests {
 
   private static SpinecutException bad(String message) {
     return SpinecutException.invalid("BAD_REQUEST", message);
+  }
+
+  /**
+   * Jetty doesn't read a connection between a request's body and its reply, so this does. What it
+   * finds may be the start of a next request, which the client then has to send again.
+   */
+  static boolean hasHungUp(Context context) {
+    EndPoint connection =
+        ServletContextRequest.getServletContextRequest(context.req())
+            .getConnectionMetaData()
+            .getConnection()
+            .getEndPoint();
+    try {
+      int read = connection.fill(BufferUtil.allocate(PEEKED_BYTES));
+      if (read > 0) {
+        context.header("Connection", "close");
+      }
+      return read < 0;
+    } catch (IOException reset) {
+      return true;
+    }
   }
 }

@@ -13,14 +13,9 @@ import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
 import io.spinecut.query.Subtrees;
 import java.io.IOException;
-import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
-import org.eclipse.jetty.io.EndPoint;
-import org.eclipse.jetty.util.BufferUtil;
 
 /** Streams the subtrees that a query selects. */
 public final class SubtreeRoute {
-  private static final int PEEKED_BYTES = 4 << 10;
-
   private final Exports exports;
   private final QueryService queries;
   private final StoredResults results;
@@ -52,30 +47,9 @@ public final class SubtreeRoute {
               positions.shelf(),
               (query, page) ->
                   queries.answerUnrecorded(
-                      caller.user(), version, query, page, () -> hasHungUp(context)));
+                      caller.user(), version, query, page, () -> Requests.hasHungUp(context)));
       exports.export(
           version, roots, ExportRoute.download(context, version, xml ? Format.XML : Format.JSONL));
-    }
-  }
-
-  /**
-   * Jetty doesn't read a connection between a request's body and its reply, so this does. What it
-   * finds may be the start of a next request, which the client then has to send again.
-   */
-  private static boolean hasHungUp(Context context) {
-    EndPoint connection =
-        ServletContextRequest.getServletContextRequest(context.req())
-            .getConnectionMetaData()
-            .getConnection()
-            .getEndPoint();
-    try {
-      int read = connection.fill(BufferUtil.allocate(PEEKED_BYTES));
-      if (read > 0) {
-        context.header("Connection", "close");
-      }
-      return read < 0;
-    } catch (IOException reset) {
-      return true;
     }
   }
 }

@@ -22,7 +22,7 @@ import java.util.regex.Pattern;
  * <p>A ticket names a request and a position in the catalog's history. A client takes one, and may
  * then send its request to any number of coordinators. The catalog carries it out once, and not at
  * all if its subject has changed since that position. For a request without a ticket, {@link
- * Arrivals} supplies the position.
+ * Arrivals} supplies the position, and its client must still be connected.
  */
 public final class Tickets {
   static final String PARAMETER = "ticket";
@@ -63,6 +63,11 @@ public final class Tickets {
     while (true) {
       view.refresh();
       Position now = view.position();
+      // Only after that position, so that whatever the client does once it has left overtakes it.
+      if (Requests.hasHungUp(context)) {
+        throw SpinecutException.unavailable(
+            Refusals.OVERTAKEN, "The client has closed its connection, so nothing was changed.");
+      }
       position = arrivals.isRecent(before) ? now : position;
       try {
         return change.apply(under(mandate, position));

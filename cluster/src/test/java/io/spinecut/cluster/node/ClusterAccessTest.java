@@ -28,6 +28,7 @@ import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -46,6 +47,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who may do what, and what operators see, on real nodes. */
 class ClusterAccessTest {
@@ -384,6 +386,38 @@ class ClusterAccessTest {
     assertThat(admin.delete("/v1/documents/ticketed?ticket=7").refusal(400))
         .isEqualTo("BAD_REQUEST");
     assertThat(admin.get("/v1/documents/ticketed").expect(200).path("versions")).hasToString("[3]");
+  }
+
+  @Test
+  void aChangeWithoutATicketIsNotMadeOnceItsClientHasLeft() throws IOException {
+    // The end of the connection follows the request at once, but a busy machine may delay it.
+    String reply = "";
+    for (int tries = 0; tries < 20 && !reply.contains("REQUEST_OVERTAKEN"); tries++) {
+      admin.ingest("left", "<r/>");
+      try (Socket socket = admin.begin("DELETE", "/v1/documents/left", "")) {
+        socket.shutdownOutput();
+        reply = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      }
+    }
+
+    assertThat(reply).contains("REQUEST_OVERTAKEN");
+    admin.get("/v1/documents/left").expect(200);
+  }
+
+  @Test
+  @ExpectedToFail("clients/01: a removal without a ticket acts late if a proxy holds it back")
+  void aRemovalThatAProxyHeldBackSparesALaterVersion() throws IOException {
+    admin.ingest("held", "<r/>");
+    try (Socket proxy = new Socket(admin.url().getHost(), admin.url().getPort())) {
+      String givenUp =
+          "DELETE /v1/documents/held HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n\r\n"
+              .formatted(admin.url().getAuthority(), admin.token());
+      admin.ingest("held", "<r/>");
+      proxy.getOutputStream().write(givenUp.getBytes(StandardCharsets.US_ASCII));
+      assertThat(proxy.getInputStream().read()).isNotNegative();
+    }
+
+    admin.get("/v1/documents/held").expect(200);
   }
 
   private String ticket() {
