@@ -1,13 +1,22 @@
-# known/4: a long fault can end a query with the final `QUERY_EXPIRED` (open)
+# known/4: a long fault ended a query with the final `QUERY_EXPIRED`
 
 **Found by** the fault checker.
 
-**How it shows.** An ID is pinned, its client is cut off for over ten minutes, and `rm` or retention takes the version meanwhile. The retry gets 410.
+**How it showed.** An ID is pinned, its client is cut off for over ten minutes, and `rm` or retention takes the version meanwhile. The retry got 410.
 
-**Cause.** An ID has one version, and an unanswered one holds it for ten minutes after its last attempt.
+**Cause.** An ID has one version, and an unanswered one held it for ten minutes after its last attempt.
 
-**Why it is open.** Two fixes were weighed, and neither was built.
-- Holding the version until the ID is answered or cancelled lets any abandoned query keep a removed document on disk, against *Removed files are freed*. A longer hold only moves the limit.
-- Pinning an unanswered ID again, to the latest version, would help after retention but not after `rm`. Its 202 replies have named the first version, so it breaks *Once*. A recorded answer would also have to name its version, or a paused attempt could record the old one's.
+**Fix.** The two ways to lose a version differ. After `rm`, a query that came a moment later would get a final error too, and the user wants the files gone. After retention the document is still there,
+and no order of the requests explains an error. So when a hold runs out, the ledger renews it unless a user has removed the version or the document. It also moves the hold to converted files, so that a conversion still ends.
+A document now remembers the last number from before it was emptied. Without that, `rm` and a new ingest made a trimmed version look merely trimmed again.
 
-**Test.** `QueryServiceTest.aFaultOfAnyLength…`, expected to fail.
+Pinning the ID again, to the latest version, would cost no disk. But its 202 replies have named the first version, so it breaks *Once*.
+
+**Cost.** An ID that is neither answered nor cancelled keeps one version from retention for a week, which is how long its text is kept. `rm` of the document frees it within ten minutes. It holds from catalog format 3.
+
+**Left.** After `rm`, or after a week without an attempt, the ID still ends with `QUERY_EXPIRED`.
+
+**The same mistake elsewhere.** An export, a later page and a run that stores a result renew their hold by the version's name, which fails once it is removed. So retention ended a running page at its next renewal,
+and a long export a minute later. A hold that names its files is now renewed for as long as those exist.
+
+**Test.** `QueryServiceTest.aFaultOfAnyLength…`, and four in `LedgerTest`. The checker had stopped abandoning IDs when the hold grew to ten minutes. `check abandoned` waits that out, and checks both that the one query is answered and that the other's files go.

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -176,13 +177,25 @@ final class CatalogCommands extends Documented {
     @Parameters(paramLabel = "BACKUP", description = "The file to write.")
     Path backup;
 
+    @Option(
+        names = "--from",
+        paramLabel = "VOTER",
+        description =
+            "Save what this voter has. It is for one that returns with entries that the others"
+                + " lost when they went back in time.")
+    @Nullable String voter;
+
     Backup(Terminal terminal) {
       super(terminal);
     }
 
     @Override
     void run(CatalogAdmin admin) throws IOException {
-      admin.backup(backup);
+      if (voter == null) {
+        admin.backup(backup);
+      } else {
+        admin.backup(backup, voter);
+      }
     }
   }
 

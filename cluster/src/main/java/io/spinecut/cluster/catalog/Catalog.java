@@ -163,7 +163,7 @@ public interface Catalog extends AutoCloseable {
    */
   Version resolve(String document, long version, Duration hold);
 
-  /** Renews the hold on the files that {@link #resolve} found, unless the version is removed. */
+  /** Renews the hold on the files that {@link #resolve} found, unless they are gone. */
   void hold(Version version, Duration hold);
 
   /** Removes every version and aborts the document's open uploads. Returns what was removed. */

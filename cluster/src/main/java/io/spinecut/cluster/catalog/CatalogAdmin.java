@@ -2,6 +2,7 @@ package io.spinecut.cluster.catalog;
 
 import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
+import io.spinecut.cluster.catalog.proto.BackupPage;
 import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
 import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc.CatalogVoterBlockingStub;
 import io.spinecut.cluster.catalog.proto.Command;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -112,6 +114,9 @@ public final class CatalogAdmin {
    * a restored one. Refuses with {@code NOT_ROLLED_BACK} if it has not stopped.
    */
   public void acceptLoss() {
+    if (objection(status()).isPresent()) {
+      var _ = askEveryVoter(CatalogVoterBlockingStub::waiveObjection);
+    }
     Command accept =
         Command.newBuilder().setRequestId(UUID.randomUUID().toString()).setAcceptLoss(NONE).build();
     Refusals.orThrow(calls.call(PATIENCE, (voter, replies) -> voter.submit(accept, replies)));
@@ -124,7 +129,15 @@ public final class CatalogAdmin {
             Comparator.comparing(CatalogAdmin::counts)
                 .thenComparingLong(VoterStatus::getAppliedIndex))
         .map(VoterStatus::getRollback)
-        .filter(why -> !why.isEmpty());
+        .filter(why -> !why.isEmpty())
+        .or(() -> objection(voters));
+  }
+
+  private static Optional<String> objection(List<VoterStatus> voters) {
+    return voters.stream()
+        .map(VoterStatus::getObjection)
+        .filter(why -> !why.isEmpty() && leader(voters).isEmpty())
+        .findFirst();
   }
 
   /** A deposed leader may not know it yet, so the latest term decides. */
@@ -156,9 +169,25 @@ public final class CatalogAdmin {
   public void backup(Path file) throws IOException {
     Command tick = Command.newBuilder().setTick(NONE).build();
     Refusals.orThrow(calls.call(PATIENCE, (voter, replies) -> voter.submit(tick, replies)));
+    save(file, CatalogVoterGrpc.newBlockingStub(channels.apply(calls.leader())).backup(NONE));
+  }
+
+  /** Saves what one voter has, which may be what the others lost when they went back in time. */
+  public void backup(Path file, String voter) throws IOException {
+    String address =
+        status().stream()
+            .filter(each -> each.getName().equals(voter))
+            .filter(each -> each.getState() != VoterStatus.State.JOINING)
+            .findFirst()
+            .orElseThrow(() -> Refusals.noSuchVoter(voter))
+            .getPeer()
+            .getAddress();
+    save(file, CatalogVoterGrpc.newBlockingStub(channels.apply(address)).backupOwn(NONE));
+  }
+
+  private static void save(Path file, Iterator<BackupPage> pages) throws IOException {
     try {
-      BackupFile.write(
-          file, CatalogVoterGrpc.newBlockingStub(channels.apply(calls.leader())).backup(NONE));
+      BackupFile.write(file, pages);
     } catch (StatusRuntimeException e) {
       throw RpcErrors.fromStatus(e);
     }

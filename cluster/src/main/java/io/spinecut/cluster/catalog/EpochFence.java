@@ -68,10 +68,11 @@ public final class EpochFence implements ClientInterceptor, ServerInterceptor {
 
   /**
    * Workers name no epoch, as they call each other only at a coordinator's request. Nor does a
-   * coordinator of an older release, which may therefore delete nothing.
+   * coordinator of an older release, which may therefore delete nothing. Nor may one whose catalog
+   * has the first format, if this node's own has a later one.
    */
   private boolean admits(MethodDescriptor<?, ?> method, @Nullable String epoch) {
-    if (epoch == null) {
+    if (epoch == null || (epoch.equals(UNKNOWN) && witness.seen().getLineage() != 0)) {
       return !method.getFullMethodName().equals(StorageGrpc.getDropMethod().getFullMethodName());
     }
     return epoch.equals(UNKNOWN)

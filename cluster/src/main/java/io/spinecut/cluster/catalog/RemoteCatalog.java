@@ -38,7 +38,7 @@ public final class RemoteCatalog {
     CatalogClient.Transport leader = toLeader(channels::get, addresses, PATIENCE, own);
     return new CatalogClient(
         command -> {
-          Testimony testimony = witness.testimony();
+          Testimony testimony = isOfQuery(command) ? witness.briefTestimony() : witness.testimony();
           Result result = leader.send(command.toBuilder().setTestimony(testimony).build());
           witness.advance(testimony.getMark(), result.getMark());
           return result;
@@ -78,8 +78,10 @@ public final class RemoteCatalog {
 
   /** The commands that every query waits for take the trunk. Others may have long replies. */
   private static CatalogVoterStub routed(CatalogVoterStub voter, Command command) {
-    return command.hasPin() || command.hasRecord() || command.hasGetQuery()
-        ? Trunk.ifShort(voter, command.getSerializedSize())
-        : voter;
+    return isOfQuery(command) ? Trunk.ifShort(voter, command.getSerializedSize()) : voter;
+  }
+
+  private static boolean isOfQuery(Command command) {
+    return command.hasPin() || command.hasRecord() || command.hasGetQuery();
   }
 }

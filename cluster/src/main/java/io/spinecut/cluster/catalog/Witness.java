@@ -1,15 +1,14 @@
 package io.spinecut.cluster.catalog;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.catalog.proto.CatalogWitnessGrpc;
+import io.spinecut.cluster.catalog.proto.IdSpan;
 import io.spinecut.cluster.catalog.proto.Mark;
 import io.spinecut.cluster.catalog.proto.Notice;
 import io.spinecut.cluster.catalog.proto.Testimony;
+import io.spinecut.cluster.catalog.state.IdSpans;
 import io.spinecut.cluster.io.DurableFiles;
 import io.spinecut.cluster.rpc.Replies;
-import io.spinecut.tree.bits.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -17,7 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -27,32 +26,33 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's memory of the newest entry that it has seen the catalog apply. The node shows it with
- * each command and whenever a leader asks, and a catalog that lacks the entry stops.
+ * each command and whenever a leader asks, and a catalog that lacks the entry stops. It also keeps
+ * the times in the IDs that the catalog has taken, which a restored one then refuses.
  *
- * <p>The file is the line {@code spinecut witness 1}, a {@link Mark}'s three numbers, and their
- * CRC-32C. It fits one sector and is overwritten in place, so a full disk can't stop it.
+ * <p>The {@link WitnessFile} fits one sector and is overwritten in place, so a full disk can't stop
+ * it.
  */
 public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
   /** How often a node should {@link #save}. */
   public static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
 
   private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
-  private static final byte[] HEADER = "spinecut witness 1\n".getBytes(US_ASCII);
-  private static final int FILE_BYTES = HEADER.length + 3 * Long.BYTES + Integer.BYTES;
 
   private final String node;
   private final Path file;
   private final AtomicReference<Mark> seen;
+  private final AtomicReference<List<IdSpan>> used;
   private final ReentrantLock saving = new ReentrantLock();
   private final Semaphore rumours = new Semaphore(0);
-  private Mark saved;
+  private Testimony saved;
   private boolean failing;
 
   public Witness(String node, Path file) {
     this.node = node;
     this.file = file;
     saved = load(file);
-    seen = new AtomicReference<>(saved);
+    seen = new AtomicReference<>(saved.getMark());
+    used = new AtomicReference<>(saved.getUsedList());
   }
 
   Mark seen() {
@@ -73,7 +73,12 @@ public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
     rumours.acquire();
   }
 
-  Testimony testimony() {
+  public Testimony testimony() {
+    return briefTestimony().toBuilder().addAllUsed(used.get()).build();
+  }
+
+  /** Without the IDs' times, which a node's other commands have shown. */
+  Testimony briefTestimony() {
     return Testimony.newBuilder().setWitness(node).setMark(seen.get()).build();
   }
 
@@ -103,6 +108,8 @@ public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
           // Anybody who has restored a backup may tell of a new epoch.
           if (isIn(notice.getNext().getEpoch())) {
             advance(notice.getChecked(), notice.getNext());
+            long now = System.currentTimeMillis();
+            used.updateAndGet(mine -> IdSpans.union(mine, notice.getUsedList(), now));
           }
           save();
           return testimony();
@@ -114,7 +121,7 @@ public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
     try {
       if (saving.tryLock(SAVE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
         try {
-          write(seen.get());
+          write(testimony().toBuilder().clearWitness().build());
         } finally {
           saving.unlock();
         }
@@ -124,20 +131,21 @@ public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
     }
   }
 
-  private void write(Mark mark) {
-    if (mark.equals(saved)) {
+  private void write(Testimony known) {
+    if (known.equals(saved)) {
       return;
     }
     try {
-      if (saved.getLineage() == 0 || failing) {
-        DurableFiles.replace(file, out -> out.write(encode(mark)));
+      byte[] bytes = WitnessFile.encode(known);
+      if (saved.getMark().getLineage() == 0 || failing) {
+        DurableFiles.replace(file, out -> out.write(bytes));
       } else {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-          channel.write(ByteBuffer.wrap(encode(mark)), 0);
+          channel.write(ByteBuffer.wrap(bytes), 0);
           channel.force(false);
         }
       }
-      saved = mark;
+      saved = known;
       failing = false;
     } catch (IOException e) {
       if (!failing && !Thread.currentThread().isInterrupted()) {
@@ -147,33 +155,14 @@ public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
     }
   }
 
-  private static Mark load(Path file) {
+  private static Testimony load(Path file) {
     try {
-      if (!Files.exists(file)) {
-        return Mark.getDefaultInstance();
+      if (Files.exists(file)) {
+        return WitnessFile.decode(Files.readAllBytes(file));
       }
-      byte[] bytes = Files.readAllBytes(file);
-      ByteBuffer numbers =
-          ByteBuffer.wrap(Arrays.copyOf(bytes, FILE_BYTES)).position(HEADER.length);
-      Mark mark =
-          Mark.newBuilder()
-              .setEpoch(numbers.getLong())
-              .setIndex(numbers.getLong())
-              .setLineage(numbers.getLong())
-              .build();
-      if (!Arrays.equals(bytes, encode(mark))) {
-        throw new IOException("it is damaged, or from a later release");
-      }
-      return mark;
     } catch (IOException e) {
       LOG.warn("Cannot read {}, so this node vouches for no entry yet: {}", file, e.toString());
-      return Mark.getDefaultInstance();
     }
-  }
-
-  private static byte[] encode(Mark mark) {
-    ByteBuffer bytes = ByteBuffer.allocate(FILE_BYTES).put(HEADER);
-    bytes.putLong(mark.getEpoch()).putLong(mark.getIndex()).putLong(mark.getLineage());
-    return bytes.putInt(Bytes.checksum(bytes.array(), 0, bytes.position())).array();
+    return Testimony.newBuilder().setMark(Mark.getDefaultInstance()).build();
   }
 }

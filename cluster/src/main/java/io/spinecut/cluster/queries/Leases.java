@@ -13,7 +13,8 @@ final class Leases implements AutoCloseable {
 
   /**
    * An ID has one version, so it can never be answered once that is gone. Its hold therefore has to
-   * outlast a fault and the client's retries. An answer or a cancel ends it at once.
+   * outlast a fault and the client's retries. An answer or a cancel ends it at once. This is how
+   * long it outlasts a user's removal: against retention, the ledger renews it.
    */
   static final Duration PIN_LEASE = Duration.ofMinutes(10);
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.EpochFence;
+import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.consensus.Voter;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.FreePorts;
@@ -72,13 +74,21 @@ class ClusterIdentityTest {
   }
 
   @Test
-  void aCoordinatorOfAnOlderReleaseDeletesNothing() {
+  void aCoordinatorOfAnOlderReleaseOrFormatDeletesNothing() {
     try (TestCluster cluster = new TestCluster(dir);
         Channels channels = channels()) {
       String address = node(cluster.admin("q1"), "w1", "address");
       var worker = StorageGrpc.newBlockingStub(channels.get(address));
 
       assertThatThrownBy(() -> worker.drop(DropRequest.getDefaultInstance()))
+          .hasMessageContaining("another catalog");
+
+      while (!Files.exists(dir.resolve("w1/witness"))) {
+        cluster.admin("q1").ingest("told", "<r/>");
+      }
+      var firstFormat =
+          worker.withInterceptors(new EpochFence(new Witness("q9", dir.resolve("q9"))));
+      assertThatThrownBy(() -> firstFormat.drop(DropRequest.getDefaultInstance()))
           .hasMessageContaining("another catalog");
     }
   }

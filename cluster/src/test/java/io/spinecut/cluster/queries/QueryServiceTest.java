@@ -31,7 +31,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A coordinator shows no final outcome but the ledger's. Its attempts here get as far as looking
@@ -115,7 +114,6 @@ class QueryServiceTest {
   }
 
   @Test
-  @ExpectedToFail("known/4: a fault of over ten minutes ends a query whose version was removed")
   void aFaultOfAnyLengthCostsOnlyARetryThoughRetentionTookTheVersion() {
     pinElsewhere(TEXT);
     ingest(catalog, "doc");

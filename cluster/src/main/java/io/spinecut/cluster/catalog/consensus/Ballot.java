@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 
 /**
  * One round of this voter's campaign. Ratis would win on any three votes, so it is shown none of
@@ -36,7 +37,9 @@ final class Ballot {
     return requestTerm == term && requestPreVote == preVote && asked.add(peer);
   }
 
-  synchronized void granted(String peer, RaftReply vote, Quorum quorum) {
+  /** {@code barred} is given the voters without whom this would be a recovery. */
+  synchronized void granted(
+      String peer, RaftReply vote, Quorum quorum, Predicate<Set<String>> barred) {
     if (won.isDone()) {
       return;
     }
@@ -47,7 +50,9 @@ final class Ballot {
     }
     if (quorum.isMet(agreeing, admitted)) {
       recovery = !Quorum.isMajority(quorum.groups(), admitted);
-      won.complete(true);
+      if (!recovery || !barred.test(quorum.without(agreeing))) {
+        won.complete(true);
+      }
     }
   }
 

@@ -55,6 +55,7 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
   private final Runnable appendEntry;
   private final Forks forks;
   private final VoterListGuard guard;
+  private final Objection objection;
   private volatile @Nullable RaftServer server;
   private @Nullable Ballot ballot;
   private @Nullable Admissions admissions;
@@ -67,13 +68,15 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
       Timeouts timeouts,
       Runnable appendEntry,
       Forks forks,
-      VoterListGuard guard) {
+      VoterListGuard guard,
+      Objection objection) {
     this.gate = gate;
     this.links = links;
     this.timeouts = timeouts;
     this.appendEntry = appendEntry;
     this.forks = forks;
     this.guard = guard;
+    this.objection = objection;
   }
 
   @Override
@@ -102,9 +105,10 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
       if (foreign) {
         throw new IOException(id + " has applied another history");
       }
+      objection.note(vote.getWitnessed());
       var reply = RequestVoteReplyProto.parseFrom(vote.getReply().asReadOnlyByteBuffer());
       if (reply.getServerReply().getSuccess()) {
-        round.granted(id, vote, gate.quorum(division));
+        round.granted(id, vote, gate.quorum(division), absent -> objection.bars(division, absent));
         // A higher term ends the round in Ratis without being counted, so it need not wait.
         if (reply.getTerm() <= request.getCandidateTerm()
             && !round.awaitWin(timeouts.maxRpcTimeoutMs() / 2)) {

@@ -52,6 +52,7 @@ final class LogApplier extends BaseStateMachine {
   private final BiConsumer<ClientInvocationId, Result> results;
   private final Consumer<Throwable> logFailures;
   private volatile @Nullable Open open;
+  private final SegmentNames segments;
   private @Nullable Path incoming;
   private volatile boolean paused;
   private final AtomicReference<@Nullable LogEntryProto> voters = new AtomicReference<>();
@@ -65,6 +66,7 @@ final class LogApplier extends BaseStateMachine {
     this.results = results;
     this.logFailures = logFailures;
     snapshots = new Snapshots(folder.snapshots());
+    segments = new SegmentNames(folder.log());
   }
 
   @Override
@@ -81,13 +83,7 @@ final class LogApplier extends BaseStateMachine {
   @Override
   public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    Command command;
-    try {
-      command =
-          Command.parseFrom(entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("Log entry " + entry.getIndex() + " is not a command", e);
-    }
+    Command command = commandIn(entry);
     Open current = Objects.requireNonNull(open);
     CatalogState state = current.state;
     boolean wasStopped = state.rollback().isPresent();
@@ -101,6 +97,47 @@ final class LogApplier extends BaseStateMachine {
     results.accept(ClientInvocationId.valueOf(entry.getStateMachineLogEntry()), result);
     current.buffer.flush();
     return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  /**
+   * Applies the end of the log to a copy of the state. A voter hears that an entry is committed
+   * only with a later one, so the last that were acknowledged are there.
+   */
+  static void applyRest(RaftLog log, long applied, CatalogState copy) throws IOException {
+    for (long index = applied + 1, end = log.getNextIndex(); index < end; index++) {
+      LogEntryProto entry = log.get(index);
+      if (entry == null) {
+        throw new IOException("The log changed while it was read");
+      }
+      if (entry.hasStateMachineLogEntry()) {
+        var _ = copy.apply(commandIn(entry), index);
+      }
+    }
+  }
+
+  private static Command commandIn(LogEntryProto entry) {
+    try {
+      return Command.parseFrom(entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("Log entry " + entry.getIndex() + " is not a command", e);
+    }
+  }
+
+  /** Ratis calls this on the log's thread before each sync, and fails the log if it fails. */
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    try {
+      segments.ensure(DurableFiles::sync);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> truncate(long index) {
+    segments.forget();
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override
@@ -138,9 +175,11 @@ final class LogApplier extends BaseStateMachine {
     return Optional.ofNullable(open).map(Open::state);
   }
 
-  /** Copies the store, as of the last entry applied, into a new folder. */
-  synchronized void checkpoint(Path dir) throws IOException {
+  /** Copies the store into a new folder, as of the last entry applied, whose index it returns. */
+  synchronized long checkpoint(Path dir) throws IOException {
     Objects.requireNonNull(open).store.checkpoint(dir);
+    TermIndex last = getLastAppliedTermIndex();
+    return last == null ? RaftLog.INVALID_LOG_INDEX : last.getIndex();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.spinecut.cluster.catalog.consensus;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Whose word is enough to elect a leader or to admit a voter. It must include, for every majority
@@ -19,6 +20,14 @@ record Quorum(List<Set<String>> groups, Set<String> excused, boolean overridden)
    */
   boolean isMet(Set<String> agreeing, Set<String> admitted) {
     return !groups.isEmpty() && groups.stream().allMatch(group -> isMet(group, agreeing, admitted));
+  }
+
+  /** The voters other than these. */
+  Set<String> without(Set<String> some) {
+    return groups.stream()
+        .flatMap(Set::stream)
+        .filter(voter -> !some.contains(voter))
+        .collect(Collectors.toSet());
   }
 
   /** Whether these voters are a plain majority of each group. */

@@ -10,6 +10,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -18,6 +19,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.LifeCycle;
 
 /** Hands a peer's Raft call to Ratis, and adds the gate's report to the reply. */
 final class RaftEndpoint {
@@ -27,6 +29,7 @@ final class RaftEndpoint {
   private final GatedRpc rpc;
   private final Timeouts timeouts;
   private final Forks forks;
+  private final Objection objection;
 
   private final VoterListGuard guard;
 
@@ -42,12 +45,14 @@ final class RaftEndpoint {
       GatedRpc rpc,
       Timeouts timeouts,
       VoterListGuard guard,
-      Forks forks) {
+      Forks forks,
+      Objection objection) {
     this.division = division;
     this.gate = gate;
     this.rpc = rpc;
     this.timeouts = timeouts;
     this.forks = forks;
+    this.objection = objection;
     this.guard = guard;
     writing = guard.writing();
     server = division.getRaftServer();
@@ -92,7 +97,11 @@ final class RaftEndpoint {
         && appended.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
       gate.setHearing(call.getHearing());
     }
-    return gate.report(wasAdmitted).setApplied(applied).setReply(RaftLinks.bytes(reply)).build();
+    RaftReply.Builder report = gate.report(wasAdmitted).setApplied(applied);
+    if (call.hasRequestVote()) {
+      report.setWitnessed(objection.furthest());
+    }
+    return report.setReply(RaftLinks.bytes(reply)).build();
   }
 
   private synchronized RequestVoteReplyProto vote(
@@ -104,6 +113,22 @@ final class RaftEndpoint {
         !request.getPreVote() && request.getCandidateTerm() <= division.getInfo().getCurrentTerm();
     if (!request.getPreVote() && !usedTerm) {
       timeouts.observeCampaign();
+    }
+    if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING
+        && !usedTerm
+        && hasNewerLog(request)) {
+      if (request.getPreVote()) {
+        return RequestVoteReplyProto.newBuilder()
+            .setServerReply(
+                RaftRpcReplyProto.newBuilder()
+                    .setRequestorId(request.getServerRequest().getRequestorId())
+                    .setReplyId(request.getServerRequest().getReplyId())
+                    .setRaftGroupId(request.getServerRequest().getRaftGroupId())
+                    .setSuccess(true))
+            .setTerm(division.getInfo().getCurrentTerm())
+            .build();
+      }
+      wake(request);
     }
     RequestVoteReplyProto.Builder reply =
         !usedTerm && isNewerStranger(request)
@@ -121,9 +146,30 @@ final class RaftEndpoint {
   /** Whether the candidate has a seat only by entries that this voter does not have. */
   private boolean isNewerStranger(RequestVoteRequestProto request) {
     RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+    return !VoterChanges.keepsSeat(division.getRaftConf(), candidate) && hasNewerLog(request);
+  }
+
+  private boolean hasNewerLog(RequestVoteRequestProto request) {
     TermIndex last = division.getRaftLog().getLastEntryTermIndex();
-    return !VoterChanges.keepsSeat(division.getRaftConf(), candidate)
-        && (last == null || TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(last) > 0);
+    return last == null || TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(last) > 0;
+  }
+
+  /**
+   * Ratis lets a newcomer vote only once a leader has told it of its seat, though it may take its
+   * vote to elect one. So it gets that word here, in a heartbeat that changes no term and no entry.
+   * This waits for the real ballot, since Ratis closes it if no leader follows within a timeout.
+   */
+  private void wake(RequestVoteRequestProto request) throws IOException {
+    AppendEntriesRequestProto.Builder heartbeat =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(request.getServerRequest())
+            .setLeaderTerm(division.getInfo().getCurrentTerm())
+            .setLeaderCommit(RaftLog.INVALID_LOG_INDEX);
+    RaftPeerId leader = division.getInfo().getLeaderId();
+    if (leader != null) {
+      heartbeat.getServerRequestBuilder().setRequestorId(leader.toByteString());
+    }
+    var _ = server.appendEntries(heartbeat.build());
   }
 
   /**

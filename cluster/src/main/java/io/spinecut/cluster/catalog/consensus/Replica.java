@@ -77,6 +77,7 @@ final class Replica implements AutoCloseable {
   private final LogApplier applier;
   private final Timeouts timeouts = new Timeouts(System::nanoTime);
   private final VoterListGuard guard;
+  private final Objection objection;
   private final GatedRpc rpc;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -93,14 +94,21 @@ final class Replica implements AutoCloseable {
   private final Laggards laggards = new Laggards();
   private volatile @Nullable Throwable logFailure;
 
-  Replica(VoterConfig config, VoterFolder folder, Function<String, Channel> channels)
+  /** {@code trusted} says that this process has held the folder since it was last admitted. */
+  Replica(
+      VoterConfig config, VoterFolder folder, Function<String, Channel> channels, boolean trusted)
       throws IOException {
     seat = folder.seat();
     self = Peer.newBuilder().setId(seat.getId()).setAddress(config.address()).build();
     beganEmpty = folder.takeNewId();
     gate = new VoteGate(seat.getId(), config.grace());
+    // An ID that was drawn just now has no promise to forget.
+    if (trusted || beganEmpty) {
+      gate.admit(gate.boot());
+    }
     applier = new LogApplier(folder, this::applied, failure -> logFailure = failure);
     guard = new VoterListGuard(applier);
+    objection = new Objection(applier, folder.objection());
     Forks forks = new Forks(applier, this::report);
     rpc =
         new GatedRpc(
@@ -109,7 +117,8 @@ final class Replica implements AutoCloseable {
             timeouts,
             () -> tickWanted.set(true),
             forks,
-            guard);
+            guard,
+            objection);
     RaftProperties properties = RatisSettings.of(folder.raft(), config.snapshotEntries());
     RaftConfigKeys.Rpc.setType(properties, rpc.getRpcType());
     Parameters parameters = new Parameters();
@@ -133,7 +142,7 @@ final class Replica implements AutoCloseable {
     }
     timeouts.installIn(division);
     forks.started(division);
-    endpoint = new RaftEndpoint(division, gate, rpc, timeouts, guard, forks);
+    endpoint = new RaftEndpoint(division, gate, rpc, timeouts, guard, forks, objection);
     witnesses = new Witnesses(this, channels, config.grace());
   }
 
@@ -147,6 +156,10 @@ final class Replica implements AutoCloseable {
 
   Witnesses witnesses() {
     return witnesses;
+  }
+
+  Objection objection() {
+    return objection;
   }
 
   Peer self() {
@@ -385,17 +398,25 @@ final class Replica implements AutoCloseable {
 
   /** Ratis looks for a lost majority only when idle, which one reply or command prevents. */
   private boolean isCutOff() {
-    if (!leads()) {
-      return false;
-    }
+    return leads() && !hasHeardMajorityWithin(timeouts.maxRpcTimeoutMs());
+  }
+
+  /**
+   * Whether no successor can have been elected, unless this process or the replies were held up.
+   */
+  boolean isInTouch() {
+    return hasHeardMajorityWithin(Timeouts.LOWER_MILLIS);
+  }
+
+  private boolean hasHeardMajorityWithin(long millis) {
     Set<String> heard = new HashSet<>(Set.of(gate.id()));
     for (var follower :
         division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList()) {
-      if (follower.getLastRpcElapsedTimeMs() <= timeouts.maxRpcTimeoutMs()) {
+      if (follower.getLastRpcElapsedTimeMs() <= millis) {
         heard.add(follower.getId().getId().toStringUtf8());
       }
     }
-    return !Quorum.isMajority(VoterChanges.groups(division.getRaftConf()), heard);
+    return Quorum.isMajority(VoterChanges.groups(division.getRaftConf()), heard);
   }
 
   VoterStatus status() {
@@ -408,6 +429,8 @@ final class Replica implements AutoCloseable {
         .setAppliedIndex(division.getInfo().getLastAppliedIndex())
         .addAllVoters(voters())
         .addAllBehind(leads() ? behind() : List.of())
+        .setFounder(seat.getFoundersCount() > 0)
+        .setObjection(objection.standing(division).map(Throwable::getMessage).orElse(""))
         .setRollback(applier.rollback().map(Throwable::getMessage).orElse(""))
         .build();
   }

@@ -82,6 +82,10 @@ final class Seating {
           voters.stream()
               .noneMatch(
                   peer -> isNamed(peer, request.getName()) && !peer.equals(newcomer.getPeer()));
+      if (done && newcomer.getFounder() && !newcomer.getName().equals(request.getName())) {
+        // It replaced nobody, so this is no repeat.
+        throw Refusals.noSuchVoter(request.getName());
+      }
       if (done) {
         return replica.division().getRaftConf().getPreviousPeers().isEmpty();
       }
@@ -102,9 +106,7 @@ final class Seating {
             .filter(
                 peer -> !request.getSameAddress() || peer.getAddress().equals(request.getAddress()))
             .findFirst()
-            .orElseThrow(() ->
-                Refusals.notFound(
-                    "NO_SUCH_VOTER", "There is no voter named '" + request.getName() + "'."));
+            .orElseThrow(() -> Refusals.noSuchVoter(request.getName()));
     if (voters.stream().anyMatch(peer -> !peer.equals(old) && isNamed(peer, newcomer.getName()))) {
       throw Refusals.conflict(
           "VOTER_NAME_IN_USE", "Another voter is named '" + newcomer.getName() + "'.");

@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * that was rolled back looks exactly like an honest restart. So:
  *
  * <ol>
- *   <li>Each boot starts <em>recovering</em>. What it acknowledges commits nothing, and as a leader
- *       it commits nothing ({@link Appender}).
+ *   <li>Each boot on a disk that it finds starts <em>recovering</em>. What it acknowledges commits
+ *       nothing, and as a leader it commits nothing ({@link Appender}).
  *   <li>An election needs a {@link Quorum}, not just a majority ({@link Ballot}). A recovering
  *       candidate also needs a term that is new to each voter ({@link RaftEndpoint}).
  *   <li>A leader <em>admits</em> a boot once that boot and a quorum hold an entry that was appended

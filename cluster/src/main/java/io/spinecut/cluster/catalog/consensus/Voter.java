@@ -20,6 +20,17 @@ import org.slf4j.LoggerFactory;
 
 /** One of the catalog's voters, running. */
 public final class Voter implements AutoCloseable {
+  private enum Reopening {
+    /**
+     * Only Ratis's memory was at fault. Nobody can have changed the disk, so the voter counts on.
+     */
+    INTACT,
+    /** The disk has failed it. */
+    DOUBTFUL,
+    /** With an empty log and a new ID. */
+    AFRESH
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
 
   /** Leases end only when an entry moves the clock, so a leader appends one this often. */
@@ -28,7 +39,7 @@ public final class Voter implements AutoCloseable {
   private static final long SEAT_MILLIS = 1_000;
   private static final long RETRY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  /** A voter that restarts doesn't count, so a fault that recurs must leave it time to catch up. */
+  /** A fault that recurs must leave the voter time to catch up. */
   private static final long REREAD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(20);
@@ -46,8 +57,13 @@ public final class Voter implements AutoCloseable {
   /** Apart from the watcher, because its calls may wait for a paused peer. */
   private final Thread seatKeeper = Thread.ofVirtual().name("voter-seat").unstarted(this::keepSeat);
 
-  /** The same, for a leader's calls to witnesses. */
-  private final Thread clerk = Thread.ofVirtual().name("voter-clerk").unstarted(this::clerk);
+  /** The same, for a candidate's calls to witnesses, which must not hold it up once it leads. */
+  private final Thread canvasser =
+      Thread.ofVirtual().name("voter-canvass").unstarted(() -> repeat(Voter::canvass));
+
+  /** The same, for a leader's. */
+  private final Thread clerk =
+      Thread.ofVirtual().name("voter-clerk").unstarted(() -> repeat(Voter::clerk));
 
   private long tickedNanos = System.nanoTime();
   private long complainedNanos = tickedNanos;
@@ -67,7 +83,7 @@ public final class Voter implements AutoCloseable {
     folder.loadLibrary();
     spare = folder.spareMetadata();
     spare.repair();
-    replica = new Replica(config, folder, channels);
+    replica = new Replica(config, folder, channels, false);
     spare.refresh();
     seating = new Seating(config, channels);
     service = new VoterService(this::replica, seating, folder.scratch());
@@ -111,6 +127,7 @@ public final class Voter implements AutoCloseable {
       Voter voter = new Voter(config, channels, onStop);
       voter.watcher.start();
       voter.seatKeeper.start();
+      voter.canvasser.start();
       voter.clerk.start();
       return voter;
     } catch (IOException | IllegalStateException | CompletionException e) {
@@ -194,16 +211,17 @@ public final class Voter implements AutoCloseable {
     }
     Optional<String> failure = replica.failure();
     if (outOfRoom || (failure.isPresent() && !folder.hasRoom())) {
-      reopen(false);
+      reopen(Reopening.DOUBTFUL);
     } else if (replica.needsRestart()) {
       LOG.info("Voter {} starts again, as Ratis has given up on elections", config.name());
-      reopen(false);
+      // One that is alive has failed to store its term.
+      reopen(replica.division().getInfo().isAlive() ? Reopening.DOUBTFUL : Reopening.INTACT);
     } else if (failure.isPresent()) {
       // The store may report a full disk only after room has been made, so it gets a second try.
       if (System.nanoTime() - retriedNanos > RETRY_NANOS) {
         LOG.warn("Voter {} starts again, as {}", config.name(), failure.get());
         retriedNanos = System.nanoTime();
-        reopen(false);
+        reopen(Reopening.DOUBTFUL);
       } else {
         stop(failure.get());
       }
@@ -212,7 +230,7 @@ public final class Voter implements AutoCloseable {
           .lostVoterList()
           .ifPresent(why -> {
             LOG.warn("Voter {} starts again, as {}", config.name(), why);
-            reopen(false);
+            reopen(Reopening.INTACT);
             rereadNanos = System.nanoTime();
           });
     }
@@ -234,17 +252,25 @@ public final class Voter implements AutoCloseable {
     }
   }
 
-  private void clerk() {
+  private static void canvass(Replica current) {
+    if (current.isSeated() && current.division().getInfo().getLeaderId() == null) {
+      current.witnesses().canvass();
+    }
+  }
+
+  private static void clerk(Replica current) {
+    if (current.leads()) {
+      current.raiseFormat();
+      current.witnesses().tend();
+    }
+  }
+
+  private void repeat(Consumer<Replica> consultation) {
     try {
       while (true) {
         Thread.sleep(Replica.CHECK_MILLIS);
         try {
-          working()
-              .filter(Replica::leads)
-              .ifPresent(leader -> {
-                leader.raiseFormat();
-                leader.witnesses().tend();
-              });
+          working().ifPresent(consultation);
         } catch (RuntimeException e) {
           LOG.warn("Voter {} cannot consult the witnesses", config.name(), e);
         }
@@ -271,11 +297,12 @@ public final class Voter implements AutoCloseable {
           unseated.self().getId(),
           why,
           folder.retired());
-      reopen(true);
+      reopen(Reopening.AFRESH);
     }
   }
 
-  private void reopen(boolean afresh) {
+  private void reopen(Reopening how) {
+    boolean trusted = how == Reopening.INTACT && replica.gate().isAdmitted();
     try {
       if (!outOfRoom) {
         replica.close();
@@ -288,11 +315,11 @@ public final class Voter implements AutoCloseable {
         return;
       }
       outOfRoom = false;
-      if (afresh) {
+      if (how == Reopening.AFRESH) {
         folder.retire();
       }
       spare.repair();
-      replica = new Replica(config, folder, channels);
+      replica = new Replica(config, folder, channels, trusted);
       service.logReopened();
     } catch (IOException | RuntimeException e) {
       stop("it cannot start again: " + e);
@@ -301,7 +328,7 @@ public final class Voter implements AutoCloseable {
 
   private void endThreads() {
     closed = true;
-    List.of(watcher, seatKeeper, clerk).forEach(Thread::interrupt);
+    List.of(watcher, seatKeeper, canvasser, clerk).forEach(Thread::interrupt);
   }
 
   private void stop(String why) {

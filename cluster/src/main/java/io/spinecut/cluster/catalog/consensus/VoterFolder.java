@@ -55,8 +55,12 @@ final class VoterFolder {
     return raft().resolve(Replica.GROUP.getUuid().toString()).resolve("sm");
   }
 
+  Path log() {
+    return snapshots().resolveSibling("current");
+  }
+
   SpareMetadata spareMetadata() {
-    return new SpareMetadata(snapshots().resolveSibling("current"), dir);
+    return new SpareMetadata(log(), dir);
   }
 
   /**
@@ -74,6 +78,10 @@ final class VoterFolder {
     } catch (OverlappingFileLockException held) {
       return false;
     }
+  }
+
+  Path objection() {
+    return dir.resolve("objection");
   }
 
   Path scratch() {

@@ -34,6 +34,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.ratis.util.FileUtils;
 
@@ -72,6 +74,14 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
         leader -> {
           Limits.checkWhole(command);
           return carryOut(leader, command);
+        },
+        other -> {
+          other.objection().note(command.getTestimony());
+          return other
+              .objection()
+              .standing(other.division())
+              .filter(_ -> !command.hasAcceptLoss())
+              .map(Refusals::toResult);
         });
   }
 
@@ -80,9 +90,13 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
       leader.witnesses().hear(command.getTestimony());
       return completedFuture(Optional.empty());
     }
-    Optional<Result> read = leader.applier().read(command);
+    // The feed may lag, but a coordinator takes each reply for a sign that its tokens are current.
+    boolean doubtful = command.hasGetChanges() && !leader.isInTouch();
+    Optional<Result> read = doubtful ? Optional.empty() : leader.applier().read(command);
     CompletableFuture<Optional<Result>> result =
-        read.isPresent() ? completedFuture(read) : leader.submit(command);
+        read.isPresent()
+            ? completedFuture(read)
+            : leader.witnesses().noting(command, leader.submit(command));
     if (Witnesses.mustSee(command)
         && result.join().filter(done -> !done.hasRefusal()).isPresent()) {
       leader.witnesses().tellPanel();
@@ -107,12 +121,21 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
 
   @Override
   public void overrideGate(Command.None request, StreamObserver<VoterStatus> replies) {
+    instruct(replies, replica -> replica.gate().override());
+  }
+
+  @Override
+  public void waiveObjection(Command.None request, StreamObserver<VoterStatus> replies) {
+    instruct(replies, replica -> replica.objection().waive());
+  }
+
+  private void instruct(StreamObserver<VoterStatus> replies, Consumer<Replica> instruction) {
     handOver(() ->
         Replies.unary(
             replies,
             () -> {
               Replica replica = replicas.get();
-              replica.gate().override();
+              instruction.accept(replica);
               return status(replica);
             }));
   }
@@ -131,7 +154,13 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
   @Override
   public void backup(Command.None request, StreamObserver<BackupPage> replies) {
     var pages = (ServerCallStreamObserver<BackupPage>) replies;
-    handOver(() -> sendBackup(pages));
+    handOver(() -> sendBackup(pages, false));
+  }
+
+  @Override
+  public void backupOwn(Command.None request, StreamObserver<BackupPage> replies) {
+    var pages = (ServerCallStreamObserver<BackupPage>) replies;
+    handOver(() -> sendBackup(pages, true));
   }
 
   @Override
@@ -161,17 +190,21 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
     return replica.whileOpen(replica::status);
   }
 
-  private void sendBackup(ServerCallStreamObserver<BackupPage> pages) {
+  private void sendBackup(ServerCallStreamObserver<BackupPage> pages, boolean own) {
     Path copy = scratch.resolve("backup-" + UUID.randomUUID());
     try {
       Replica replica = replicas.get();
-      if (replica.gate().isHearing() || replica.submit(Replica.TICK).join().isEmpty()) {
+      if (!own && (replica.gate().isHearing() || replica.submit(Replica.TICK).join().isEmpty())) {
         throw SpinecutException.unavailable("CATALOG_UNAVAILABLE", "The catalog's leader changed.");
       }
-      replica.applier().checkpoint(copy);
+      long applied = replica.applier().checkpoint(copy);
       try (RocksStore store = RocksStore.open(copy)) {
+        CatalogState state = new CatalogState(store);
+        if (own) {
+          LogApplier.applyRest(replica.division().getRaftLog(), applied, state);
+        }
         // What a stopped catalog has lost may be in the backup that this one would replace.
-        new CatalogState(store)
+        state
             .rollback()
             .ifPresent(why -> {
               throw why;
@@ -202,6 +235,13 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
 
   /** The reply leaves from the thread that has the result, which for a command is the applier. */
   private void asLeader(StreamObserver<LeaderReply> replies, Action action) {
+    asLeader(replies, action, _ -> Optional.empty());
+  }
+
+  private void asLeader(
+      StreamObserver<LeaderReply> replies,
+      Action action,
+      Function<Replica, Optional<Result>> otherwise) {
     handOver(() ->
         Replies.later(
             replies,
@@ -210,7 +250,10 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
               List<Peer> voters = replica.voters();
               CompletableFuture<Optional<Result>> result;
               try {
-                result = replica.leads() ? action.on(replica) : completedFuture(Optional.empty());
+                result =
+                    replica.leads()
+                        ? action.on(replica)
+                        : completedFuture(otherwise.apply(replica));
               } catch (SpinecutException refusal) {
                 result = completedFuture(Optional.of(Refusals.toResult(refusal)));
               }

@@ -7,21 +7,27 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.spinecut.cluster.catalog.proto.CatalogWitnessGrpc;
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.IdSpan;
 import io.spinecut.cluster.catalog.proto.Mark;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Notice;
 import io.spinecut.cluster.catalog.proto.Peer;
+import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.state.CatalogState;
+import io.spinecut.cluster.catalog.state.IdSpans;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -46,7 +52,11 @@ final class Witnesses {
   /** What a paused witness adds to a commit. */
   private static final Duration TELL_PATIENCE = Duration.ofMillis(300);
 
+  private static final Duration CANVASS_INTERVAL = Duration.ofMillis(500);
   private static final Duration ASK_PATIENCE = Duration.ofSeconds(2);
+
+  /** No restore is this quick, so its own time bars an ID that is less far ahead of the clock. */
+  private static final Duration AHEAD = Duration.ofSeconds(1);
 
   private final Replica replica;
   private final Function<String, Channel> channels;
@@ -55,8 +65,12 @@ final class Witnesses {
   /** The names and addresses of those that have testified in this hearing. */
   private final Set<String> heard = ConcurrentHashMap.newKeySet();
 
+  /** The times in the IDs that this voter has taken as a leader. */
+  private final AtomicReference<List<IdSpan>> used = new AtomicReference<>(List.of());
+
   private Mark told = Mark.getDefaultInstance();
   private long toldNanos = System.nanoTime();
+  private long canvassedNanos = System.nanoTime();
   private long hearingTerm;
   private long hearingNanos;
 
@@ -71,7 +85,27 @@ final class Witnesses {
     return command.hasCommit()
         || command.hasRemove()
         || command.hasRevokeToken()
-        || command.hasAcceptLoss();
+        || command.hasAcceptLoss()
+        || timeInId(command) > System.currentTimeMillis() + AHEAD.toMillis();
+  }
+
+  /** Notes the time in a command's ID for the panel, before the command's reply leaves. */
+  CompletableFuture<Optional<Result>> noting(
+      Command command, CompletableFuture<Optional<Result>> result) {
+    long time = timeInId(command);
+    return time == 0
+        ? result
+        : result.whenComplete((done, _) -> {
+          if (done != null && done.isPresent() && !done.get().hasRefusal()) {
+            List<IdSpan> span = List.of(IdSpans.of(done.get().getMark().getEpoch(), time));
+            used.updateAndGet(known -> IdSpans.union(known, span, System.currentTimeMillis()));
+          }
+        });
+  }
+
+  private static long timeInId(Command command) {
+    return IdSpans.timeIn(
+        command.hasPin() ? command.getPin().getQuery().getId() : command.getBeginUpload().getKey());
   }
 
   /** On the leader, from one thread. It waits for the calls that it makes. */
@@ -82,6 +116,15 @@ final class Witnesses {
         && !told.equals(replica.applier().lastMark())) {
       toldNanos = System.nanoTime();
       told = tellPanel();
+    }
+  }
+
+  /** On a voter that knows no leader, from one thread: gathers what an {@link Objection} needs. */
+  void canvass() {
+    if (System.nanoTime() - canvassedNanos > CANVASS_INTERVAL.toNanos()) {
+      Deadline deadline = after(ASK_PATIENCE);
+      callEach(panel(), address -> replica.objection().note(ask(address, deadline)));
+      canvassedNanos = System.nanoTime();
     }
   }
 
@@ -100,7 +143,7 @@ final class Witnesses {
     boolean sound = replica.applier().ask(state -> !state.lacks(testimony.getMark())).orElse(false);
     // Only the log can tell: this leader may have been deposed, and be the one that lags.
     boolean settled =
-        sound
+        !replica.applier().ask(state -> state.isNews(testimony)).orElse(true)
             || replica.applier().rollback().isPresent()
             || replica.submit(Replica.testifying(testimony)).join().isPresent();
     if (settled && replica.gate().isHearing()) {
@@ -113,6 +156,7 @@ final class Witnesses {
     long term = replica.division().getInfo().getCurrentTerm();
     List<Member> members = members();
     if (term != hearingTerm) {
+      hear(replica.objection().furthest());
       heard.clear();
       hearingTerm = term;
       hearingNanos = System.nanoTime();
@@ -139,12 +183,15 @@ final class Witnesses {
 
   private void askEach(List<String> addresses) {
     Deadline deadline = after(ASK_PATIENCE);
-    callEach(
-        addresses, address -> hear(witness(address, deadline).tell(Notice.getDefaultInstance())));
+    callEach(addresses, address -> hear(ask(address, deadline)));
+  }
+
+  private Testimony ask(String address, Deadline deadline) {
+    return witness(address, deadline).tell(Notice.getDefaultInstance());
   }
 
   private void tell(String address, Mark next, Deadline deadline) {
-    Notice.Builder notice = Notice.newBuilder().setNext(next);
+    Notice.Builder notice = Notice.newBuilder().setNext(next).addAllUsed(used.get());
     Testimony testimony = witness(address, deadline).tell(notice.build());
     if (hear(testimony) && testimony.getMark().getIndex() < next.getIndex()) {
       var _ = witness(address, deadline).tell(notice.setChecked(testimony.getMark()).build());

@@ -54,9 +54,10 @@ public final class BackupFile {
     }
   }
 
+  /** If the file is a symbolic link, the backup replaces what that leads to. */
   public static void write(Path file, Iterator<BackupPage> pages) throws IOException {
     DurableFiles.replace(
-        file,
+        Files.isSymbolicLink(file) ? target(file) : file,
         stream -> {
           CRC32C checksum = new CRC32C();
           DataOutputStream out = new DataOutputStream(new CheckedOutputStream(stream, checksum));
@@ -69,6 +70,12 @@ public final class BackupFile {
           out.writeInt(0);
           out.writeLong(checksum.getValue());
         });
+  }
+
+  private static Path target(Path link) throws IOException {
+    return Files.exists(link)
+        ? link.toRealPath()
+        : link.resolveSibling(Files.readSymbolicLink(link));
   }
 
   /** Fills a store and returns the file's checksum. After {@code BAD_BACKUP}, discard the store. */

@@ -74,6 +74,7 @@ public final class CatalogState {
     if (lacks(command.getTestimony().getMark())) {
       history.stop(command.getTestimony());
     }
+    timeline.noteUsed(command.getTestimony().getUsedList());
     Result result;
     if (history.lost().isEmpty()) {
       timeline.takeDue().forEach(this::fire);
@@ -108,7 +109,7 @@ public final class CatalogState {
     if (history.lost().isPresent()) {
       return rollback().map(Refusals::toResult);
     }
-    return lacks(command.getTestimony().getMark())
+    return isNews(command.getTestimony())
         ? Optional.empty()
         : Optional.of(marked(attempt(command)));
   }
@@ -135,6 +136,16 @@ public final class CatalogState {
   /** Whether this entry is neither in the history nor among those that an operator gave up. */
   public synchronized boolean lacks(Mark mark) {
     return !hasGivenUp(mark) && !history.contains(mark);
+  }
+
+  /** Whether the catalog runs, and would stop if its log turned out to lack this entry. */
+  public synchronized boolean wouldStopAt(Mark mark) {
+    return !timeline.isRestored() && history.lost().isEmpty() && lacks(mark);
+  }
+
+  /** Whether a witness knows something that must enter the log. */
+  public synchronized boolean isNews(Testimony testimony) {
+    return lacks(testimony.getMark()) || timeline.isNews(testimony.getUsedList());
   }
 
   /** Whether the entry is from before the latest restore or accepted loss. */
@@ -180,7 +191,7 @@ public final class CatalogState {
     List<String> subject = timer.subject();
     switch (timer.purpose()) {
       case UPLOAD_LEASE -> uploads.leaseEnded(subject.get(0));
-      case HOLD -> documents.release(subject.get(0), subject.get(1));
+      case HOLD -> ledger.holdEnded(subject.get(0), subject.get(1));
       case ANSWER -> ledger.expire(subject.get(0), subject.get(1));
       case REQUEST -> requests.delete(subject.get(0));
     }

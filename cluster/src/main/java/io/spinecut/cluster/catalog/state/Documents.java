@@ -39,6 +39,9 @@ final class Documents {
   /** The versions that a user removed, as retention's are not, by document and number. */
   private final Table<Empty> withdrawn;
 
+  /** The revision at which a version was last acknowledged again, by document and number. */
+  private final Table<Int64Value> reaffirmed;
+
   /** When each hold ends, by upload ID and holder. */
   private final Table<Int64Value> holds;
 
@@ -49,6 +52,7 @@ final class Documents {
     documents = new Table<>(store, "document", Document.parser());
     versions = new Table<>(store, "version", StringValue.parser());
     withdrawn = new Table<>(store, "withdrawn", Empty.parser());
+    reaffirmed = new Table<>(store, "reaffirmed", Int64Value.parser());
     holds = new Table<>(store, "hold", Int64Value.parser());
   }
 
@@ -68,9 +72,27 @@ final class Documents {
     return document(name).getChangedRevision();
   }
 
+  /** The revision at which a version was last acknowledged to an uploader. */
+  long acknowledgedRevision(String name, long number) {
+    long committed = resolve(name, number).getCommittedRevision();
+    return reaffirmed.get(name, Table.ordered(number)).map(Int64Value::getValue).orElse(committed);
+  }
+
+  /** An uploader is told once more that this is stored, which overtakes earlier requests too. */
+  void reaffirm(Version version) {
+    String[] key = {version.getDocument(), Table.ordered(version.getNumber())};
+    if (timeline.isGuarded() && versions.get(key).isPresent()) {
+      Document document = changed(document(version.getDocument())).build();
+      documents.put(document, document.getName());
+      reaffirmed.put(Int64Value.of(document.getChangedRevision()), key);
+    }
+  }
+
   /** Whether it is gone for another reason than that retention has put later ones in its place. */
   boolean isWithdrawn(Version version) {
-    return latestNumber(version.getDocument()) < version.getNumber()
+    Document document = document(version.getDocument());
+    return document.getLatest().getNumber() < version.getNumber()
+        || version.getNumber() <= document.getRemovedNumber()
         || withdrawn.get(version.getDocument(), Table.ordered(version.getNumber())).isPresent();
   }
 
@@ -92,7 +114,11 @@ final class Documents {
   }
 
   Version resolveAndHold(Command.VersionName name) {
-    Version version = resolve(name.getDocument(), name.getNumber());
+    // Whoever names the files is reading them, and may finish though the version is removed.
+    Version version =
+        timeline.isGuarded() && hasFiles(name.getUploadId())
+            ? version(StringValue.of(name.getUploadId()))
+            : resolve(name.getDocument(), name.getNumber());
     String files = name.getUploadId().isEmpty() ? version.getUploadId() : name.getUploadId();
     if (name.getHoldMillis() > 0 && hasFiles(files)) {
       hold(files, ANYONE, name.getHoldMillis());
@@ -111,7 +137,7 @@ final class Documents {
     Document.Builder document = changed(document(upload.getDocument()));
     if (timeline.isGuarded() && !document.hasLatest()) {
       // A retention ends with its document, however the last version went.
-      document.clearKeepVersions();
+      document.clearKeepVersions().setRemovedNumber(document.getLastNumber());
     }
     // Numbers given after a backup are unknown to its restore, which therefore starts far above.
     // A document can get more than a version a second, but not one a millisecond.
@@ -265,6 +291,7 @@ final class Documents {
 
   private void unlist(Version version) {
     versions.delete(version.getDocument(), Table.ordered(version.getNumber()));
+    reaffirmed.delete(version.getDocument(), Table.ordered(version.getNumber()));
     deleteUnlessHeld(uploads.get(version.getUploadId()).orElseThrow());
   }
 

@@ -79,7 +79,8 @@ final class History {
             + "' has seen its entry "
             + lost.getMark().getIndex()
             + ", which the voters no longer have. Acknowledged versions and answers may be missing."
-            + " Restore a backup, or go on without them:"
+            + " A voter that was away may have them: 'spinecut catalog backup BACKUP --from VOTER'"
+            + " saves its state. Restore a backup, or go on without them:"
             + " 'spinecut catalog resume --accept-loss --config FILE'.");
   }
 

@@ -18,6 +18,9 @@ final class Ledger {
   /** How long the text of a query that never got an answer is kept. */
   private static final long UNANSWERED_MILLIS = 7L * 24 * 3600 * 1000;
 
+  /** How often the hold of a query that gets no attempts is reviewed. */
+  private static final long UNATTENDED_MILLIS = 10 * 60 * 1000;
+
   private final Timeline timeline;
   private final Documents documents;
   private final Table<QueryEntry> entries;
@@ -70,18 +73,45 @@ final class Ledger {
     if (entry.getState() != QueryEntry.State.RUNNING) {
       return entry;
     }
-    Optional<Version> version = documents.withFiles(entry.getVersion());
+    Optional<Version> version = hold(entry, pin.getLeaseMillis());
     if (version.isEmpty()) {
       return expire(entry);
     }
-    if (!version.get().getUploadId().equals(entry.getVersion().getUploadId())) {
-      documents.handOver(entry.getVersion().getUploadId(), holder(entry));
-    }
-    documents.hold(version.get().getUploadId(), holder(entry), pin.getLeaseMillis());
     return save(
         withExpiry(entry, UNANSWERED_MILLIS + pin.getLeaseMillis())
             .setVersion(version.get())
             .setPins(entry.getPins() + 1));
+  }
+
+  /**
+   * A hold has run out. An ID has one version, so while it can still be answered it keeps that from
+   * retention, which would otherwise turn a long fault into a final error. A user's removal wins.
+   */
+  void holdEnded(String uploadId, String holder) {
+    Optional<QueryEntry> waiting =
+        Optional.of(holder.split("\t", 2))
+            .filter(name -> name.length == 2 && timeline.isGuarded())
+            .flatMap(entries::get)
+            .map(this::expireIfRestored)
+            .filter(entry -> entry.getState() == QueryEntry.State.RUNNING)
+            .filter(entry -> !documents.isWithdrawn(entry.getVersion()));
+    waiting
+        .flatMap(entry -> hold(entry, UNATTENDED_MILLIS).map(entry.toBuilder()::setVersion))
+        .ifPresentOrElse(this::save, () -> documents.release(uploadId, holder));
+  }
+
+  /** Holds the files that the query's version has now, and returns the version with those. */
+  private Optional<Version> hold(QueryEntry entry, long millis) {
+    Optional<Version> version = documents.withFiles(entry.getVersion());
+    version
+        .map(Version::getUploadId)
+        .ifPresent(files -> {
+          if (!files.equals(entry.getVersion().getUploadId())) {
+            documents.handOver(entry.getVersion().getUploadId(), holder(entry));
+          }
+          documents.hold(files, holder(entry), millis);
+        });
+    return version;
   }
 
   /** A voter of the release before format 2 would not see the proposal, so none may until then. */
@@ -117,7 +147,7 @@ final class Ledger {
   }
 
   private QueryEntry create(QueryEntry.Builder asked, QueryEntry request, ByteString fingerprint) {
-    RestoreFence.check(timeline.epoch(), request.getId());
+    RestoreFence.check(timeline, request.getId());
     QueryEntry entry =
         asked
             .setUser(request.getUser())
@@ -146,10 +176,15 @@ final class Ledger {
     return save(withExpiry(entry, keepMillis).setState(state).setAnswer(answer));
   }
 
-  /** A query that a restored backup shows as running may have been answered since. */
+  /**
+   * A query that a restored backup shows as running may have been answered since. So may one that
+   * was pinned before a late witness told of its ID.
+   */
   private QueryEntry expireIfRestored(QueryEntry entry) {
     boolean running = entry.getState() == QueryEntry.State.RUNNING;
-    return running && entry.getEpoch() != timeline.epoch() ? expire(entry) : entry;
+    boolean doubtful =
+        entry.getEpoch() != timeline.epoch() || RestoreFence.bars(timeline, entry.getId());
+    return running && doubtful ? expire(entry) : entry;
   }
 
   private QueryEntry.Builder withExpiry(QueryEntry entry, long millis) {

@@ -62,7 +62,7 @@ final class Mandates {
     long changed =
         removal.getNumber() == 0
             ? Math.max(documents.changedRevision(name), uploads.begunRevision(name))
-            : documents.resolve(name, removal.getNumber()).getCommittedRevision();
+            : documents.acknowledgedRevision(name, removal.getNumber());
     checkUnchanged(mandate, name, changed);
   }
 

@@ -20,6 +20,10 @@ public final class Refusals {
     return notFound("NO_SUCH_MEMBER", "There is no node named '" + id + "'.");
   }
 
+  public static SpinecutException noSuchVoter(String name) {
+    return notFound("NO_SUCH_VOTER", "There is no voter named '" + name + "'.");
+  }
+
   public static SpinecutException notFound(String code, String message) {
     return new SpinecutException(Kind.NOT_FOUND, code, message);
   }

@@ -3,6 +3,7 @@ package io.spinecut.cluster.catalog.state;
 import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Counters;
+import io.spinecut.cluster.catalog.proto.IdSpan;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -122,6 +123,24 @@ final class Timeline {
   /** Begins an epoch that is later than the present one and than {@code known}. */
   void beginEpoch(long known) {
     counters.setEpoch(Math.max(wallMillis(), Math.max(epoch(), known) + 1)).clearRestored();
+  }
+
+  /** The times in the IDs that earlier epochs took, as far as witnesses have told. */
+  List<IdSpan> used() {
+    return counters.getUsedList();
+  }
+
+  /** Whether {@link #noteUsed} would add anything. */
+  boolean isNews(List<IdSpan> told) {
+    return isGuarded()
+        && !IdSpans.before(epoch(), told).stream().allMatch(span -> IdSpans.covers(used(), span));
+  }
+
+  void noteUsed(List<IdSpan> told) {
+    if (!told.isEmpty() && isNews(told)) {
+      List<IdSpan> union = IdSpans.union(used(), IdSpans.before(epoch(), told), wallMillis());
+      counters.clearUsed().addAllUsed(union);
+    }
   }
 
   void schedule(long due, Purpose purpose, String... subject) {

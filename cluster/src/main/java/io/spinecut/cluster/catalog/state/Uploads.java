@@ -67,13 +67,14 @@ final class Uploads {
     Optional<Upload> former = keys.get(key).flatMap(id -> get(id.getValue()));
     if (former.isPresent() && former.get().hasVersion()) {
       checkNotWithdrawn(former.get().getVersion());
+      documents.reaffirm(former.get().getVersion());
       return former.get();
     }
     if (former.isPresent() && isOpen(former.get())) {
       return resume(former.get(), wanted);
     }
     if (!request.getKey().isEmpty()) {
-      RestoreFence.check(timeline.epoch(), request.getKey());
+      RestoreFence.check(timeline, request.getKey());
     }
     checkMatch(wanted);
     if (!request.getKey().isEmpty()) {
@@ -121,6 +122,7 @@ final class Uploads {
   Version commit(Command.Commit commit) {
     Upload known = existing(commit.getPlacement().getUploadId());
     if (known.hasVersion()) {
+      documents.reaffirm(known.getVersion());
       return documents.current(known.getVersion());
     }
     Upload upload = openAttempt(known.getId(), commit.getAttempt());

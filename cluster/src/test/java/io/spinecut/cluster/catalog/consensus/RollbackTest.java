@@ -2,6 +2,7 @@ package io.spinecut.cluster.catalog.consensus;
 
 import static io.spinecut.cluster.catalog.Samples.LEASE;
 import static io.spinecut.cluster.catalog.Samples.assertRefused;
+import static io.spinecut.cluster.catalog.Samples.begin;
 import static io.spinecut.cluster.catalog.Samples.ingest;
 import static io.spinecut.cluster.catalog.Samples.query;
 import static io.spinecut.cluster.catalog.Samples.registerWorkers;
@@ -17,16 +18,20 @@ import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.rpc.FreePorts;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.security.TestIdentity;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five real voters, more of which go back in time than the others can outvote. */
 class RollbackTest {
@@ -61,6 +66,66 @@ class RollbackTest {
       assertThat(ingest(voters.catalog(witness()), "doc").getNumber())
           .isGreaterThan(lost.getNumber());
       assertRefused("NOT_ROLLED_BACK", () -> voters.admin().acceptLoss());
+    }
+  }
+
+  @Test
+  void fourThatLackWhatAWorkerHasSeenWaitForTheFifthAndLoseNothing() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      Catalog catalog = voters.catalog();
+      Witness witness = witness();
+      try (RpcServer server = startWorker(witness)) {
+        catalog.register(worker(4).toBuilder().setAddress(server.address()).build());
+        Version late = commitOnThreeAndRollTwoBack(voters, voters.catalog(witness));
+        // The grace period is short here, and this machine may be busy.
+        voters.start(0, 1, 2);
+        Voters.await("its word", () -> voters.voter(0).replica().objection().furthest().hasMark());
+        voters.start(3);
+        assertRefused(STOPPED, catalog::members);
+        assertThat(rollback(voters)).get().asString().contains("'w4'", "Start c4");
+
+        voters.start(4);
+        voters.awaitAdmitted(ALL);
+        assertThat(catalog.versions("doc")).endsWith(late);
+        assertThat(catalog.pin(query("q", "doc"), LEASE).getVersion()).isEqualTo(late);
+        assertThat(rollback(voters)).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void whatOnlyTheFifthKnewIsRestoredFromItsLog() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      Catalog catalog = voters.catalog();
+      Version late = commitOnThreeAndRollTwoBack(voters, catalog, 0);
+      voters.start(0, 1, 2, 3);
+      catalog.members();
+      voters.start(4);
+      Voters.await("the stop", () -> rollback(voters).isPresent());
+
+      Path backup = dir.resolve("backup");
+      assertRefused(STOPPED, () -> voters.admin().backup(backup, "c" + voters.leader()));
+      assertRefused("NO_SUCH_VOTER", () -> voters.admin().backup(backup, "c9"));
+      voters.admin().backup(backup, "c4");
+      voters.stopAll();
+      voters.wipe(ALL);
+      IntStream.of(ALL).forEach(voter -> Voter.restore(voters.config(voter), backup));
+      voters.start(ALL);
+      assertThat(catalog.versions("doc")).endsWith(late);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("known/7: with no witness in reach, four voters go on without the fifth's commit")
+  void fourThatNobodyContradictsDoNotServeAnOlderVersion() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      Version late = commitOnThreeAndRollTwoBack(voters, voters.catalog());
+      voters.start(0, 1, 2, 3);
+      try {
+        assertThat(voters.catalog().versions("doc")).endsWith(late);
+      } catch (SpinecutException refusal) {
+        assertThat(refusal.retryable()).isTrue();
+      }
     }
   }
 
@@ -111,6 +176,48 @@ class RollbackTest {
       assertThat(VoterTest.localState(voters, 4, lost)).isEqualTo(Upload.State.UNKNOWN);
       assertThat(rollback(voters)).isEmpty();
     }
+  }
+
+  @Test
+  void aRestoredCatalogLearnsFromAWorkerWhichIdsCameFromAClockThatRanAhead() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      Catalog catalog = voters.catalog();
+      Path backup = dir.resolve("backup");
+      String queryId = idFromAhead(Duration.ofHours(1));
+      String key = idFromAhead(Duration.ofHours(2));
+      try (RpcServer server = startWorker()) {
+        voters.awaitFormat();
+        registerWorkers(catalog, 3);
+        catalog.register(worker(4).toBuilder().setAddress(server.address()).build());
+        ingest(catalog, "doc");
+        voters.admin().backup(backup);
+        // The leader waits only briefly for a witness, and this machine may be busy.
+        Voters.await(
+            "the witness's file",
+            () -> {
+              begin(catalog, "other", key);
+              catalog.pin(query(queryId, "doc"), LEASE);
+              return witness().testimony().getUsedCount() == 2;
+            });
+        voters.stopAll();
+      }
+      voters.wipe(ALL);
+      IntStream.of(ALL).forEach(voter -> Voter.restore(voters.config(voter), backup));
+
+      try (var _ = startWorker()) {
+        voters.start(ALL);
+        assertRefused("ID_PREDATES_RESTORE", () -> catalog.pin(query(queryId, "doc"), LEASE));
+        assertRefused("ID_PREDATES_RESTORE", () -> begin(catalog, "other", key));
+        for (Duration ahead : List.of(Duration.ofSeconds(1), Duration.ofHours(1))) {
+          assertThat(catalog.pin(query(idFromAhead(ahead), "doc"), LEASE).getPins()).isOne();
+        }
+      }
+    }
+  }
+
+  private static String idFromAhead(Duration ahead) {
+    long time = System.currentTimeMillis() + ahead.toMillis();
+    return new UUID(time << 16 | 0x7000, Long.MIN_VALUE).toString();
   }
 
   /** Which of two voters can tell a fork depends on who has applied more. */
@@ -166,6 +273,11 @@ class RollbackTest {
   /** Leaves all stopped. Only voter 4 has the version that this returns. */
   private static Version commitOnThreeAndRollTwoBack(Voters voters, Catalog catalog)
       throws IOException {
+    return commitOnThreeAndRollTwoBack(voters, catalog, 3);
+  }
+
+  private static Version commitOnThreeAndRollTwoBack(Voters voters, Catalog catalog, int later)
+      throws IOException {
     voters.awaitFormat();
     registerWorkers(catalog, 3);
     ingest(catalog, "doc");
@@ -173,9 +285,10 @@ class RollbackTest {
     voters.saveDisk(2);
     voters.saveDisk(3);
     voters.stop(0, 1);
+    catalog.members();
     Version lost = ingest(catalog, "doc");
     // These carry the note of that commit, by which voter 4 applies it again after its restart.
-    IntStream.range(0, 3).forEach(_ -> catalog.members());
+    IntStream.range(0, later).forEach(_ -> catalog.members());
     voters.stopAll();
     voters.rollBack(2);
     voters.rollBack(3);
@@ -187,7 +300,11 @@ class RollbackTest {
   }
 
   private RpcServer startWorker() {
-    return RpcServer.start("127.0.0.1", workerPort, TestIdentity.NODE, List.of(witness()));
+    return startWorker(witness());
+  }
+
+  private RpcServer startWorker(Witness witness) {
+    return RpcServer.start("127.0.0.1", workerPort, TestIdentity.NODE, List.of(witness));
   }
 
   private Witness witness() {

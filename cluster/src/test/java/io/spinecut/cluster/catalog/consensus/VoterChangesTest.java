@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.RaftCall;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -108,6 +109,26 @@ class VoterChangesTest {
       assertThat(voters.status(witness).getVotersList())
           .extracting(Peer::getAddress)
           .contains(voters.address(SPARE));
+    }
+  }
+
+  @Test
+  void aNewcomerThatMissedTheNewsOfItsSeatVotesWhenTwoOthersHaveDied() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      registerWorkers(voters.catalog(), 3);
+      int leader = voters.leader();
+      int leaver = (leader + 2) % ALL.length;
+      voters.stop(leaver);
+      voters.sift((_, to, call) ->
+          to != SPARE || !call.hasAppendEntries() || entries(call).getInitializing());
+      voters.start(SPARE);
+      assertThat(replace(voters, leader, leaver)).isTrue();
+      Version saved = ingest(voters.catalog(), "doc");
+      assertThat(voters.status(SPARE).getState()).isEqualTo(VoterStatus.State.JOINING);
+
+      voters.stop(leader, (leader + 1) % ALL.length);
+      voters.heal();
+      assertThat(voters.catalog().versions("doc")).containsExactly(saved);
     }
   }
 

@@ -1,17 +1,21 @@
 package io.spinecut.cluster.catalog.consensus;
 
+import static io.spinecut.cluster.catalog.Samples.assertRefused;
 import static io.spinecut.cluster.catalog.consensus.Voters.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.proto.BackupPage;
+import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
+import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.catalog.state.BackupFile;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.MemoryStore;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +45,22 @@ class VoterHealthTest {
   }
 
   @Test
+  void aLeaderThatHasLostTouchNoLongerServesTheFeed() throws InterruptedException {
+    try (Voters voters = Voters.found(dir)) {
+      voters.catalog().members();
+      int leader = voters.leader();
+      var stub = CatalogVoterGrpc.newBlockingStub(voters.channel(leader));
+      voters.isolate(leader);
+      // Calls that were under way may still be answered.
+      Voters.await("the silence", () -> !voters.voter(leader).replica().isInTouch());
+      Thread.sleep(Timeouts.LOWER_MILLIS);
+
+      Command feed = Command.newBuilder().setGetChanges(Command.Since.getDefaultInstance()).build();
+      assertThat(stub.submit(feed).hasResult()).isFalse();
+    }
+  }
+
+  @Test
   void aRestoredBackupOfTheFirstFormatIsRaisedWithoutTheFifthVoter() throws IOException {
     MemoryStore store = new MemoryStore();
     new CatalogState(store).apply(Replica.TICK);
@@ -56,6 +76,21 @@ class VoterHealthTest {
 
       assertThat(voters.voter(voters.leader()).replica().applier().ask(CatalogState::format))
           .contains(CatalogState.FORMAT);
+    }
+  }
+
+  @Test
+  void aReplacementOfNobodyFailsAndABackupFollowsALink() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      assertRefused("NO_SUCH_VOTER", () -> voters.admin().replace("c9", voters.address(1)));
+
+      Path link = Files.createSymbolicLink(dir.resolve("latest"), Path.of("kept"));
+      for (int backups = 0; backups < 2; backups++) {
+        voters.admin().backup(link);
+        assertThat(link).isSymbolicLink();
+        assertThat(dir.resolve("kept")).isNotEmptyFile();
+        Files.writeString(dir.resolve("kept"), "");
+      }
     }
   }
 

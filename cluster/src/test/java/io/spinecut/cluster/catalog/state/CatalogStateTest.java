@@ -12,6 +12,7 @@ import io.spinecut.cluster.catalog.proto.BackupPage;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import java.io.IOException;
@@ -24,7 +25,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The state machine below the client: repeats, clocks, restores and determinism. */
 class CatalogStateTest {
@@ -133,7 +133,6 @@ class CatalogStateTest {
   }
 
   @Test
-  @ExpectedToFail("known/12: after a restore, an ID from a clock that ran ahead is taken as new")
   void aRestoreRefusesAnIdThatWasUsedSinceTheBackupWhateverItsClientsClockSaid() {
     apply(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT));
     apply(open("a", "doc", "", 1_000));
@@ -142,8 +141,35 @@ class CatalogStateTest {
     Command.Builder pin = pinOf(uuid(WALL + 60_000));
     apply(pin);
 
-    Result again = restored.apply(pin.setStamp(stamp(2, 0, WALL + 1_000)).build());
-    assertThat(again.getRefusal().getCode()).isEqualTo("ID_PREDATES_RESTORE");
+    restored.apply(testimonyOf(WALL + 60_000).setStamp(stamp(2, 0, WALL + 1_000)).build());
+    assertThat(restored.apply(pin.build()).getRefusal().getCode()).isEqualTo("ID_PREDATES_RESTORE");
+    assertThat(restored.apply(pinOf(uuid(WALL + 60_001)).build()).hasQuery()).isTrue();
+  }
+
+  @Test
+  void aWitnessThatComesLateEndsSuchAQueryBeforeItsAnswer() {
+    apply(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT));
+    apply(open("a", "doc", "", 1_000));
+    apply(commitOf("a"));
+    state.markRestored();
+    String id = uuid(WALL + 60_000);
+    apply(pinOf(id));
+
+    Command.Builder first =
+        testimonyOf(WALL + 60_000).setGetChanges(Command.Since.getDefaultInstance());
+    assertThat(state.read(first.build())).as("it must enter the log").isEmpty();
+    apply(first);
+    assertThat(state.read(first.build())).isPresent();
+    var name = Command.QueryName.newBuilder().setUser(USER).setId(id);
+    var record = Command.RecordAnswer.newBuilder().setQuery(name).setAnswer(bytes("2"));
+    assertThat(apply(Command.newBuilder().setRecord(record)).getQuery().getState())
+        .isEqualTo(QueryEntry.State.EXPIRED);
+  }
+
+  private static Command.Builder testimonyOf(long idTime) {
+    return Command.newBuilder()
+        .setTick(Command.None.getDefaultInstance())
+        .setTestimony(Testimony.newBuilder().addUsed(IdSpans.of(0, idTime)));
   }
 
   private CatalogState restoredCopy() {

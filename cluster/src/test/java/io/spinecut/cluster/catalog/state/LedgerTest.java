@@ -5,6 +5,7 @@ import static io.spinecut.cluster.catalog.Samples.USER;
 import static io.spinecut.cluster.catalog.Samples.assertRefused;
 import static io.spinecut.cluster.catalog.Samples.bytes;
 import static io.spinecut.cluster.catalog.Samples.ingest;
+import static io.spinecut.cluster.catalog.Samples.placement;
 import static io.spinecut.cluster.catalog.Samples.query;
 import static io.spinecut.cluster.catalog.Samples.registerWorkers;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,6 +91,64 @@ class LedgerTest {
     assertThat(state()).isEqualTo(Upload.State.DELETED);
     assertThat(catalog.pin(query("stalls", "doc"), LEASE).getState())
         .isEqualTo(QueryEntry.State.EXPIRED);
+  }
+
+  @Test
+  void anUnansweredIdKeepsItsVersionFromRetentionForAsLongAsItLives() {
+    abandonAQueryToRetention();
+    waitHours(7 * 24 - 1);
+    assertThat(state()).isEqualTo(Upload.State.REMOVED);
+    waitHours(2);
+    assertThat(state()).isEqualTo(Upload.State.DELETED);
+  }
+
+  @Test
+  void butNotFromARemovalOfTheDocumentThoughItIsStoredAgain() {
+    abandonAQueryToRetention();
+    waitHours(1);
+    catalog.removeDocument("doc");
+    ingest(catalog, "doc");
+    now += LEASE.toMillis();
+    assertThat(state()).isEqualTo(Upload.State.DELETED);
+  }
+
+  @Test
+  void norDoesItKeepFilesThatWereConverted() {
+    catalog.pin(query("q", "doc"), LEASE);
+    Version converted = catalog.convert(version.getUploadId(), placement(), ByteString.EMPTY);
+    waitHours(2);
+    assertThat(state()).isEqualTo(Upload.State.DELETED);
+    ingest(catalog, "doc");
+    catalog.setRetention("doc", 1);
+    waitHours(2);
+    assertThat(catalog.pin(query("q", "doc"), LEASE).getVersion()).isEqualTo(converted);
+  }
+
+  @Test
+  void aReaderRenewsItsHoldThoughRetentionTookTheVersion() {
+    Version read = catalog.resolve("doc", 1, LEASE);
+    ingest(catalog, "doc");
+    catalog.setRetention("doc", 1);
+    for (int renewals = 0; renewals < 3; renewals++) {
+      now += LEASE.toMillis() - 1;
+      catalog.hold(read, LEASE);
+    }
+    assertThat(state()).isEqualTo(Upload.State.REMOVED);
+    now += LEASE.toMillis();
+    assertRefused("NO_SUCH_VERSION", () -> catalog.hold(read, LEASE));
+  }
+
+  private void abandonAQueryToRetention() {
+    catalog.pin(query("q", "doc"), LEASE);
+    ingest(catalog, "doc");
+    catalog.setRetention("doc", 1);
+  }
+
+  private void waitHours(int hours) {
+    for (int hour = 0; hour < hours; hour++) {
+      now += Duration.ofHours(1).toMillis();
+      var _ = catalog.members();
+    }
   }
 
   @Test

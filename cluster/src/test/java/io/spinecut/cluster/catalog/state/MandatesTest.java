@@ -59,6 +59,21 @@ class MandatesTest {
   }
 
   @Test
+  void andAVersionThatIsAcknowledgedAgainAfterIt() {
+    Upload upload = begin(catalog, "doc", "key");
+    commit(catalog, upload);
+    for (Runnable again :
+        List.<Runnable>of(() -> begin(catalog, "doc", "key"), () -> commit(catalog, upload))) {
+      Catalog givenUp = withTicket();
+      again.run();
+      assertRefused(Refusals.OVERTAKEN, () -> givenUp.removeDocument("doc"));
+      assertRefused(Refusals.OVERTAKEN, () -> givenUp.removeVersion("doc", 3));
+    }
+    withTicket().removeVersion("doc", 3);
+    assertThat(versions()).containsExactly(1L, 2L);
+  }
+
+  @Test
   void itAlsoSparesAnUploadThatIsBegunOrResumedAfterIt() {
     Catalog beforeTheBeginning = withTicket();
     begin(catalog, "doc", "key");
