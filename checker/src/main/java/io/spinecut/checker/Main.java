@@ -23,6 +23,7 @@ import picocli.CommandLine.Command;
       CrowdCommand.class,
       RacesCommand.class,
       AbsentHoldersCommand.class,
+      AbandonedCommand.class,
       LoadCommand.class,
       VerifyCommand.class
     })

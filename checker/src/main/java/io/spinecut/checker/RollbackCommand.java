@@ -28,7 +28,8 @@ import picocli.CommandLine.Option;
 /**
  * Past the fault budget. With machines 1 and 2 down, the other three acknowledge a version and an
  * answer. Then everything is killed, voters 3 and 4 go back to older folders, and all but voter 5
- * start. No running voter has the version, so the catalog must stop and say why.
+ * start. No running voter has the version, so the catalog must stop and say why. If a worker has
+ * stopped it in time, it must go on with the version once voter 5 is back.
  *
  * <p>What is rightly given up afterwards is recorded apart from the history that is judged.
  */
@@ -45,6 +46,9 @@ final class RollbackCommand extends RecordingCommand {
       names = "--workers-too",
       description = "Roll the workers back as well, so that only voter 5 knows, once it returns.")
   boolean workersToo;
+
+  @Option(names = "--give-up", description = "Accept the loss before voter 5 returns.")
+  boolean giveUp;
 
   @Override
   void record(Path folder, History history) throws IOException, InterruptedException {
@@ -103,7 +107,13 @@ final class RollbackCommand extends RecordingCommand {
       if (!hasStopped(rig, apart, late)) {
         return;
       }
-      machines.getLast().voter().start();
+      if (!workersToo && !giveUp) {
+        machines.getLast().voter().start();
+        Reply again = client(apart).query(late);
+        history.observe(
+            Promise.DURABLE, again.version() == lost.version(), "with voter 5 back: " + again);
+        return;
+      }
       Thread.sleep(STAYS_STOPPED);
       if (hasStopped(rig, apart, late)) {
         resume(rig, forgotten, kept, lost, late);
@@ -161,6 +171,7 @@ final class RollbackCommand extends RecordingCommand {
       throws IOException, InterruptedException {
     History history = rig.api().history();
     rig.catalog(rig.machines().getFirst(), "resume", "--accept-loss");
+    rig.machines().getLast().voter().start();
     Deadline.await(
         history, Promise.OPERATIONS_END, "for a new token", () -> RestoreCommand.renewToken(rig));
     try (Api judged = RestoreCommand.connect(rig, history);

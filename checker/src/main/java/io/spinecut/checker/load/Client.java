@@ -316,6 +316,10 @@ public final class Client {
     persist(url -> api.remove(url, document, 0));
   }
 
+  public void retain(String document, int keep) throws InterruptedException {
+    persist(url -> api.retain(url, document, keep));
+  }
+
   public Reply list(String document) throws InterruptedException {
     return persist(url -> api.list(url, document));
   }
