@@ -32,10 +32,10 @@ final class AbandonedCommand extends RecordingCommand {
       }
       Client client = new Client(rig.api(), new Random(seed));
       Saved trimmed = store(rig, "trimmed", recipe(1)).orElseThrow();
-      store(rig, "removed", recipe(2)).orElseThrow();
+      var _ = store(rig, "removed", recipe(2)).orElseThrow();
       Ask waiting = abandon(rig, "trimmed");
       abandon(rig, "removed");
-      store(rig, "trimmed", recipe(3)).orElseThrow();
+      var _ = store(rig, "trimmed", recipe(3)).orElseThrow();
       client.retain("trimmed", 1);
       client.remove("removed");
       Thread.sleep(PAST_THE_HOLD);

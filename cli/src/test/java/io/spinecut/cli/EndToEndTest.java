@@ -128,7 +128,7 @@ class EndToEndTest {
   void manyWorkersAreNotPutInsideTheFolderOfOne() {
     String settings = dir().resolve("config/w1.properties").toString();
 
-    assertThat(shell().error(WRONG_INPUT, "workers", "--config", settings, "--count", "2"))
+    assertThat(shell().error(2, "workers", "--config", settings, "--count", "2"))
         .contains("a single worker");
     assertThat(dir().resolve("data/w1/config")).doesNotExist();
   }
