@@ -1,6 +1,7 @@
 package io.spinecut.cli;
 
 import static io.spinecut.cli.command.Execution.TRY_AGAIN;
+import static io.spinecut.cli.command.Execution.USAGE;
 import static io.spinecut.cli.command.Execution.WRONG_INPUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -128,7 +129,7 @@ class EndToEndTest {
   void manyWorkersAreNotPutInsideTheFolderOfOne() {
     String settings = dir().resolve("config/w1.properties").toString();
 
-    assertThat(shell().error(2, "workers", "--config", settings, "--count", "2"))
+    assertThat(shell().error(USAGE, "workers", "--config", settings, "--count", "2"))
         .contains("a single worker");
     assertThat(dir().resolve("data/w1/config")).doesNotExist();
   }
