@@ -119,19 +119,25 @@ public final class Query {
   /** Throws the query's error, if it has one, or whatever the executor throws. */
   public Result run(Layout layout, Page page, SuperstepExecutor executor) {
     try {
-      return Heap.within(() -> run(layout, page, executor, 0, false));
+      return Heap.within(() -> run(layout, page, executor, 0, false, true));
     } catch (SpinecutException e) {
       throw Heap.isFull(e) ? executor.explainFullHeap(e) : e;
     }
   }
 
   private Result run(
-      Layout layout, Page page, SuperstepExecutor executor, int done, boolean general) {
+      Layout layout,
+      Page page,
+      SuperstepExecutor executor,
+      int done,
+      boolean general,
+      boolean settles) {
     Prepared prepared = prepare(layout, page, general);
-    try (Driver driver = new Driver(prepared.plan, prepared.recipe, layout, executor, done)) {
+    Driver driver = new Driver(prepared.plan, prepared.recipe, layout, executor, done, settles);
+    try (driver) {
       driver.run();
       if (driver.hasFailed(ItemSets.OVERFLOW::equals) && gatheringByKey() instanceof Query other) {
-        return other.run(layout, page, executor, driver.supersteps(), general);
+        return other.run(layout, page, executor, driver.supersteps(), general, settles);
       }
       // An error about a text node without a row would name its element, and whether it has a row
       // can depend on the cut.
@@ -140,7 +146,7 @@ public final class Query {
           && driver.supersteps() > 0
           && accepted.expanded()
           && !prepared.plan.isExpanded()) {
-        return run(layout, page, executor, driver.supersteps(), true);
+        return run(layout, page, executor, driver.supersteps(), true, settles);
       }
       StoredTable table = driver.store();
       Answer answer =
@@ -148,6 +154,8 @@ public final class Query {
               ? StoredCells.page(table, shelf, page.offset(), page.limit())
               : driver.answer();
       return new Result(answer, driver.supersteps(), driver.reading(), prepared.hints, table);
+    } catch (Driver.Mistaken _) {
+      return run(layout, page, executor, driver.supersteps(), general, false);
     }
   }
 

@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
  * Runs one plan on one version: sends out each pass, then solves the skeleton with what comes back.
  */
 public final class Driver implements AutoCloseable {
+  /** Some groups were settled before they were complete, so the query has to start again. */
+  public static final class Mistaken extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final Plan plan;
   private final Graph graph;
   private final Skeleton skeleton;
@@ -44,12 +49,23 @@ public final class Driver implements AutoCloseable {
   private final Exchange exchange;
   private final Results results;
   private final DriverFrame constants;
+  private final boolean settles;
   private int supersteps;
   private final Messages.Readings reading = new Messages.Readings();
 
-  /** Workers make the same plan from the recipe. Its supersteps follow so many others. */
+  /**
+   * Workers make the same plan from the recipe. Its supersteps follow so many others.
+   *
+   * @param settles whether tasks may settle groups. Any method may then throw {@link Mistaken}
+   */
   public Driver(
-      Plan plan, byte[] recipe, Layout layout, SuperstepExecutor executor, int supersteps) {
+      Plan plan,
+      byte[] recipe,
+      Layout layout,
+      SuperstepExecutor executor,
+      int supersteps,
+      boolean settles) {
+    this.settles = settles;
     this.executor = executor;
     this.supersteps = supersteps;
     this.plan = plan;
@@ -68,13 +84,50 @@ public final class Driver implements AutoCloseable {
       Errands errands = new Errands(plan, index, layout, this::isNever, ranges::get);
       List<Superstep.Task> tasks = tasks(pass, errands);
       Solving solving = new Solving(pass, errands::concern, tasks);
-      if (!tasks.isEmpty()) {
-        SentPass sent = new SentPass(plan, index, errands, tasks, exchange, results);
-        solving.stage = sent.hasReceipts() ? sent : null;
-        sent.send(executor, solving.mergeable, solving);
+      if (tasks.isEmpty()) {
+        solving.finish();
+      } else {
+        send(index, errands, tasks, solving);
       }
-      solving.finish();
     }
+  }
+
+  private void send(int index, Errands errands, List<Superstep.Task> tasks, Solving solving) {
+    SettledGroups groups =
+        settles ? SettledGroups.of(graph, solving.pass, layout, results, executor) : null;
+    Settling settling = groups == null ? null : groups.firstSettling();
+    SentPass sent = new SentPass(plan, index, errands, tasks, exchange, results, settling);
+    Claims claims = settling == null ? null : new Claims(graph, settling.targets());
+    solving.stage = sent.hasReceipts() ? sent : null;
+    solving.claims = claims;
+    sent.send(executor, solving.mergeable, solving);
+    solving.finish();
+    if (groups != null
+        && groups.accept(
+            requireNonNull(claims),
+            (again, into) ->
+                repeat(
+                    new SentPass(plan, index, errands, tasks, exchange, results, again), into))) {
+      results.add(groups);
+    }
+  }
+
+  private void repeat(SentPass sent, Claims claims) {
+    sent.send(
+        executor,
+        true,
+        (_, output) -> {
+          if (output.length > 0) {
+            var _ =
+                Wire.decode(
+                    output,
+                    in -> {
+                      claims.absorb(in);
+                      reading.add(in);
+                      return claims;
+                    });
+          }
+        });
   }
 
   private int nextSuperstep() {
@@ -164,6 +217,9 @@ public final class Driver implements AutoCloseable {
     /** Null unless its tasks return receipts. */
     @Nullable SentPass stage;
 
+    /** Null unless they settle groups. */
+    @Nullable Claims claims;
+
     Solving(Pass pass, IntPredicate wanted, List<Superstep.Task> tasks) {
       this.pass = pass;
       this.wanted = wanted;
@@ -213,6 +269,9 @@ public final class Driver implements AutoCloseable {
       }
       for (int at = 0; at < partials.length; at++) {
         partials[at] = graph.sink(pass.collected()[at]).absorb(partials[at], in);
+      }
+      if (claims != null) {
+        claims.absorb(in);
       }
       reading.add(in);
       if (stage != null) {

@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Sink;
 import java.util.function.IntFunction;
@@ -10,15 +11,20 @@ final class DriverFrame extends TilelessFrame {
   private final IntFunction<Object> results;
   private final LongSupplier firstGroup;
 
-  private DriverFrame(Graph graph, IntFunction<Object> results, int rows, LongSupplier firstGroup) {
-    super(graph, rows);
+  DriverFrame(
+      Graph graph,
+      IntFunction<Object> results,
+      Scratch scratch,
+      int rows,
+      LongSupplier firstGroup) {
+    super(graph, scratch, rows);
     this.results = results;
     this.firstGroup = firstGroup;
   }
 
   /** The frame of one row. */
   static DriverFrame ofConstants(Graph graph, IntFunction<Object> results) {
-    return new DriverFrame(graph, results, 1, () -> 0);
+    return new DriverFrame(graph, results, new Scratch(), 1, () -> 0);
   }
 
   /** What a sink that doesn't read the document makes of other sinks' results. */
@@ -31,7 +37,8 @@ final class DriverFrame extends TilelessFrame {
     }
     return rows == 0
         ? sink.start()
-        : sink.collect(sink.start(), new DriverFrame(graph, results, rows, firstGroup));
+        : sink.collect(
+            sink.start(), new DriverFrame(graph, results, new Scratch(), rows, firstGroup));
   }
 
   @Override

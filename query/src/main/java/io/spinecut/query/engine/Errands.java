@@ -166,6 +166,14 @@ final class Errands {
     return errands;
   }
 
+  /** Of a piece's errands, only that for one target. */
+  static byte[] only(int target, Pass pass, byte[] errands) {
+    byte[] kept = new byte[errands.length];
+    int at = Arrays.binarySearch(pass.targets(), target);
+    kept[at] = errands[at];
+    return kept;
+  }
+
   /** The errands of a piece of which a pass wants everything. */
   static byte[] whole(Pass pass) {
     byte[] errands = new byte[pass.targets().length];

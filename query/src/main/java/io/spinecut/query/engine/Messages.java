@@ -13,12 +13,12 @@ import java.io.IOException;
  * The parts of the messages between the driver and a task.
  *
  * <ul>
- *   <li>Shared by a superstep: the recipe of the plan, the pass, its ticket for the exchange, and
- *       the results that it needs.
+ *   <li>Shared by a superstep: the recipe of the plan, the pass, its ticket for the exchange, its
+ *       {@link Settling}, and the results that it needs.
  *   <li>A task's input: the number of pieces, then each one's slot, lineage, origin and known
  *       boundaries.
- *   <li>Its output: each piece's summaries and outcomes, then the chunk's partial results, and how
- *       much was read. With a ticket, its receipts follow.
+ *   <li>Its output: each piece's summaries and outcomes, then the chunk's partial results, any
+ *       {@link Claims}, and how much was read. With a ticket, its receipts follow.
  * </ul>
  */
 final class Messages {

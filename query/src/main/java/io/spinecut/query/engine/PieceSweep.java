@@ -1,6 +1,5 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.exchange.Outboxes;
 import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.model.Reading;
 import io.spinecut.query.physical.Boundary;
@@ -27,6 +26,12 @@ import java.util.function.IntPredicate;
  */
 final class PieceSweep {
   private static final int[] NO_TARGETS = {};
+
+  /** Adds the tile in the frame to a sink's partial result. */
+  @FunctionalInterface
+  interface Collector {
+    Object collect(int sink, Object partial);
+  }
 
   private final Plan plan;
   private final Pass pass;
@@ -184,7 +189,7 @@ final class PieceSweep {
     return true;
   }
 
-  void run(Object[] partials, Outboxes.Outbox outbox, DataOutput out) throws IOException {
+  void run(Object[] partials, Collector collector, DataOutput out) throws IOException {
     prepare();
     int[] summarized = pass.summarized();
     Guesses guesses = pass.guesses();
@@ -196,7 +201,7 @@ final class PieceSweep {
           for (int at = 0; at < partials.length; at++) {
             int id = pass.collected()[at];
             if (work.of(id).get(part)) {
-              partials[at] = outbox.trim(id, graph.sink(id), frame.collect(id, partials[at]));
+              partials[at] = collector.collect(id, partials[at]);
             }
           }
           for (int at = 0; at < summarized.length; at++) {

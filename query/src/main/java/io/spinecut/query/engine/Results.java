@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +34,21 @@ final class Results {
   /** By source. Results know groups by their numbers, so the first to use them decides for all. */
   private final Map<Integer, Numbering> numberings = new HashMap<>();
 
+  /** By source, for those of which tasks have settled some groups. */
+  private final Map<Integer, SettledGroups> settled = new HashMap<>();
+
+  /** The results of the sinks over those. What the exchange has of one is only over the rest. */
+  private final Map<Integer, Object> joined = new HashMap<>();
+
   private @Nullable GroupSources sources;
 
   Results(Graph graph, Exchange exchange) {
     this.graph = graph;
     this.exchange = exchange;
+  }
+
+  void add(SettledGroups groups) {
+    settled.put(groups.source(), groups);
   }
 
   /** The whole result, or a stand-in for a table that is too large, and so is only looked in. */
@@ -71,7 +82,7 @@ final class Results {
   private Object whole(int id) {
     compute(id);
     if (!exchange.isSpread(id)) {
-      return exchange.returned(id);
+      return joined.getOrDefault(id, exchange.returned(id));
     }
     if (!gathered.containsKey(id)) {
       gathered.put(id, exchange.gather(id));
@@ -81,6 +92,16 @@ final class Results {
 
   /** Afterwards the sink is finished. */
   private void compute(int id) {
+    computeInExchange(id);
+    if (!settled.isEmpty()
+        && !joined.containsKey(id)
+        && settled.get(GroupSources.sourceOf(graph, id)) instanceof SettledGroups groups) {
+      Object partial = groups.partial(id);
+      joined.put(id, graph.sink(id).merge(exchange.returned(id), partial));
+    }
+  }
+
+  private void computeInExchange(int id) {
     if (exchange.isFinished(id)) {
       return;
     }
@@ -118,7 +139,8 @@ final class Results {
     LongSupplier firstGroup =
         () -> {
           numberBy(needs.source(), Numbering.WHOLE);
-          return 0;
+          // The rest of some settled groups is but one partition.
+          return settled.containsKey(needs.source()) ? 1 : 0;
         };
     IntFunction<Object> inputs = input -> needs.parted().get(input) ? whole(input) : get(input);
     exchange.finish(id, DriverFrame.collect(graph, id, inputs, firstGroup));
@@ -157,14 +179,27 @@ final class Results {
 
   /** Whether a sink is still to be computed, and waits for no pass and for no other round. */
   private boolean isReady(int id) {
-    return !exchange.isFinished(id)
-        && sources().sinksBelow(id).stream()
-            .noneMatch(below ->
-                !exchange.isFinished(below)
-                    && (graph.isDocumentSink(below) || sources().of(below) != null));
+    return !exchange.isFinished(id) && waitsForNothing(id, exchange::isFinished);
   }
 
-  private GroupSources sources() {
+  /** Whether a sink over a source's groups can be collected as soon as they are. */
+  boolean needsOnlyFinished(int id, int source) {
+    return waitsForNothing(
+        id,
+        below ->
+            below == source
+                || (GroupSources.sourceOf(graph, below) == source
+                    ? joined.containsKey(below)
+                    : exchange.isFinished(below)));
+  }
+
+  private boolean waitsForNothing(int id, IntPredicate isDone) {
+    return sources().sinksBelow(id).stream()
+        .allMatch(below ->
+            isDone.test(below) || !(graph.isDocumentSink(below) || sources().of(below) != null));
+  }
+
+  GroupSources sources() {
     if (sources == null) {
       sources = new GroupSources(graph);
     }

@@ -10,12 +10,14 @@ import io.spinecut.query.physical.Wire;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends out one pass, and again for the tasks whose runs were lost. A table that it looks keys up
  * in goes along if it is small. If not, tasks first return questions, as in {@link Asking}.
  */
 final class SentPass implements Spread.Stage {
+  private final Graph graph;
   private final Pass pass;
   private final int index;
   private final boolean hasSameErrands;
@@ -23,6 +25,7 @@ final class SentPass implements Spread.Stage {
   private final Exchange exchange;
   private final Results results;
   private final Questioning questioning;
+  private final @Nullable Settling settling;
   private int number;
 
   SentPass(
@@ -31,7 +34,10 @@ final class SentPass implements Spread.Stage {
       Errands errands,
       List<Superstep.Task> tasks,
       Exchange exchange,
-      Results results) {
+      Results results,
+      @Nullable Settling settling) {
+    this.graph = plan.graph();
+    this.settling = settling;
     this.pass = plan.passes().get(index);
     this.index = index;
     this.hasSameErrands = errands.areAlike();
@@ -43,7 +49,8 @@ final class SentPass implements Spread.Stage {
 
   /** Whether its tasks are given a ticket, and so return receipts. */
   boolean hasReceipts() {
-    return questioning.isNeeded() || exchange.concerns(pass.collected());
+    return (settling == null || !settling.isRepeat())
+        && (questioning.isNeeded() || exchange.concerns(pass.collected()));
   }
 
   /** Gives the receiver one output for each task. */
@@ -96,6 +103,7 @@ final class SentPass implements Spread.Stage {
       Wire.writeLong(out, index);
       out.writeBoolean(hasSameErrands);
       Ticket.write(hasReceipts() ? exchange.ticket(again) : null, out);
+      Settling.write(settling, graph, out);
       for (int id : pass.results()) {
         results.write(id, questioning, tasks.size(), out);
       }

@@ -6,8 +6,10 @@ import io.spinecut.query.exchange.Outboxes;
 import io.spinecut.query.exchange.Receipt;
 import io.spinecut.query.exchange.Site;
 import io.spinecut.query.exchange.Ticket;
+import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.Reading;
+import io.spinecut.query.operator.sink.Stretches;
 import io.spinecut.query.physical.Cancellation;
 import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.Chunk;
@@ -17,6 +19,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +59,8 @@ public final class Sweep {
   /** Null if each piece comes with its own. */
   private final byte @Nullable [] sameErrands;
 
+  private final @Nullable Settling settling;
+
   /** Null unless some of the results stay on other workers. */
   private @Nullable Asking asking;
 
@@ -68,6 +73,7 @@ public final class Sweep {
     this.sameErrands = shared.readBoolean() ? Errands.whole(this.pass) : null;
     Ticket ticket = Ticket.read(shared);
     this.outboxes = new Outboxes(ticket, site);
+    this.settling = Settling.read(graph, shared);
     this.results = new Object[graph.size()];
     this.never = new byte[graph.size()];
     for (int id : this.pass.results()) {
@@ -128,8 +134,8 @@ public final class Sweep {
       throws IOException {
     Object[] partials = startPartials();
     Outboxes.Outbox outbox = outboxes.open(number);
-    DataOutput counted =
-        outboxes.isAgain() ? new DataOutputStream(OutputStream.nullOutputStream()) : out;
+    DataOutput counted = outboxes.isAgain() ? nowhere() : out;
+    Claims claims = newClaims();
     Reading reading = Reading.NONE;
     for (int left = Wire.readInt(in); left > 0; left--) {
       int slot = Wire.readInt(in);
@@ -140,9 +146,9 @@ public final class Sweep {
               pass,
               chunk.piece(slot),
               Messages.readOrigin(in),
-              sameErrands != null ? sameErrands : Errands.read(pass, in),
+              readErrands(in),
               frame,
-              isOnly() ? new HashMap<>() : kept.of(slot));
+              isOnly() || isRepeat() ? new HashMap<>() : kept.of(slot));
       for (int id : pass.known()) {
         sweep.learn(
             id,
@@ -150,15 +156,54 @@ public final class Sweep {
                 ? plan.boundary(id, lineage)
                 : Messages.readBoundary(graph.scan(id), in));
       }
-      sweep.run(partials, outbox, counted);
+      PieceSweep.Collector collector =
+          (id, partial) -> outbox.trim(id, graph.sink(id), frame.collect(id, partial));
+      if (settling == null) {
+        sweep.run(partials, collector, counted);
+      } else {
+        int source = settling.source();
+        Stretches piece =
+            settling.startPiece(
+                graph, rest -> (GroupTable) outbox.trim(source, graph.sink(source), rest));
+        sweep.run(
+            partials,
+            (id, partial) ->
+                id == source
+                    ? piece.collect((GroupTable) partial, frame.framesFor(id))
+                    : collector.collect(id, partial),
+            isRepeat() ? nowhere() : counted);
+        int at = Arrays.binarySearch(pass.collected(), source);
+        partials[at] =
+            settling.finishPiece(graph, piece, (GroupTable) partials[at], frame.scratch(), claims);
+      }
       reading = reading.plus(sweep.reading());
     }
     for (int at = 0; at < partials.length; at++) {
       int id = pass.collected()[at];
       partials[at] = outbox.finish(id, graph.sink(id), partials[at]);
     }
-    write(partials, reading, counted);
+    write(partials, claims, reading, counted);
     outbox.write(out);
+  }
+
+  private static DataOutput nowhere() {
+    return new DataOutputStream(OutputStream.nullOutputStream());
+  }
+
+  /** Whether all that is wanted of the pass is its {@link Claims}. */
+  private boolean isRepeat() {
+    return settling != null && settling.isRepeat();
+  }
+
+  private Claims newClaims() {
+    return new Claims(graph, settling == null ? List.of() : settling.targets());
+  }
+
+  private byte[] readErrands(DataInput in) throws IOException {
+    byte[] errands = sameErrands != null ? sameErrands : Errands.read(pass, in);
+    return settling != null && isRepeat()
+        ? Errands.only(settling.source(), pass, errands)
+        : errands;
   }
 
   /**
@@ -168,17 +213,21 @@ public final class Sweep {
     Object[] partials = startPartials();
     Messages.Readings readings = new Messages.Readings();
     List<Receipt> receipts = new ArrayList<>();
+    Claims claims = newClaims();
     for (byte[] output : outputs) {
       DataInput in = Wire.reader(output);
-      for (int at = 0; at < partials.length; at++) {
+      for (int at = 0; !isRepeat() && at < partials.length; at++) {
         partials[at] = graph.sink(pass.collected()[at]).absorb(partials[at], in);
+      }
+      if (settling != null) {
+        claims.absorb(in);
       }
       readings.add(in);
       if (outboxes.hasReceipts()) {
         receipts.addAll(Receipt.readAll(in));
       }
     }
-    write(partials, readings.total(), out);
+    write(partials, claims, readings.total(), out);
     if (outboxes.hasReceipts()) {
       Receipt.writeAll(receipts, out);
     }
@@ -192,9 +241,13 @@ public final class Sweep {
     return partials;
   }
 
-  private void write(Object[] partials, Reading reading, DataOutput out) throws IOException {
-    for (int at = 0; at < partials.length; at++) {
+  private void write(Object[] partials, Claims claims, Reading reading, DataOutput out)
+      throws IOException {
+    for (int at = 0; !isRepeat() && at < partials.length; at++) {
       graph.sink(pass.collected()[at]).write(partials[at], out);
+    }
+    if (settling != null) {
+      claims.write(out);
     }
     Messages.writeReading(reading, out);
   }

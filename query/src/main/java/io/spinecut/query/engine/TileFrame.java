@@ -265,6 +265,18 @@ final class TileFrame extends MemoFrame {
     return collected;
   }
 
+  /** The frames of the tile's rows and fields that may have something for a sink of nodes. */
+  List<Frame> framesFor(int id) {
+    List<Frame> frames = new ArrayList<>();
+    if (!lacksPrerequisite(id)) {
+      if (!isRuledOut(id)) {
+        frames.add(this);
+      }
+      frames.addAll(fields.having(id));
+    }
+    return frames;
+  }
+
   /** What a sink that keeps the best can't pass on the tile's rows and fields, if that is known. */
   @Nullable Object limit(int id, Sink.Extreme<Object> extreme) {
     Object limit = isRuledOut(id) ? graph.sink(id).start() : extreme.limit(this);

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Groups and their totals, with no object for a group. Each key numbers its own values. With one
  * key that number is the group's; each further key is paired with the number of those before it.
  */
-public final class GroupTable {
+public class GroupTable {
   /** The most groups or distinct values that one table has. An exchange has many tables. */
   public static final int MAX_GROUPS = 20_000_000;
 
@@ -60,7 +60,7 @@ public final class GroupTable {
     Found lookUp(int count, KeyReader reader);
   }
 
-  private GroupTable(KeyIndex[] keys, KeyIndex[] pairs, GroupTotals... totals) {
+  GroupTable(KeyIndex[] keys, KeyIndex[] pairs, GroupTotals... totals) {
     this.keys = keys;
     this.pairs = pairs;
     this.totals = totals;

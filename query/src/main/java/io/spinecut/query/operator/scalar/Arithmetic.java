@@ -50,6 +50,17 @@ public final class Arithmetic {
     return Constant.of(BigDecimal.ONE).equals(literal(numbers));
   }
 
+  /** Whether each valid number is known to be 0 or 1, as what a node adds to a count is. */
+  public static boolean isZeroOrOne(Operator<?> numbers) {
+    return switch (numbers) {
+      case Where where -> isZeroOrOne(where.numbers);
+      case Literal literal -> literal == ZERO || areOnes(literal);
+      default ->
+          numbers.support() == Support.CHOICE
+              && numbers.inputs().stream().skip(1).allMatch(Arithmetic::isZeroOrOne);
+    };
+  }
+
   public static Operator<Numbers> constant(BigDecimal value) {
     return constant(Constant.of(value));
   }

@@ -59,6 +59,14 @@ public final class Scans {
     return sum(axis, Arithmetic.where(marks, Arithmetic.ONE));
   }
 
+  /** Whether it is a {@link #count} of ancestors or of descendants. */
+  public static boolean countsAlongPaths(Operator<?> numbers) {
+    return numbers instanceof AxisScan<?, ?> scan
+        && (scan.axis == Axis.ANCESTOR || scan.axis == Axis.DESCENDANT)
+        && scan.name().equals(SumMonoid.SUM.name())
+        && Arithmetic.isZeroOrOne(scan.inputs().getFirst());
+  }
+
   /** Valid where a number is seen. On {@code PARENT} it is simply the parent's number. */
   public static Operator<Numbers> max(Axis axis, Operator<Numbers> numbers) {
     return numbers == Arithmetic.NONE ? numbers : new AxisScan<>(axis, ExtremeMonoid.MAX, numbers);

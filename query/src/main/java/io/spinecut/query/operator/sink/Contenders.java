@@ -38,9 +38,12 @@ final class Contenders {
     this.inDocument = inDocument;
   }
 
-  /** Whether every row is later in the document than an entry. */
+  /**
+   * Whether every row is later than an entry: in the document, or among groups. Frames of groups
+   * that share a list are numbered in the order of their keys.
+   */
   boolean areAllLater(Shortlist.Entry last) {
-    return inDocument && earliest() > last.position();
+    return (inDocument ? earliest() : frame.firstGroup()) > last.position();
   }
 
   /** A field that follows a nested child comes after all that fills the tile's hole. */
@@ -65,7 +68,7 @@ final class Contenders {
         tied = scratch.or(tied, dropAfter(stratum, directions.get(level), bound, tiesLose, rows));
       }
     }
-    if (inDocument && !scratch.isEmpty(tied)) {
+    if (!scratch.isEmpty(tied) && (inDocument || areAllLater(last))) {
       Datum position = new Datum.Decimal(BigDecimal.valueOf(last.position()));
       drop(areAllLater(last) ? tied : among(positions(tied), Relation.GREATER, position), rows);
     }

@@ -5,6 +5,7 @@ import io.spinecut.query.column.Texts;
 import io.spinecut.query.exchange.ByPartition;
 import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.group.GroupTotals;
 import io.spinecut.query.group.KeyList;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.Answer;
@@ -23,6 +24,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 
 /**
  * Groups the rows of a mask by keys and totals numbers for each group. The groups then act as rows
@@ -229,21 +231,38 @@ public final class Grouping extends Partitioned {
 
   @Override
   public GroupTable start() {
-    return new GroupTable(
-        keys.size(), aggregates.stream().mapToInt(it -> it.kind.sign()).toArray());
+    return new GroupTable(keys.size(), signs());
+  }
+
+  int[] signs() {
+    return aggregates.stream().mapToInt(it -> it.kind.sign()).toArray();
+  }
+
+  List<Field> keys() {
+    return keys;
+  }
+
+  long[] members(Frame frame) {
+    return frame.among(frame.real(), mask);
   }
 
   @Override
   public GroupTable collect(GroupTable groups, Frame frame) {
-    long[] rows = frame.among(frame.real(), mask);
+    collect(groups, frame, members(frame));
+    return groups;
+  }
+
+  /** Adds some of the frame's {@link #members}. */
+  void collect(GroupTable groups, Frame frame, long[] rows) {
     if (frame.scratch().isEmpty(rows)) {
-      return groups;
+      return;
     }
-    List<Numbers> columns = new ArrayList<>();
     boolean onlyCounted = keys.size() == 1;
     for (Aggregate aggregate : aggregates) {
-      columns.add(frame.get(aggregate.numbers).where(rows));
-      onlyCounted &= aggregate.kind.sign() == 0 && isOne(columns.getLast(), rows, frame.scratch());
+      onlyCounted =
+          onlyCounted
+              && aggregate.kind.sign() == 0
+              && isOne(frame.get(aggregate.numbers).where(rows), rows, frame.scratch());
     }
     RowKeys members = new RowKeys(frame, keys, rows);
     if (onlyCounted) {
@@ -252,17 +271,25 @@ public final class Grouping extends Partitioned {
       for (int at = 0; at < aggregates.size(); at++) {
         groups.totals(at).addCounts(counts, groupOf);
       }
-      return groups;
+      return;
     }
-    int[] groupOf = groups.add(members.count(), members);
+    addTotals(groups::totals, frame, members, rows, groups.add(members.count(), members));
+  }
+
+  /** Adds the numbers of the n-th of some rows to the totals of the n-th of the groups. */
+  void addTotals(IntFunction<GroupTotals> totals, Frame frame, long[] rows, int[] groupOf) {
+    addTotals(totals, frame, new RowKeys(frame, keys, rows), rows, groupOf);
+  }
+
+  private void addTotals(
+      IntFunction<GroupTotals> totals, Frame frame, RowKeys members, long[] rows, int[] groupOf) {
     for (int at = 0; at < aggregates.size(); at++) {
-      Numbers numbers = columns.get(at);
+      Numbers numbers = frame.get(aggregates.get(at).numbers).where(rows);
       if (!frame.scratch().isSame(numbers.valid(), rows)
-          || !groups.totals(at).addPacked(numbers, frame.scratch().exactly(rows), groupOf)) {
-        groups.totals(at).add(numbers, members.rows(), groupOf, members.count());
+          || !totals.apply(at).addPacked(numbers, frame.scratch().exactly(rows), groupOf)) {
+        totals.apply(at).add(numbers, members.rows(), groupOf, members.count());
       }
     }
-    return groups;
   }
 
   private static boolean isOne(Numbers numbers, long[] rows, Scratch scratch) {

@@ -1,0 +1,105 @@
+package io.spinecut.query.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spinecut.query.physical.Wire;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What some pieces report about their {@link Settling}: the range of keys that each has, and the
+ * sinks' partial results over the groups that they took for complete.
+ */
+final class Claims {
+  /** A piece's keys are from {@code start} up to {@code end}. It settled so many groups. */
+  private record Claim(long start, long end, long settled) {}
+
+  private static final Comparator<Claim> ASCENDING =
+      Comparator.comparingLong(Claim::start)
+          .thenComparingLong(Claim::end)
+          .thenComparingLong(Claim::settled);
+
+  private final Graph graph;
+  private final List<Integer> targets;
+  private final Map<Integer, Object> partials = new HashMap<>();
+  private final List<Claim> claims = new ArrayList<>();
+  private boolean hasFailed;
+
+  Claims(Graph graph, List<Integer> targets) {
+    this.graph = graph;
+    this.targets = targets;
+    targets.forEach(id -> partials.put(id, graph.sink(id).start()));
+  }
+
+  /** By sink. */
+  Map<Integer, Object> partials() {
+    return partials;
+  }
+
+  void add(long start, long end, long settled) {
+    if (start < end) {
+      claims.add(new Claim(start, end, settled));
+    }
+  }
+
+  /** A sink has thrown, perhaps only because some group wasn't complete. */
+  void fail() {
+    hasFailed = true;
+    targets.forEach(id -> partials.put(id, graph.sink(id).start()));
+  }
+
+  boolean hasSettledAny() {
+    return claims.stream().anyMatch(claim -> claim.settled > 0);
+  }
+
+  /** Whether no piece has a key that another may have settled. */
+  boolean hold(int margin) {
+    claims.sort(ASCENDING);
+    long seenEnd = Long.MIN_VALUE;
+    long settledEnd = Long.MIN_VALUE;
+    for (Claim claim : claims) {
+      if (claim.start < settledEnd || (claim.settled > 0 && claim.start + margin < seenEnd)) {
+        return false;
+      }
+      seenEnd = Math.max(seenEnd, claim.end);
+      settledEnd = claim.settled > 0 ? Math.max(settledEnd, claim.end - margin) : settledEnd;
+    }
+    return !hasFailed;
+  }
+
+  /** For claims that {@link #hold}. */
+  boolean areSameAs(Claims others) {
+    return claims.equals(others.claims);
+  }
+
+  void write(DataOutput out) throws IOException {
+    out.writeBoolean(hasFailed);
+    Wire.writeLong(out, claims.size());
+    for (Claim claim : claims) {
+      Wire.writeLong(out, claim.start);
+      Wire.writeLong(out, claim.end - claim.start);
+      Wire.writeLong(out, claim.settled);
+    }
+    for (int id : targets) {
+      graph.sink(id).write(requireNonNull(partials.get(id)), out);
+    }
+  }
+
+  /** Adds claims that were written. */
+  void absorb(DataInput in) throws IOException {
+    hasFailed |= in.readBoolean();
+    for (int left = Wire.readInt(in); left > 0; left--) {
+      long start = Wire.readLong(in);
+      add(start, start + Wire.readLong(in), Wire.readLong(in));
+    }
+    for (int id : targets) {
+      partials.put(id, graph.sink(id).absorb(requireNonNull(partials.get(id)), in));
+    }
+  }
+}

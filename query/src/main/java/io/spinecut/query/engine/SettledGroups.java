@@ -1,0 +1,167 @@
+package io.spinecut.query.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spinecut.query.exchange.ByPartition;
+import io.spinecut.query.exchange.ExchangeExecutor;
+import io.spinecut.query.exchange.ExchangeSettings;
+import io.spinecut.query.exchange.Partitioned;
+import io.spinecut.query.model.SuperstepExecutor;
+import io.spinecut.query.operator.sink.Grouping;
+import io.spinecut.query.operator.sink.Spool;
+import io.spinecut.query.operator.sink.Stretches;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.tree.Layout;
+import io.spinecut.tree.Skeleton;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The driver's half of {@link Settling} one grouping. A sink over its groups is collected in two
+ * parts: over the rest as for any grouping, and over the settled groups by the pass's tasks. For a
+ * sink that needs another's result, they run again.
+ */
+final class SettledGroups {
+  /** Of the groups that a worker may return to the driver, the share that is few, and a margin. */
+  private static final int FEW = 4;
+
+  private static final int MARGIN = 256;
+
+  private final Graph graph;
+  private final Results results;
+  private final int source;
+  private final int few;
+  private final int margin;
+  private final Map<Integer, Object> partials = new HashMap<>();
+  private @Nullable Claims first;
+  private @Nullable BiConsumer<Settling, Claims> repeat;
+
+  private SettledGroups(Graph graph, Results results, int source, int few, int margin) {
+    this.graph = graph;
+    this.results = results;
+    this.source = source;
+    this.few = few;
+    this.margin = margin;
+  }
+
+  /** Null unless the pass has a grouping that is worth settling. */
+  static @Nullable SettledGroups of(
+      Graph graph, Pass pass, Layout layout, Results results, SuperstepExecutor executor) {
+    for (int id : pass.collected()) {
+      if (!(graph.operator(id) instanceof Grouping grouping && Stretches.suit(grouping))) {
+        continue;
+      }
+      ExchangeSettings settings =
+          executor instanceof ExchangeExecutor able
+              ? able.settings()
+              : ExchangeSettings.fromSystemProperties();
+      int few = settings.inlineGroups() / FEW;
+      int margin = 1 + settings.inlineGroups() / MARGIN;
+      if (hasOneLongSpine(layout, few, margin)
+          && isOnlyRows(graph, results.sources(), id)
+          && IntStream.of(pass.results()).noneMatch(it -> isTable(graph, it))) {
+        return new SettledGroups(graph, results, id, few, margin);
+      }
+    }
+    return null;
+  }
+
+  /** Spines that run side by side have the same keys. */
+  private static boolean hasOneLongSpine(Layout layout, int few, int margin) {
+    Skeleton skeleton = layout.skeleton();
+    long depth = Places.of(layout).greatestDepth();
+    if (depth <= few) {
+      return false;
+    }
+    long levels = 0;
+    for (int piece = 0; piece < skeleton.size(); piece++) {
+      levels += Math.max(0, skeleton.extent(piece).levels() - margin);
+    }
+    return levels <= depth;
+  }
+
+  /** Whether nothing looks a key up in the groups, and the sinks over them have small results. */
+  private static boolean isOnlyRows(Graph graph, GroupSources sources, int source) {
+    for (int id = 0; id < graph.size(); id++) {
+      Operator<?> operator = graph.operator(id);
+      boolean isOverRows =
+          graph.inputs(id).size() == 1
+              && (operator.scope() == Operator.Scope.GROUPS || operator instanceof ByPartition);
+      if (graph.inputs(id).contains(source) && !isOverRows) {
+        return false;
+      }
+    }
+    return sources
+        .over(source)
+        .allMatch(id -> {
+          GroupSources.Needs needs = requireNonNull(sources.of(id));
+          return !isTable(graph, id)
+              && !(graph.operator(id) instanceof Spool)
+              && needs.parted().cardinality() == 1
+              && needs.whole().stream().noneMatch(it -> isTable(graph, it));
+        });
+  }
+
+  private static boolean isTable(Graph graph, int sink) {
+    return graph.operator(sink) instanceof Partitioned;
+  }
+
+  int source() {
+    return source;
+  }
+
+  /** What the pass's tasks are told when they first run. */
+  Settling firstSettling() {
+    return settling(false, id -> results.needsOnlyFinished(id, source));
+  }
+
+  private Settling settling(boolean isRepeat, IntPredicate isWanted) {
+    List<Integer> targets = results.sources().over(source).filter(isWanted).boxed().toList();
+    Map<Integer, Object> needed = new TreeMap<>();
+    for (int id : targets) {
+      requireNonNull(results.sources().of(id)).whole().stream()
+          .forEach(input -> needed.put(input, results.get(input)));
+    }
+    return new Settling(source, few, margin, isRepeat, targets, needed);
+  }
+
+  /**
+   * Takes the claims of all the pass's tasks, and returns whether any group was settled.
+   *
+   * @param again runs the tasks once more
+   */
+  boolean accept(Claims claims, BiConsumer<Settling, Claims> again) {
+    if (!claims.hold(margin)) {
+      throw new Driver.Mistaken();
+    }
+    first = claims;
+    repeat = again;
+    partials.putAll(claims.partials());
+    return claims.hasSettledAny();
+  }
+
+  /** A sink's partial result over the settled groups, once all that it needs is finished. */
+  Object partial(int sink) {
+    if (!partials.containsKey(sink)) {
+      Settling settling =
+          settling(
+              true,
+              id ->
+                  id == sink
+                      || (!partials.containsKey(id) && results.needsOnlyFinished(id, source)));
+      Claims claims = new Claims(graph, settling.targets());
+      requireNonNull(repeat).accept(settling, claims);
+      if (!claims.hold(margin) || !claims.areSameAs(requireNonNull(first))) {
+        throw new Driver.Mistaken();
+      }
+      partials.putAll(claims.partials());
+    }
+    return requireNonNull(partials.get(sink));
+  }
+}

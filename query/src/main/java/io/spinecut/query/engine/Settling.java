@@ -1,0 +1,123 @@
+package io.spinecut.query.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.operator.sink.Grouping;
+import io.spinecut.query.operator.sink.Stretches;
+import io.spinecut.query.physical.Cancellation;
+import io.spinecut.query.physical.Wire;
+import io.spinecut.tree.error.SpinecutException;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a pass's tasks to <i>settle</i> groups by depth: to collect the sinks over those groups
+ * that lie well inside a piece's range of keys, as if they were one more partition. Such groups are
+ * never hashed, sent or sorted. The driver checks the {@link Claims}: see {@link SettledGroups}.
+ *
+ * @param source the grouping
+ * @param few as for {@link Stretches}, like the margin
+ * @param isRepeat whether the pass has run before, and now only these sinks are wanted of it
+ * @param targets the sinks over the groups
+ * @param results the others that those need, by sink
+ */
+record Settling(
+    int source,
+    int few,
+    int margin,
+    boolean isRepeat,
+    List<Integer> targets,
+    Map<Integer, Object> results) {
+  /** Settled groups are numbered by their keys from here, past those of any partition. */
+  private static final long FIRST_GROUP = 1L << 62;
+
+  static void write(@Nullable Settling settling, Graph graph, DataOutput out) throws IOException {
+    out.writeBoolean(settling != null);
+    if (settling == null) {
+      return;
+    }
+    Wire.writeLong(out, settling.source);
+    Wire.writeLong(out, settling.few);
+    Wire.writeLong(out, settling.margin);
+    out.writeBoolean(settling.isRepeat);
+    Wire.writeLong(out, settling.targets.size());
+    for (int id : settling.targets) {
+      Wire.writeLong(out, id);
+    }
+    Wire.writeLong(out, settling.results.size());
+    for (var result : settling.results.entrySet()) {
+      Wire.writeLong(out, result.getKey());
+      graph.sink(result.getKey()).write(result.getValue(), out);
+    }
+  }
+
+  static @Nullable Settling read(Graph graph, DataInput in) throws IOException {
+    if (!in.readBoolean()) {
+      return null;
+    }
+    Settling settling =
+        new Settling(
+            Wire.readInt(in),
+            Wire.readInt(in),
+            Wire.readInt(in),
+            in.readBoolean(),
+            new ArrayList<>(),
+            new HashMap<>());
+    for (int left = Wire.readInt(in); left > 0; left--) {
+      settling.targets.add(Wire.readInt(in));
+    }
+    for (int left = Wire.readInt(in); left > 0; left--) {
+      int id = Wire.readInt(in);
+      settling.results.put(id, graph.sink(id).read(in));
+    }
+    return settling;
+  }
+
+  Stretches startPiece(Graph graph, UnaryOperator<GroupTable> trim) {
+    return new Stretches((Grouping) graph.operator(source), few, trim);
+  }
+
+  /** Settles what it can of a piece whose tiles are done with the scratch, and returns the rest. */
+  GroupTable finishPiece(
+      Graph graph, Stretches piece, GroupTable rest, Scratch scratch, Claims claims) {
+    GroupTable left = piece.finish(rest, margin);
+    List<Stretches.Complete> complete = new ArrayList<>(piece.complete());
+    long settled = complete.stream().mapToLong(it -> it.groups().size()).sum();
+    claims.add(piece.start(), piece.end(), settled);
+    // The best groups are often at one end, and those in between then lose at little cost.
+    if (complete.size() > 2) {
+      complete.add(1, complete.removeLast());
+    }
+    try {
+      complete.forEach(each -> collect(graph, each, scratch, claims.partials()));
+    } catch (SpinecutException e) {
+      if (e.kind() != SpinecutException.Kind.INVALID) {
+        throw e;
+      }
+      claims.fail();
+    }
+    return left;
+  }
+
+  private void collect(
+      Graph graph, Stretches.Complete each, Scratch scratch, Map<Integer, Object> partials) {
+    Cancellation.poll();
+    DriverFrame frame =
+        new DriverFrame(
+            graph,
+            id -> id == source ? each.groups() : requireNonNull(results.get(id)),
+            scratch,
+            each.groups().size(),
+            () -> FIRST_GROUP + each.from());
+    partials.replaceAll((id, partial) -> graph.sink(id).collect(partial, frame));
+  }
+}

@@ -1,0 +1,128 @@
+package io.spinecut.reference.differential;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.query.Query;
+import io.spinecut.query.exchange.ExchangeSettings;
+import io.spinecut.query.model.Page;
+import io.spinecut.reference.evaluator.Outcome;
+import io.spinecut.reference.evaluator.TreeReader;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.tree.TileLimits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Groups that pieces settle themselves, against the evaluator. A spine has side branches of every
+ * height, so that some pieces are mistaken about which keys only they have.
+ */
+final class GroupsByDepthTest {
+  private static final int CASES = 8 * Cases.QUERIES;
+  private static final int[] WEIGHTS = {0, 1, 2, 3, -4, 7, 100};
+
+  private static final List<String> KEYS =
+      List.of(
+          "count($n/ancestor::*)",
+          "count($n/ancestor-or-self::*)",
+          "count($n/ancestor::*[W > 0])",
+          "count($n//*)",
+          "count($n/descendant-or-self::*[W])",
+          "count($n/ancestor::*) idiv 2",
+          "count($n/ancestor::*) - 20",
+          "300 - count($n/ancestor::*)",
+          "count($n/ancestor::*) + 0.5");
+
+  private static final List<String> NODES = List.of("//*", "//*[W]", "//*[W > 1]", "//*[*]");
+
+  /** Each has {@code for $n in NODES group by $d := KEY} in place of {@code GROUPS}. */
+  private static final List<String> USES =
+      List.of(
+          "count(distinct-values(for $n in NODES return KEY))",
+          "distinct-values(for $n in NODES return KEY)",
+          "sum(distinct-values(for $n in NODES return KEY)[. mod 3 = 1])",
+          "exists(distinct-values(for $n in NODES return KEY)[. = 77])",
+          "string-join(distinct-values(for $n in NODES return KEY) ! string(.), ' ')",
+          "GROUPS return [$d, count($n)]",
+          "GROUPS return [string($d), sum($n/W), max($n/W), avg($n/W)]",
+          "GROUPS order by $d descending return [$d, min($n/W)]",
+          "GROUPS order by count($n) descending return [$d, count($n)]",
+          "GROUPS order by max($n/W) empty greatest, count($n) > 1 return $d",
+          "GROUPS where count($n) > 1 return ($d, -$d)",
+          "GROUPS return 6 idiv (sum($n/W) - 103)",
+          "GROUPS return [$d, count($n) div count(//*)]",
+          "GROUPS return [$d, $n[1]/W]",
+          "GROUPS let $c := count($n) group by $c return [$c, count($d)]",
+          "max(GROUPS return count($n))",
+          "median(GROUPS return sum($n/W))",
+          "(GROUPS order by sum($n/W) descending return [$d, count($n)])[position() <= 7]",
+          "(GROUPS order by count($n) return $d)[position() > 50]",
+          "(GROUPS return [$d, count($n)])[last()]",
+          "for $k at $i in (GROUPS order by count($n) return $d) return [$i, $k]",
+          "let $c := (GROUPS return count($n)) return count($c[. > avg($c)])",
+          "let $m := max(GROUPS where count($n) > 1 return $d) return count(//*[count(ancestor::*) = $m])");
+
+  @Test
+  void giveTheEvaluatorsAnswer() {
+    Seeds.forCases(CASES, 2, GroupsByDepthTest::check);
+  }
+
+  private static void check(long seed) {
+    var random = new SplittableRandom(seed);
+    Notation notation = seed % 3 == 2 ? Notation.JSON : Notation.XML;
+    byte[] text = spine(random, notation, 120, (int) (seed % 4)).getBytes(UTF_8);
+    Cut whole = Cut.of(text, notation, text.length);
+    Trial trial = new Trial(TreeReader.read(text, notation), List.of(whole), Cases.MAX_WORK);
+    for (String use : USES) {
+      String query =
+          use.replace("GROUPS", "for $n in NODES group by $d := KEY")
+              .replace("NODES", NODES.get(random.nextInt(NODES.size())))
+              .replace("KEY", KEYS.get(random.nextInt(KEYS.size())))
+              .replace("W", notation == Notation.XML ? "@w" : "w");
+      assertThat(trial.judge(query))
+          .as("seed %d: %s", seed, query)
+          .matches(it -> !it.failed() && !it.name().startsWith(Trial.REFUSED));
+      int chunkBytes = text.length / random.nextInt(2, 7);
+      Cut cut = new Cut(text, notation, chunkBytes, new TileLimits(4 << random.nextInt(6), 64));
+      for (Page page : List.of(Page.FIRST, new Page(random.nextInt(60), 3))) {
+        Outcome expected = whole.run(Query.parse(query), page, whole.oneThread());
+        FlakyWorkers workers = cut.flakyWorkers(random.nextLong(), GroupsByDepthTest::settings);
+        assertThat(cut.run(Query.parse(query), page, workers))
+            .as("seed %d, %s, %s: %s", seed, cut, page, query)
+            .isEqualTo(expected);
+        assertThat(workers.isHolding()).as("runs are left").isFalse();
+      }
+    }
+  }
+
+  private static ExchangeSettings settings(RandomGenerator random) {
+    return new ExchangeSettings(
+        random.nextInt(40), 128, 256, 1 << 20, ExchangeSettings.MAX_GROUPS, 1 << 20);
+  }
+
+  /** Its side branches have up to {@code sides} squared levels, and most have one. */
+  private static String spine(RandomGenerator random, Notation notation, int levels, int sides) {
+    String inner = "";
+    for (int level = 0; level < levels; level++) {
+      List<String> children = new ArrayList<>(inner.isEmpty() ? List.of() : List.of(inner));
+      if (sides > 0 && random.nextBoolean()) {
+        int height = random.nextInt(8) == 0 ? random.nextInt(sides * sides) + 1 : 1;
+        children.add(random.nextInt(children.size() + 1), spine(random, notation, height, 0));
+      }
+      inner = node(random, notation, children);
+    }
+    return inner;
+  }
+
+  private static String node(RandomGenerator random, Notation notation, List<String> children) {
+    int weight = WEIGHTS[random.nextInt(WEIGHTS.length)];
+    if (notation == Notation.XML) {
+      return (weight == 0 ? "<a>" : "<a w='" + weight + "'>") + String.join("", children) + "</a>";
+    }
+    String nested = "\"c\":[" + String.join(",", children) + "]";
+    return weight == 0 ? "{" + nested + "}" : "{" + nested + ",\"w\":" + weight + "}";
+  }
+}
