@@ -104,7 +104,9 @@ final class Errands {
     if (!scan.looksOutside()) {
       keepBelowWanted(id, sides.outward());
     }
-    if (!scan.looksOutside() && !scan.looksOneLevel()) {
+    if (!scan.looksOutside()
+        && !scan.looksOneLevel()
+        && 2 * wanting.cardinality() <= skeleton.size()) {
       addParents(wanting, sides.outward());
     }
     seen[id] = sides;
@@ -129,7 +131,8 @@ final class Errands {
 
   /**
    * A piece that will need its own tiles' summaries makes them now, beside the pieces below it. The
-   * last pass of a fold would otherwise wait for one task that reads the whole top piece.
+   * last pass of a fold would otherwise wait for one task that reads the whole top piece. Where
+   * most pieces want the scan, that pass reads them all anyway.
    */
   private void addParents(BitSet wanting, BitSet parts) {
     for (int piece = parts.nextSetBit(0); piece >= 0; piece = parts.nextSetBit(piece + 1)) {
