@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 public interface Combiner<V> extends Codec<V> {
   V combine(V left, V right);
 
+  /** The same, for one of many totals that overlap and of which little is asked, as in windows. */
+  default V combineLazily(V left, V right) {
+    return combine(left, right);
+  }
+
   /** What {@code explain} calls the total. */
   String title();
 

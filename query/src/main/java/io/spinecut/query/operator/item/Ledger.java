@@ -189,7 +189,7 @@ public sealed interface Ledger<V> {
     @Override
     public long combine(long left, long right) {
       return isValue(left) && isValue(right)
-          ? defer(() -> combiner.combine(value(left), value(right)))
+          ? defer(() -> combiner.combineLazily(value(left), value(right)))
           : Math.max(left, right);
     }
 

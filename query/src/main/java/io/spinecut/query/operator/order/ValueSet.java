@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable set of values in no order, with the limits of an {@link ItemSet}. Rows have it as a
- * trie. One that came in a message stays packed until a row needs it.
+ * trie. One that came in a message stays packed until a row needs it, and that of a window stays
+ * {@link Unmerged}.
  */
 public final class ValueSet {
   private static final int MAX_SHARED_CHARACTERS = ItemSet.MAX_CHARACTERS / ItemSet.MAX_ITEMS;
@@ -28,7 +29,16 @@ public final class ValueSet {
   /** A set that went past the limits, and has let go of its values. */
   private static final ValueSet TOO_LARGE = new ValueSet(0, null, null);
 
+  /**
+   * Two sets that are known to fit together. Merging them would copy about as many values as a
+   * window has, for each row, where a look-up in both takes a few steps.
+   */
+  private record Unmerged(ValueSet left, ValueSet right, int characters, long signature) {}
+
+  /** Of an unmerged set, no less than the true size. */
   private final int size;
+
+  private final @Nullable Unmerged unmerged;
   private final @Nullable PackedValues packed;
 
   /** Threads that race to unpack it make equal tries, whose fields are final. */
@@ -41,6 +51,21 @@ public final class ValueSet {
     this.size = size;
     this.packed = packed;
     this.trie = trie;
+    this.unmerged = null;
+  }
+
+  private ValueSet(int size, Unmerged unmerged) {
+    this.size = size;
+    this.packed = null;
+    this.unmerged = unmerged;
+  }
+
+  private int mostCharacters() {
+    return unmerged != null ? unmerged.characters : trie().characters();
+  }
+
+  private long signature() {
+    return unmerged != null ? unmerged.signature : trie().signature();
   }
 
   private static ValueSet of(ValueTrie trie) {
@@ -66,15 +91,22 @@ public final class ValueSet {
   private ValueTrie trie() {
     ValueTrie known = trie;
     if (known == null) {
-      known = Objects.requireNonNull(packed).unpack();
+      known = unmerged != null ? merged(unmerged) : Objects.requireNonNull(packed).unpack();
       trie = known;
     }
     return known;
   }
 
+  private static ValueTrie merged(Unmerged sets) {
+    ValueTrie left = sets.left.trie();
+    ValueTrie right = sets.right.trie();
+    Heap.expect((long) Union.BYTES_PER_ADDITION * Math.min(left.size(), right.size()));
+    return left.union(right);
+  }
+
   /** 0 if it is too large. */
   public int size() {
-    return size;
+    return unmerged != null ? trie().size() : size;
   }
 
   public boolean tooLarge() {
@@ -110,7 +142,18 @@ public final class ValueSet {
   }
 
   private boolean meets(ValueSet other) {
-    return !tooLarge() && !other.tooLarge() && trie().meets(other.trie());
+    if (tooLarge() || other.tooLarge()) {
+      return false;
+    }
+    return size > other.size ? meets(other.trie()) : other.meets(trie());
+  }
+
+  private boolean meets(ValueTrie other) {
+    if (unmerged == null || trie != null) {
+      return trie().meets(other);
+    }
+    return (unmerged.signature & other.signature()) != 0
+        && (unmerged.left.meets(other) || unmerged.right.meets(other));
   }
 
   /** It doesn't matter in how many ways a path reaches a node. */
@@ -129,7 +172,7 @@ public final class ValueSet {
 
     @Override
     public long growth(ValueSet set) {
-      return set.tooLarge() ? 0 : Datum.OVERHEAD_BYTES * (set.size() - 1);
+      return set.tooLarge() ? 0 : Datum.OVERHEAD_BYTES * (set.size - 1);
     }
 
     @Override
@@ -138,7 +181,7 @@ public final class ValueSet {
       if (left.tooLarge() || right.tooLarge()) {
         return TOO_LARGE;
       }
-      if (left.size < right.size) {
+      if (left.size() < right.size()) {
         return combine(right, left);
       }
       if (left.packed != null && right.packed != null) {
@@ -149,14 +192,33 @@ public final class ValueSet {
         return left;
       }
       ValueTrie both = left.trie().union(right.trie());
-      if (both.size() == left.size) {
-        if (right.size >= LARGE) {
+      if (both.size() == left.size()) {
+        if (right.size() >= LARGE) {
           left.knownSubset = right.trie();
         }
         return left;
       }
-      Heap.expect((long) BYTES_PER_ADDITION * (both.size() - left.size));
+      Heap.expect((long) BYTES_PER_ADDITION * (both.size() - left.size()));
       return of(both);
+    }
+
+    @Override
+    public ValueSet combineLazily(ValueSet left, ValueSet right) {
+      if (left.tooLarge() || right.tooLarge()) {
+        return TOO_LARGE;
+      }
+      int size = left.size + right.size;
+      int characters = left.mostCharacters() + right.mostCharacters();
+      if (!fits(size, characters)) {
+        return combine(left, right);
+      }
+      long signature = left.signature() | right.signature();
+      return new ValueSet(size, new Unmerged(left, right, characters, signature));
+    }
+
+    @Override
+    public ValueSet detach(ValueSet set) {
+      return set.unmerged != null ? of(set.trie()) : set;
     }
 
     @Override

@@ -56,6 +56,11 @@ final class ValueTrie {
     return characters;
   }
 
+  /** A bit for each value, of 64, or more bits than that. Tries that share none don't meet. */
+  long signature() {
+    return value != null ? 1L << (bits >>> Long.SIZE - 6) : -1;
+  }
+
   /** There is at least one leaf. */
   static ValueTrie ofLeaves(List<ValueTrie> leaves) {
     return ofLeaves(leaves, 0);
