@@ -4,10 +4,13 @@ import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.Ordering;
+import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Origin;
 import io.spinecut.query.physical.Output;
+import io.spinecut.tree.Extent;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.util.Comparator;
@@ -22,6 +25,9 @@ import java.util.function.IntBinaryOperator;
 final class Contenders {
   /** With more rows than this for each that is kept, a sample finds a bound first. */
   private static final int SAMPLE_ABOVE = 16;
+
+  private static final Field BY_POSITION =
+      Field.of(new Field.NumberCase(Logic.TRUE, Nodes.POSITION));
 
   private final Frame frame;
   private final Scratch scratch;
@@ -44,6 +50,25 @@ final class Contenders {
    */
   boolean areAllLater(Shortlist.Entry last) {
     return (inDocument ? earliest() : frame.firstGroup()) > last.position();
+  }
+
+  /** Whether the order is the reverse of the document's, and the whole tile precedes an entry. */
+  boolean areAllEarlierInReverse(Shortlist.Entry last) {
+    if (!inDocument
+        || !isReverse(order)
+        || !(last.keys().getFirst() instanceof Datum.Decimal(BigDecimal bound))) {
+      return false;
+    }
+    Extent extent = frame.extent();
+    long afterHole = extent.after() == 0 ? 0 : frame.origin().skipped() + extent.after();
+    return BigDecimal.valueOf(frame.origin().start() + extent.before() + afterHole).compareTo(bound)
+        < 0;
+  }
+
+  static boolean isReverse(List<Output.Order> order) {
+    return !order.isEmpty()
+        && order.getFirst().descending()
+        && order.getFirst().key().equals(BY_POSITION);
   }
 
   /** A field that follows a nested child comes after all that fills the tile's hole. */

@@ -114,7 +114,11 @@ public final class FirstRows {
         List.of(FieldReader.forms(keys), Ordering.of(part.order())),
         FieldReader.inputs(keys, part.rows(), listing, Nodes.POSITION),
         Support.within(0),
-        _ -> false,
+        frame ->
+            Contenders.isReverse(part.order())
+                && frame.get(listing).isFull()
+                && new Contenders(frame, part.order(), true)
+                    .areAllEarlierInReverse(frame.get(listing).entries().getLast()),
         (frame, rows) -> {
           frame.retain(part.rows(), rows);
           Shortlist first = frame.get(listing);

@@ -165,7 +165,11 @@ public final class Listing extends Sink<Shortlist> {
     boolean inDocument = scope() == Scope.DOCUMENT;
     Entry last = partial.isFull() && keep > 0 ? partial.entries().getLast() : null;
     Contenders contenders = new Contenders(frame, part.order(), inDocument);
-    if (keep == 0 || (last != null && keys.isEmpty() && contenders.areAllLater(last))) {
+    if (keep == 0
+        || (last != null
+            && (keys.isEmpty()
+                ? contenders.areAllLater(last)
+                : contenders.areAllEarlierInReverse(last)))) {
       return partial;
     }
     long[] rows = frame.among(frame.real(), part.rows());
