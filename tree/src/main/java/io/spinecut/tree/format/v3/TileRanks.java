@@ -59,6 +59,11 @@ final class TileRanks {
     long[] parentheses = tile.parentheses();
     int position = opening(row) + 1;
     for (int depth = 1, gap = runs.gapsBefore(position - 1); depth > 0; position++) {
+      // Deep below the row, no word has a gap of its own.
+      for (; depth > Long.SIZE + 1 && (position & 63) == 0; position += Long.SIZE) {
+        depth += 2 * Long.bitCount(parentheses[position >>> 6]) - Long.SIZE;
+        gap += Long.bitCount(runs.filledIn(position >>> 6));
+      }
       if (runs.isFilled(position)) {
         int run = runs.runOf()[gap];
         for (int i = runs.starts[run], offset = 0; depth == 1 && i < runs.starts[run + 1]; i++) {
