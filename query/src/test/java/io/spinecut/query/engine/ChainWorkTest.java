@@ -10,8 +10,17 @@ import io.spinecut.query.Query;
 import io.spinecut.query.SerialExecutor;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
+import io.spinecut.query.model.Reading;
+import io.spinecut.tree.Chunk;
+import io.spinecut.tree.Piece;
+import io.spinecut.tree.Tile;
+import io.spinecut.tree.memory.Heap;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +31,12 @@ class ChainWorkTest {
   private static final String BY_DEPTH = "for $n in //a group by $d := count($n/ancestor::*) ";
 
   private static final LocalDocument CHAIN = xml(chain(LEVELS));
+
+  /** Each object's field follows its nested child. */
+  private static final LocalDocument OBJECTS =
+      LocalIngest.inMemory(
+          "{\"c\":".repeat(LEVELS) + "{}" + ",\"w\":5}".repeat(LEVELS),
+          IngestOptions.of(Format.JSON).withChunkBytes(1 << 19));
 
   /** What a query gave, and how many bytes its tasks sent to the driver. */
   private record Run(Query.Result result, long sent) {
@@ -42,7 +57,7 @@ class ChainWorkTest {
         "count(distinct-values(//a/count(descendant-or-self::a))) | 300000",
         "count(distinct-values(//a/(count(ancestor::a) idiv 2))) | 150000",
         BY_DEPTH + "return [$d, count($n)] | 0 1",
-        BY_DEPTH + "order by $d descending return [$d, sum($n/@w)] | 299999 1",
+        BY_DEPTH + "order by $d descending return [$d, sum($n/@w)] | 299999 299999",
         "(" + BY_DEPTH + "order by $d mod 200000 descending return $d)[position() <= 3] | 199999",
         "max(" + BY_DEPTH + "return count($n)) | 1"
       })
@@ -60,8 +75,72 @@ class ChainWorkTest {
     assertThat(run.firstRow()).isEqualTo("28000");
   }
 
+  @Test
+  void aPageInReverseSkipsTheTilesBeforeIt() {
+    Run parents = run(CHAIN, "for $n in reverse(//a) return $n/..", Page.FIRST);
+    Answer.Cell first = ((Answer.Table) parents.result.answer()).rows().getFirst().getFirst();
+    assertThat(((Answer.Node) first).depth()).isEqualTo(LEVELS - 1);
+    Reading reading = parents.result.reading();
+    assertThat(reading.skippedTiles()).isGreaterThan(reading.tiles() / 8);
+  }
+
+  @Test
+  void theFirstNodeBelowIsFoundWithoutRankingEveryField() {
+    int[] ranked = {0};
+    List<Chunk> chunks =
+        OBJECTS.chunks().stream().map(it -> countingRanks(Chunk.class, it, ranked)).toList();
+    Query.Result result =
+        Query.parse("//c/sum((.//*)[1]/w)")
+            .run(OBJECTS.manifest(), new Page(0, 1), new SerialExecutor(chunks));
+    assertThat(new Run(result, 0).firstRow()).isEqualTo("5");
+    assertThat(ranked[0]).isLessThan(chunks.size());
+  }
+
+  /** Counts how often a tile that it leads to works out the ranks of all its rows or fields. */
+  private static <T> T countingRanks(Class<T> type, Object real, int[] ranked) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          ranked[0] += method.getName().equals("ranks") ? 1 : 0;
+          Object value = method.invoke(real, arguments);
+          return value instanceof Piece || value instanceof Tile
+              ? countingRanks(method.getReturnType(), value, ranked)
+              : value;
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  @Test
+  void aFoldThatEveryPieceWantsDoesNotSummarizeTheTopOne() {
+    List<Integer> tasks = new ArrayList<>();
+    SerialExecutor executor = new SerialExecutor(CHAIN.chunks());
+    var _ =
+        Query.parse("max(//a/count(.//a[@w > 2]))")
+            .run(
+                CHAIN.manifest(),
+                Page.FIRST,
+                superstep -> {
+                  tasks.add(superstep.tasks().size());
+                  return executor.run(superstep);
+                });
+    assertThat(tasks.getFirst()).isLessThan(tasks.getLast());
+  }
+
+  /** Merging took 33 KB for each node. The rest is under 4, even before anything is compiled. */
+  @Test
+  void aValueIsSoughtInAWindowWithoutMergingItsSets() {
+    LocalDocument document = xml(chain(20_000));
+    long before = Heap.allocatedByThisThread();
+    Run run = run(document, "count(//a[@w = ancestor::a[position() <= 1000]/@w])", Page.FIRST);
+    assertThat(Heap.allocatedByThisThread() - before).isLessThan(20_000 * 15_000L);
+    assertThat(run.firstRow()).isEqualTo("0");
+  }
+
+  /** The node at each level has that number, from 0. */
   private static String chain(int levels) {
-    return "<a w='1'>".repeat(levels) + "</a>".repeat(levels);
+    return IntStream.range(0, levels)
+            .mapToObj("<a w='%d'>"::formatted)
+            .collect(Collectors.joining())
+        + "</a>".repeat(levels);
   }
 
   private static LocalDocument xml(String source) {

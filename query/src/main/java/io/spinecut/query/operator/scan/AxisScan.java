@@ -203,7 +203,9 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
     }
     if (axis.looksInside() && !oneLevel) {
       for (Frame field : frame.fieldsWith(input)) {
-        outward = monoid.combine(outward, total(field, field.real()));
+        if (!monoid.ignores(field, input, outward)) {
+          outward = monoid.combine(outward, total(field, field.real()));
+        }
       }
     }
     if (!axis.isVertical() && frame.tile().hole() >= 0) {

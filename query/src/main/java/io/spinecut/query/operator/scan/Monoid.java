@@ -21,6 +21,11 @@ interface Monoid<C, V> extends Codec<V> {
   /** The total over some rows, none of which is the hole. */
   V reduce(Frame frame, Operator<C> input, long[] rows);
 
+  /** Whether none of a field's rows can change a total, if that is known at little cost. */
+  default boolean ignores(Frame field, Operator<C> input, V total) {
+    return false;
+  }
+
   /**
    * Each row's total over the axis, given the totals that rows may see around the tile and in it.
    */

@@ -10,6 +10,7 @@ import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.kernel.Utf8;
+import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Wire;
@@ -72,6 +73,21 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
     return NumberTotals.extreme(picks.positions().get().where(valid), sign)
         .map(position -> picks.lookup().apply(position.longValue()))
         .map(PickMonoid::copy);
+  }
+
+  /** A field comes after its row, whose position is cheap where those of fields are not. */
+  @Override
+  public boolean ignores(Frame field, Operator<Picks> input, Optional<Picked> total) {
+    if (this != FIRST || total.isEmpty() || !(field.owner() instanceof Frame owner)) {
+      return false;
+    }
+    Picks picks = field.get(input);
+    int first = field.scratch().next(field.scratch().and(picks.valid(), field.real()), 0);
+    return first >= 0
+        && picks.provenance() instanceof Picks.Provenance known
+        && known.sources() == Picks.Provenance.OWN_ROW
+        && owner.tile().isInDocumentOrder()
+        && Nodes.lonePosition(owner, first) >= total.get().position();
   }
 
   /** The same node with a text that outlasts the tile. */

@@ -1,9 +1,11 @@
 package io.spinecut.query.operator.text;
 
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.tree.Slice;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Shortens strings before they are copied or carried. */
 final class Abridging {
@@ -17,14 +19,7 @@ final class Abridging {
         frame -> {
           Texts texts = frame.get(text);
           if (abridgement instanceof Abridgement.Head(int bytes)) {
-            return Texts.of(
-                frame.scratch(),
-                (row, into) -> {
-                  texts.read(row, into);
-                  into.set(
-                      into.bytes(), into.start(), into.start() + Math.min(into.length(), bytes));
-                },
-                texts.isConstant());
+            return heads(frame.scratch(), texts, bytes);
           }
           Slice slice = new Slice();
           return Texts.computed(
@@ -34,5 +29,31 @@ final class Abridging {
                 return abridgement.abridge(slice);
               });
         });
+  }
+
+  /** Tests go through to the column, which may know that many rows have the same string. */
+  static Texts heads(Scratch scratch, Texts texts, int bytes) {
+    return new Texts(scratch) {
+      @Override
+      public void read(int row, Slice into) {
+        texts.read(row, into);
+        var _ = cut(into, into);
+      }
+
+      @Override
+      public boolean isConstant() {
+        return texts.isConstant();
+      }
+
+      @Override
+      public void retain(Predicate<Slice> test, long[] rows) {
+        Slice head = new Slice();
+        texts.retain(whole -> test.test(cut(whole, head)), rows);
+      }
+
+      private Slice cut(Slice text, Slice into) {
+        return into.set(text.bytes(), text.start(), text.start() + Math.min(text.length(), bytes));
+      }
+    };
   }
 }
