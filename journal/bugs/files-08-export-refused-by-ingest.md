@@ -12,5 +12,7 @@ Choosing the quote isn't enough by itself, since `&quot;` is a byte longer than 
 **Cost.** One more pass over long attribute values, and other bytes for the same nodes in the cases above.
 
 **Left.** A tag that entities or defaults have filled can have no spelling within 16 MiB that does without a DTD. One within 5 KiB of the limit can still pass it.
+That can't be mended within the other limits. An export starts before it has seen its longest tag, so it can't declare entities for it. A tag may hold 16 MiB of values, each byte of which may need five,
+so ingest would have to take tags of 80 MiB, whole, on a worker of 256. Refusing the source would turn away a document that can be stored and queried.
 
-**Test.** `SourceLimitsTest.anExportKeepsTheLimitsThatItsSourceKept`.
+**Test.** `SourceLimitsTest.anExportKeepsTheLimitsThatItsSourceKept`. `aTagThatEntitiesFilledReadsBack` shows the rest, and is expected to fail.

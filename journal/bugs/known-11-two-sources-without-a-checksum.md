@@ -20,5 +20,7 @@ If an upload was begun more than once and its chain comes from several requests,
 The simulation's and the fault checker's clients were of that kind, and now name their checksum.
 
 **Left.** The checksum has 32 bits, so other bytes of the same length pass once in 4 billion, or if they are made to. So does a single client that mixes two files after one beginning and names no checksum.
+No server can catch the second: its requests are those of an honest client with a third file. The first needs a stronger sum that can still be joined from slices, which are cut anywhere and read out of order.
+A cryptographic digest can't be joined. A second CRC would make an accident rarer, but is as easily aimed at, and only by the user who owns the ID.
 
-**Tests.** `RivalRequestsTest.rangesOfTwoClientsCommitOnlyWithTheChecksumOfWhatTheyMake`, and `Twins` in the fault checker.
+**Tests.** `RivalRequestsTest.rangesOfTwoClientsCommitOnlyWithTheChecksumOfWhatTheyMake`, and `Twins` in the fault checker. `aSourceWithTheSameChecksumIsStillAnother` is expected to fail.

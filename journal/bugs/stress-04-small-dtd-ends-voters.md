@@ -19,6 +19,8 @@ A flat 32 times the size was the first try. It asked too little for the last two
 
 **Cost.** Three new limits. A coordinator of 512 MB refuses some DTDs over 5 MiB that it could just read when idle.
 
-**Left.** Repeating one of 10,000 attribute declarations up to 16 MiB still costs a thread minutes, because the parser doesn't report repeats. A reference that is put together across the end of an entity isn't counted.
+**Two ways round it** were closed later. Repeating one of 10,000 declarations 100,000 times took 56 s, and the parser reports no repeats. They are now counted in the text, by their types,
+and their number times the most for one element is limited to 200 million, about ten seconds. And the parser follows a reference that starts in one entity and ends outside it, which nothing counted.
+That isn't well-formed, and is refused. The first pattern for it took the end of `width CDATA "100%"` for such a start.
 
-**Tests.** `LargeDtdClusterTest`, `DtdMemoryTest`, and in `SourceLimitsTest` the three limits, `parameterEntitiesCountInsideDeclarationsAndOtherEntities` and `aSmallDtdThatExpandsAsksForItsMemoryFirst`.
+**Tests.** `LargeDtdClusterTest`, `DtdMemoryTest`, and in `SourceLimitsTest` the three limits, `repeatedDeclarationsOfAttributesCount`, `aReferenceMayNotBeSpliced`, `parameterEntitiesCountInsideDeclarationsAndOtherEntities` and `aSmallDtdThatExpandsAsksForItsMemoryFirst`.

@@ -23,7 +23,10 @@ import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tukaani.xz.LZMA2Options;
 import org.tukaani.xz.XZOutputStream;
 
@@ -165,6 +168,49 @@ class SourceLimitsTest {
       IngestOptions options = Outcome.whole(XML).withDtd((spaces + uses).getBytes(UTF_8));
       assertThat(outcome("<r/>", options)).isEqualTo(EXPANSION);
     }
+  }
+
+  /** The parser lets a reference run on past the end of an entity. */
+  @ParameterizedTest
+  @CsvSource({"&#37;p, ;", "&#37;, p;"})
+  void aReferenceMayNotBeSpliced(String start, String end) {
+    String dtd =
+        "<!ENTITY %% p '%s'><!ENTITY %% q '%s'><!ENTITY %% e '%s'>"
+            .formatted(" ".repeat(KIB), start, ("%q;" + end).repeat(3));
+    IngestOptions options = Outcome.whole(XML).withDtd(dtd.getBytes(UTF_8));
+    assertThat(outcome("<r/>", options)).isEqualTo("MALFORMED_DTD");
+  }
+
+  @Test
+  void anEntityMayEndWithAPercentSign() {
+    String dtd =
+        "<!ENTITY % a 'width CDATA \"100&#37;\"'><!ATTLIST r %a;>"
+            + "<!ENTITY % p '&#37;'><!ENTITY %p; q ''>";
+    assertThat(outcome("<r/>", Outcome.whole(XML).withDtd(dtd.getBytes(UTF_8)))).isEqualTo(READ);
+  }
+
+  /** Each costs the parser a search through the others, and it reports none. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedDeclarationsOfAttributesCount(boolean byEntity) {
+    String repeats = " b9999 ID #IMPLIED".repeat(1_000);
+    String dtd =
+        "<!ENTITY %% p '%s'><!ATTLIST a%s%s>"
+            .formatted(
+                repeats,
+                each(10_000, " b%d (x) #IMPLIED"),
+                (byEntity ? "%p;" : repeats).repeat(100));
+    assertThat(outcome("<r/>", Outcome.whole(XML).withDtd(dtd.getBytes(UTF_8))))
+        .isEqualTo(TOO_LONG);
+  }
+
+  @Test
+  @ExpectedToFail("files/08: an exported tag that entities filled past 16 MiB doesn't read back")
+  void aTagThatEntitiesFilledReadsBack() {
+    String source =
+        "<!DOCTYPE r [<!ENTITY e '%s'>]><r a='%s'/>"
+            .formatted("&amp;".repeat(MIB / 4), "&e;".repeat(14));
+    anExportKeepsTheLimitsThatItsSourceKept(XML, source);
   }
 
   @Test

@@ -33,6 +33,14 @@ final class Checkpoints {
 
   private static final int WIDTH = 16;
 
+  /**
+   * The catalog keeps 3 MiB for an upload, and a request's record takes about 125 bytes. The last
+   * sixth is for ranges that are long enough to finish any source.
+   */
+  private static final int CROWDED_BYTES = 5 << 19;
+
+  private static final long LONG_RANGE_BYTES = 1L << 30;
+
   /** A first checkpoint has a prolog, whose bytes are left out of the content if it is large. */
   private record Loaded(Checkpoint content, @Nullable SavedProlog prolog) {}
 
@@ -54,7 +62,27 @@ final class Checkpoints {
 
   /** The newest series, which is the one that ranges add to. */
   SavedWork load(OpenUpload upload) {
-    return load(upload, _ -> true);
+    return load(upload, progress(upload), _ -> true);
+  }
+
+  /** The same for a range of this length, which is refused if it would be one too many. */
+  SavedWork loadForRange(OpenUpload upload, long length) {
+    Map<String, ByteString> parts = progress(upload);
+    long bytes =
+        parts.entrySet().stream()
+            .mapToLong(it -> it.getKey().length() + it.getValue().size())
+            .sum();
+    if (bytes > CROWDED_BYTES && length < LONG_RANGE_BYTES) {
+      throw new SpinecutException(
+          SpinecutException.Kind.CONFLICT,
+          "TOO_MANY_RANGES",
+          "this upload has about 20,000 ranges; send the rest in ranges of 1 GiB or more, or without 'stop'");
+    }
+    return load(upload, parts, _ -> true);
+  }
+
+  private Map<String, ByteString> progress(OpenUpload upload) {
+    return new TreeMap<>(services.peers().catalog().progress(upload.id()));
   }
 
   /**
@@ -63,11 +91,12 @@ final class Checkpoints {
    * were complete. It gives the newest if there is no other.
    */
   SavedWork loadComplete(OpenUpload upload) {
-    return load(upload, work -> work.chain().isComplete() || work.isPartlyOutOfReach());
+    return load(
+        upload, progress(upload), work -> work.chain().isComplete() || work.isPartlyOutOfReach());
   }
 
-  private SavedWork load(OpenUpload upload, Predicate<SavedWork> wanted) {
-    Map<String, ByteString> parts = new TreeMap<>(services.peers().catalog().progress(upload.id()));
+  private SavedWork load(
+      OpenUpload upload, Map<String, ByteString> parts, Predicate<SavedWork> wanted) {
     Map<Integer, List<Segment>> newestFirst = new TreeMap<>(Comparator.reverseOrder());
     parts.forEach((name, record) -> {
       if (name.startsWith(SEGMENT_PREFIX)) {

@@ -340,7 +340,8 @@ public final class Uploads {
 
   private void receiveRange(OpenUpload upload, RangeInput input, long stop, byte @Nullable [] dtd)
       throws IOException {
-    SavedWork work = requireOpen(upload, checkpoints.load(upload));
+    SavedWork work =
+        requireOpen(upload, checkpoints.loadForRange(upload, stop - input.check().start()));
     Receiver receiver = new Receiver(services, upload);
     try (var _ = admit(receiver);
         var heap = prologs.share()) {

@@ -43,7 +43,7 @@ final class Evaluation {
 
   /** Gets a page, given a way to run the query and to learn that it is no longer wanted. */
   interface Method {
-    Method DIRECT = (page, run, _) -> run.apply(page);
+    Method DIRECT = (page, run, _) -> SiftedPages.get(page, run);
 
     Query.Result get(Page page, Function<Page, Query.Result> run, BooleanSupplier stopped);
   }

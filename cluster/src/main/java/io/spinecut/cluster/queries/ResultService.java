@@ -36,6 +36,9 @@ public final class ResultService {
   private static final class Paging {
     final Set<Long> offsets = ConcurrentHashMap.newKeySet();
     volatile boolean cannotStore;
+
+    /** The least offset that needed a stored result when there was no room for one. */
+    volatile long siftsFrom = Long.MAX_VALUE;
   }
 
   private final QueryService queries;
@@ -132,6 +135,9 @@ public final class ResultService {
     }
     ResultName name = ResultName.of(entry, page.whole());
     Paging paging = pagings.get(name, _ -> new Paging());
+    if (page.offset() >= paging.siftsFrom && results.find(name).isEmpty()) {
+      return queries.page(entry, SiftedPages.of(page), wait);
+    }
     long total = done.outcome().getRows();
     if (paging.offsets.size() * ROWS_PER_COMPUTED_PAGE < total) {
       paging.offsets.add(page.offset());
@@ -156,7 +162,15 @@ public final class ResultService {
         throw e;
       }
       paging.cannotStore = false;
+    }
+    try {
       return storedPage(done, page, wait);
+    } catch (SpinecutException e) {
+      if (!StoredResults.isNoRoom(e)) {
+        throw e;
+      }
+      paging.siftsFrom = page.offset();
+      return queries.page(entry, SiftedPages.of(page), wait);
     }
   }
 

@@ -20,6 +20,7 @@ import io.spinecut.query.physical.Wire;
 import io.spinecut.results.store.Merge;
 import io.spinecut.results.store.Run;
 import io.spinecut.results.store.Shelf;
+import io.spinecut.results.store.Sieve;
 import io.spinecut.tree.memory.Heap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -51,7 +52,7 @@ public final class ResultWorker implements Keeping, BindableService, AutoCloseab
   }
 
   public Shelf.Opener shelves() {
-    return shelves;
+    return Sieve.or(shelves);
   }
 
   @Override

@@ -149,12 +149,13 @@ public final class StoredResults {
       Duration unrecorded = view.isGuarded() ? scratchKept : KEPT;
       try (var files = new Lease(catalog, attempt, name.user(), unrecorded);
           var scratch = scratch(name.user())) {
-        Shelf shelf = shelf(attempt, scratch.upload(), stopped);
+        WorkerShelf shelf = shelf(attempt, scratch.upload(), stopped);
         boolean mayBeRecorded = false;
         try {
           Query.Result result = query.apply(shelf);
           StoredTable table = Objects.requireNonNull(result.table());
           ByteString record = Records.write(table, attempt, shelf);
+          requireExcuse(table.hasFiles() ? shelf.excusedCopies() : 0);
           files.keepFor(KEPT);
           mayBeRecorded = true;
           entry.save(PART, record);
@@ -199,6 +200,17 @@ public final class StoredResults {
     long taking = takingMachines(members);
     long lost = Spread.machines(staying) - taking;
     return Math.clamp(Math.min(lost, Conventions.COPIES - taking), 0, Conventions.COPIES - 1);
+  }
+
+  /** Machines that have returned meanwhile no longer count as lost, so they excuse nothing. */
+  private void requireExcuse(int missingCopies) {
+    if (missingCopies > 0) {
+      view.refresh();
+      if (excusedCopies(view.members()) < missingCopies) {
+        throw SpinecutException.unavailable(
+            "RESULT_UNAVAILABLE", "workers have returned, so the rows need more copies");
+      }
+    }
   }
 
   /** Whether storing failed for want of room, which no retry need cure. */
@@ -292,7 +304,7 @@ public final class StoredResults {
     return shelf(upload, "", () -> false);
   }
 
-  private Shelf shelf(String lasting, String scratch, BooleanSupplier stopped) {
+  private WorkerShelf shelf(String lasting, String scratch, BooleanSupplier stopped) {
     var address = ShelfAddress.newBuilder().setLastingUpload(lasting).setScratchUpload(scratch);
     List<Member> members = view.members();
     address.setExcusedCopies(excusedCopies(members));

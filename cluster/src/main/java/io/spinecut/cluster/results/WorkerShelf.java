@@ -70,6 +70,10 @@ final class WorkerShelf implements Shelf {
     return address.toByteArray();
   }
 
+  int excusedCopies() {
+    return address.getExcusedCopies();
+  }
+
   private String upload(boolean lasting) {
     return lasting ? address.getLastingUpload() : address.getScratchUpload();
   }

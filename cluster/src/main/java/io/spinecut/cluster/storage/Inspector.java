@@ -71,6 +71,7 @@ public final class Inspector {
   /** Call it often, from one thread. */
   public void tick() {
     List<Member> members = peers.view().members();
+    forgetTheDead(members);
     Map<Long, Stamp> due = due(members);
     long rest = Math.max(Census.LEAST_REST_NANOS, Survey.REST_NANOS_PER_MEMBER * members.size());
     if (due.isEmpty() || peers.concurrency().nanoTime() - lookedNanos < rest) {
@@ -88,11 +89,23 @@ public final class Inspector {
 
     Map<Long, Stamp> stamps = new HashMap<>(latest.stamps);
     stamps.putAll(due);
-    stamps.keySet().removeIf(disk -> peers.view().holder(disk).isEmpty());
     Set<Target> lacking = new HashSet<>(latest.lacking);
     lacking.removeIf(it -> due.containsKey(it.getDisk()) || !stamps.containsKey(it.getDisk()));
     assignments.values().forEach(it -> addLacking(it.placement(), survey, lacking));
     latest = new Findings(stamps, lacking);
+  }
+
+  /** Results are stored with fewer copies while one is away, so its return needs a look too. */
+  private void forgetTheDead(List<Member> members) {
+    Set<Long> living = new HashSet<>();
+    members.stream()
+        .filter(it -> !MemberStates.isDead(it))
+        .forEach(it -> living.add(it.getDiskId()));
+    if (!living.containsAll(latest.stamps.keySet())) {
+      Map<Long, Stamp> stamps = new HashMap<>(latest.stamps);
+      stamps.keySet().retainAll(living);
+      latest = new Findings(stamps, latest.lacking);
+    }
   }
 
   /** A disk that lacked files is looked at until the catalog says so too, or they are back. */

@@ -10,7 +10,6 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A user whose results fill their share of the disks, which is made small here. */
 class ClusterResultSpaceTest {
@@ -18,11 +17,16 @@ class ClusterResultSpaceTest {
   private static final String NO_ROOM = "NO_ROOM_FOR_RESULT";
 
   /** Its values take about 2 MB however they are stored. */
-  private static final String NOISE =
+  private static final List<String> KEYS =
       new SplittableRandom(1)
           .longs(60_000)
           .mapToObj(seed -> new SplittableRandom(seed).longs(4).mapToObj(Long::toHexString))
-          .map(words -> "<a k='" + words.collect(Collectors.joining()) + "'/>")
+          .map(words -> words.collect(Collectors.joining()))
+          .toList();
+
+  private static final String NOISE =
+      KEYS.stream()
+          .map(key -> "<a k='" + key + "'/>")
           .collect(Collectors.joining("", "<r>", "</r>"));
 
   private static TestCluster start(Path dir, long userBytes) {
@@ -43,7 +47,6 @@ class ClusterResultSpaceTest {
   }
 
   @Test
-  @ExpectedToFail("record/04: with the user's share full, a sorted table's late pages are refused")
   void aLatePageOfASortedTableNeedsNoRoom(@TempDir Path dir) {
     try (TestCluster cluster = start(dir, 1)) {
       ApiUser admin = cluster.admin("c1");
@@ -52,8 +55,25 @@ class ClusterResultSpaceTest {
       admin
           .put("/v1/queries/q?wait=60000", Map.of("document", "d", "query", query, "limit", 1))
           .expect(200);
-      admin.get("/v1/queries/q?offset=59999&wait=60000").expect(200);
+      List<String> sorted = KEYS.stream().sorted().map(key -> key + key).toList();
+      assertThat(firstColumn(admin, "q", 59_999)).isEqualTo(sorted.subList(59_999, 60_000));
+      assertThat(firstColumn(admin, "q", 40_000)).isEqualTo(sorted.subList(40_000, 41_000));
+
+      String groups = "(distinct-values(//a/string(@k)), distinct-values(//a/concat(@k, @k)))";
+      admin
+          .put("/v1/queries/g?wait=60000", Map.of("document", "d", "query", groups, "limit", 1))
+          .expect(200);
+      assertThat(firstColumn(admin, "g", 110_000)).isEqualTo(sorted.subList(50_000, 51_000));
     }
+  }
+
+  private static List<String> firstColumn(ApiUser user, String id, int offset) {
+    return user.get("/v1/queries/" + id + "?wait=60000&offset=" + offset)
+        .expect(200)
+        .at("/answer/rows")
+        .valueStream()
+        .map(row -> row.get(0).asText())
+        .toList();
   }
 
   @Test

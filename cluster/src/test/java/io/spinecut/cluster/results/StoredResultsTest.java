@@ -23,6 +23,10 @@ import io.spinecut.cluster.security.TestIdentity;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Reading;
+import io.spinecut.results.rows.Buffer;
+import io.spinecut.results.rows.CellKind;
+import io.spinecut.results.rows.Cells;
+import io.spinecut.results.store.Pile;
 import io.spinecut.results.store.Run;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
@@ -196,6 +200,45 @@ class StoredResultsTest {
     assertRefused(refusal, this::storeRun);
   }
 
+  @Test
+  void workersThatHaveReturnedExcuseNoCopy() {
+    ResultName name = new ResultName(USER, "long", "pin", true);
+    setStateOfTwo(Member.State.DEAD);
+    view.refresh();
+    assertRefused(
+        "RESULT_UNAVAILABLE", () -> storeLarge(name, () -> setStateOfTwo(Member.State.ACTIVE)));
+    assertThat(results.find(name)).isEmpty();
+
+    setStateOfTwo(Member.State.DEAD);
+    view.refresh();
+    storeLarge(name, () -> {});
+    assertThat(results.find(name)).isPresent();
+  }
+
+  private void setStateOfTwo(Member.State state) {
+    catalog.members().stream()
+        .limit(2)
+        .forEach(member -> catalog.setMemberState(member.getId(), member.getDiskId(), state));
+  }
+
+  private void storeLarge(ResultName name, Runnable meanwhile) {
+    Buffer key = new Buffer(0);
+    key.put(1);
+    Buffer row = new Buffer(0);
+    Cells.write(row, CellKind.STRING, "x".repeat(1 << 20));
+    var _ =
+        results.store(
+            name,
+            () -> false,
+            shelf -> {
+              Pile pile = new Pile(shelf, 1, true);
+              pile.add(key, row);
+              StoredTable table = StoredTable.of(List.of("v"), List.of(List.of(pile)), shelf);
+              meanwhile.run();
+              return resultOf(table);
+            });
+  }
+
   private void storeRun() {
     var _ =
         results.store(
@@ -224,12 +267,12 @@ class StoredResultsTest {
   }
 
   private static Query.Result emptyTable(Shelf shelf) {
+    return resultOf(StoredTable.of(List.of(), List.of(), shelf));
+  }
+
+  private static Query.Result resultOf(StoredTable table) {
     return new Query.Result(
-        new Answer.Table(List.of(), List.of(), 0, 0),
-        0,
-        Reading.NONE,
-        List.of(),
-        StoredTable.of(List.of(), List.of(), shelf));
+        new Answer.Table(List.of(), List.of(), 0, 0), 0, Reading.NONE, List.of(), table);
   }
 
   private byte[] read(StoredResults through) {

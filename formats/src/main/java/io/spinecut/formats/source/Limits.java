@@ -31,6 +31,9 @@ public final class Limits {
   /** The JDK's parser takes time by the square of one element's declared attributes. */
   public static final int DECLARED_ATTRIBUTES = 10_000;
 
+  /** The most for all declarations of attributes, times the attributes of the element with most. */
+  public static final long ATTRIBUTE_SEARCHES = 200_000_000;
+
   /** The most that a DTD's entities and attributes take as they are sent with each slice. */
   public static final int DECLARED_BYTES = 24 << 20;
 

@@ -50,6 +50,7 @@ final class DtdReader extends DtdHandler {
   private final Set<String> entities = new HashSet<>();
   private final Map<String, Integer> attributeCounts = new HashMap<>();
   private final Map<String, Integer> defaultBytes = new HashMap<>();
+  private int mostAttributes;
 
   private DtdReader(Input input, int allowance) {
     super(input.supplied);
@@ -169,6 +170,12 @@ final class DtdReader extends DtdHandler {
     if (dtd.length() > Limits.DECLARED_BYTES) {
       throw pastLimit("TOO_LONG", "the entities and attributes so far take over 24 MiB");
     }
+    if (mostAttributes * expansion.attributes() > Limits.ATTRIBUTE_SEARCHES) {
+      throw pastLimit(
+          "TOO_LONG",
+          "its %d declarations of attributes are too many beside %d for one element"
+              .formatted(expansion.attributes(), mostAttributes));
+    }
     long chars = input.length() + expansion.chars();
     long copied = Math.max(0, allowance - chars) + Math.max(0, dtd.length() - chars);
     input.heap.accept(heapForText + HEAP_PER_DENSE * expansion.chars() + HEAP_PER_COPIED * copied);
@@ -191,6 +198,11 @@ final class DtdReader extends DtdHandler {
           "ENTITY_EXPANSION",
           "with %s; parameter entities refer to themselves or expand past 16 MiB in all"
               .formatted(Malformed.quote(input.original.apply(name))));
+    }
+    if (expansion.spliced() instanceof String spliced) {
+      throw refusal(
+          "a reference starts in %s; and ends outside it"
+              .formatted(Malformed.quote(input.original.apply(spliced))));
     }
     declare(name, input.original.apply(value));
   }
@@ -227,7 +239,8 @@ final class DtdReader extends DtdHandler {
 
   private void declareAttribute(String element, String name, String type, @Nullable String value)
       throws SAXException {
-    if (attributeCounts.merge(element, 1, Integer::sum) > Limits.DECLARED_ATTRIBUTES) {
+    mostAttributes = Math.max(mostAttributes, attributeCounts.merge(element, 1, Integer::sum));
+    if (mostAttributes > Limits.DECLARED_ATTRIBUTES) {
       String cause = "<" + Malformed.quote(element) + "> has over 10,000 declared attributes";
       throw pastLimit("TOO_LONG", cause);
     }
@@ -243,7 +256,7 @@ final class DtdReader extends DtdHandler {
     }
     if (tokenized || fallback != null) {
       dtd.attribute(element, name, tokenized, fallback);
-      account();
     }
+    account();
   }
 }

@@ -34,6 +34,9 @@ public final class Pile {
 
   static final int LEAST_BLOCK_BYTES = 16 << 10;
 
+  /** All that it keeps, if its shelf is a sieve. */
+  final @Nullable Excerpt excerpt;
+
   private final Shelf shelf;
   private final boolean lasting;
   private final ColumnSurvey[] columns;
@@ -53,6 +56,7 @@ public final class Pile {
   public Pile(Shelf shelf, int columns, boolean lasting) {
     this.shelf = shelf;
     this.lasting = lasting;
+    excerpt = shelf instanceof Sieve sieve ? new Excerpt(sieve) : null;
     this.columns = Stream.generate(ColumnSurvey::new).limit(columns).toArray(ColumnSurvey[]::new);
   }
 
@@ -66,6 +70,10 @@ public final class Pile {
     cells.open(row);
     for (ColumnSurvey column : columns) {
       column.add(cells.next());
+    }
+    if (excerpt != null) {
+      excerpt.add(key, row);
+      return;
     }
     sorter.add(key, row);
     if (sorter.bytes() >= RUN_BYTES) {
@@ -151,6 +159,9 @@ public final class Pile {
 
   public void write(DataOutput out) throws IOException {
     Run.writeAll(runs(), out);
+    if (excerpt != null) {
+      excerpt.write(out);
+    }
     for (ColumnSurvey column : columns) {
       column.write(out);
     }
@@ -159,6 +170,9 @@ public final class Pile {
   /** Adds a pile that was written. */
   public void absorb(DataInput in) throws IOException {
     Run.readAll(in).forEach(this::add);
+    if (excerpt != null) {
+      excerpt.absorb(in);
+    }
     for (ColumnSurvey column : columns) {
       column.add(ColumnSurvey.read(in));
     }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -21,6 +22,9 @@ public final class StoredTable {
   /** How many blocks one reader has in hand, unless it asks for fewer. */
   public static final int BLOCKS_AHEAD = 8;
 
+  /** If the shelf was a {@link Sieve}, what it left of each section, in place of any blocks. */
+  final List<Excerpt> excerpts;
+
   private final List<Column> columns;
   private final List<Block> blocks;
 
@@ -29,7 +33,8 @@ public final class StoredTable {
 
   private final long bytesToReadABlock;
 
-  private StoredTable(List<Column> columns, List<Block> blocks) {
+  private StoredTable(List<Column> columns, List<Block> blocks, List<Excerpt> excerpts) {
+    this.excerpts = excerpts;
     this.columns = columns;
     this.blocks = blocks;
     firstRows = new long[blocks.size() + 1];
@@ -56,9 +61,15 @@ public final class StoredTable {
         runs.stream().allMatch(Run::isCarried)
             && runs.stream().mapToLong(Run::bytes).sum() <= CARRIED_BYTES;
     List<Block> blocks = new ArrayList<>();
+    List<Excerpt> excerpts = new ArrayList<>();
     for (List<Pile> section : sections) {
-      Run whole = small ? mergeHere(section, shelf) : mergeOnShelf(section, shelf);
-      whole.blocks().forEach(block -> blocks.add(block.withoutBounds()));
+      if (shelf instanceof Sieve sieve) {
+        excerpts.add(new Excerpt(sieve));
+        section.forEach(pile -> excerpts.getLast().add(Objects.requireNonNull(pile.excerpt)));
+      } else {
+        Run whole = small ? mergeHere(section, shelf) : mergeOnShelf(section, shelf);
+        whole.blocks().forEach(block -> blocks.add(block.withoutBounds()));
+      }
     }
     List<Column> columns = new ArrayList<>();
     for (String name : names) {
@@ -66,7 +77,7 @@ public final class StoredTable {
       piles.forEach(pile -> survey.add(pile.column(columns.size())));
       columns.add(survey.column(name));
     }
-    return new StoredTable(columns, blocks);
+    return new StoredTable(columns, blocks, excerpts);
   }
 
   private static List<Run> runsOf(List<Pile> piles) {
@@ -164,6 +175,6 @@ public final class StoredTable {
               in.readInt(),
               in.readBoolean()));
     }
-    return new StoredTable(columns, Run.read(in).blocks());
+    return new StoredTable(columns, Run.read(in).blocks(), List.of());
   }
 }

@@ -56,6 +56,16 @@ final class InspectorTest {
     isFoundAndThenMended();
   }
 
+  @Test
+  void aWorkerThatWasTakenForDeadIsLookedAtAgain() {
+    worker.setState(Member.State.DEAD);
+    inspect();
+    assertThat(isChecked()).isFalse();
+    worker.setState(Member.State.ACTIVE);
+    inspect();
+    assertThat(isChecked()).isTrue();
+  }
+
   private void isFoundAndThenMended() {
     assertThat(isChecked()).isFalse();
     inspect();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.UploadStatus;
@@ -17,8 +18,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What happens between the status "complete" and the commit changes nothing of the version. */
 final class RivalRequestsTest {
@@ -142,6 +148,53 @@ final class RivalRequestsTest {
     id = coordinator.run(() -> coordinator.uploads().begin(other, Envelope.checksum(dtd))).upload();
     assertFinal("SOURCE_CHANGED", () -> send(FIRST, 0));
     assertThat(send(FIRST, 0, OptionalLong.empty(), dtd).complete()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("known/11: a source of the same length and CRC-32C is taken for the same")
+  void aSourceWithTheSameChecksumIsStillAnother() {
+    Map<Integer, String> seen = new HashMap<>();
+    SplittableRandom random = new SplittableRandom(1);
+    String second;
+    String first;
+    do {
+      second = "<r>%016x</r>".formatted(random.nextLong());
+      first = seen.put(Envelope.checksum(second.getBytes(UTF_8)), second);
+    } while (first == null);
+    put(first);
+    String other = second;
+    assertFinal("SOURCE_CHANGED", () -> put(other));
+  }
+
+  @Test
+  void tooManySmallRangesAreRefusedAndLoseNothing() {
+    int saved = (int) send(FIRST, 0, OptionalLong.of(50_000)).saved().getFirst().end();
+    long used = cluster.catalog.progress(id).values().stream().mapToLong(ByteString::size).sum();
+    int room = 1_000;
+    for (int part = 0; part < 3; part++) {
+      byte[] filler = new byte[(int) ((3 << 20) - used - room) / 3];
+      cluster.catalog.saveProgress(id, 1, "filler-" + part, ByteString.copyFrom(filler));
+    }
+    assertFinal(
+        "TOO_MANY_RANGES",
+        () ->
+            IntStream.range(1, 20)
+                .forEach(at ->
+                    send(FIRST, saved + 7_000 * at, OptionalLong.of(saved + 7_000L * at + 6_000))));
+    assertThat(send(FIRST, saved).complete()).isTrue();
+    invariants.exact(commit(), FIRST);
+  }
+
+  private void put(String source) {
+    var body = new ByteArrayInputStream(source.getBytes(UTF_8));
+    var _ =
+        coordinator.run(() -> {
+          try {
+            return coordinator.uploads().put(REQUEST, null, body);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   private static Sample withCurrency(String currency) {

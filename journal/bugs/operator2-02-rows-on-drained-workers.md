@@ -1,6 +1,6 @@
-# record2/03: rows were stored on workers that had been called drained
+# operator2/02: rows were stored on workers that had been called drained
 
-**Found by** a model reading the code, and shown by one checking a record of clients' requests.
+**Found by** a model reading the code, and shown by one testing the operator's tools.
 
 **How it showed.** Three workers were replaced while a long sort ran. `status` called them drained, the sort then put its rows on them, and the result was confirmed. Stopping them lost it.
 
