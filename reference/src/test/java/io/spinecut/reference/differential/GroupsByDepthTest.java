@@ -70,6 +70,14 @@ final class GroupsByDepthTest {
     Seeds.forCases(CASES, 2, GroupsByDepthTest::check);
   }
 
+  /**
+   * Here two tiles' keys start alike, and a task whose run is lost visits them in another order.
+   */
+  @Test
+  void aTaskThatRunsAgainLeavesTheSameRest() {
+    check(592);
+  }
+
   private static void check(long seed) {
     var random = new SplittableRandom(seed);
     Notation notation = seed % 3 == 2 ? Notation.JSON : Notation.XML;

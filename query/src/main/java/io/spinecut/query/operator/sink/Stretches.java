@@ -167,7 +167,8 @@ public final class Stretches {
    * @param margin other pieces are taken to have no key further than this inside the piece's range
    */
   public GroupTable finish(GroupTable rest, int margin) {
-    stretches.sort(Comparator.comparingLong(Stretch::start));
+    // A task that runs again may visit the tiles in another order, and has to leave the same rest.
+    stretches.sort(Comparator.comparingLong(Stretch::start).thenComparingLong(Stretch::end));
     long[] from = new long[stretches.size()];
     long[] to = new long[stretches.size()];
     long count = 0;
