@@ -8,6 +8,7 @@ import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc.CatalogVoterBlockingSt
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.Replacement;
+import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.catalog.state.BackupFile;
@@ -106,7 +107,18 @@ public final class CatalogAdmin {
    */
   public void replace(String name, String address) {
     Replacement request = Replacement.newBuilder().setName(name).setAddress(address).build();
-    Refusals.orThrow(calls.call(PATIENCE, (voter, replies) -> voter.replace(request, replies)));
+    // A catalog that is tried out where a voter once was must not seat the newcomer.
+    var _ = tick();
+    LeaderCalls own =
+        voters.seats().isEmpty()
+            ? calls
+            : new LeaderCalls(channels, new VoterAddresses(voters.seats()));
+    Refusals.orThrow(own.call(PATIENCE, (voter, replies) -> voter.replace(request, replies)));
+  }
+
+  private Result tick() {
+    Command tick = Command.newBuilder().setTick(NONE).build();
+    return calls.call(PATIENCE, (voter, replies) -> voter.submit(tick, replies));
   }
 
   /**
@@ -167,8 +179,7 @@ public final class CatalogAdmin {
 
   /** Saves everything acknowledged before this call. The file appears whole or not at all. */
   public void backup(Path file) throws IOException {
-    Command tick = Command.newBuilder().setTick(NONE).build();
-    Refusals.orThrow(calls.call(PATIENCE, (voter, replies) -> voter.submit(tick, replies)));
+    Refusals.orThrow(tick());
     save(file, CatalogVoterGrpc.newBlockingStub(channels.apply(calls.leader())).backup(NONE));
   }
 

@@ -56,13 +56,11 @@ public final class VoterAddresses {
   /**
    * Whether a leader of this epoch, among these voters, leads this node's catalog. A backup may be
    * tried out on a machine that once had a voter, so a restored catalog must be mostly where the
-   * last one was.
+   * last one was. For a process that has seen none, that is where its settings say.
    */
   boolean isOwn(long epoch, List<String> voters) {
-    Mark last = seen.get();
     List<String> expected = seats.isEmpty() ? configured : seats;
-    return last.getLineage() == 0
-        || epoch <= last.getEpoch()
+    return epoch <= seen.get().getEpoch()
         || expected.stream().filter(voters::contains).count() > expected.size() / 2;
   }
 

@@ -64,6 +64,12 @@ class ClusterIdentityTest {
       Voter.restore(Node.voterConfig(spare), dir.resolve("backup"));
       cluster.start("c9", Map.of("catalog", former));
       voters(spare, channels).newAdminToken();
+      List<String> stale =
+          List.of(spare.catalogAddresses().getFirst(), live.catalogAddresses().getFirst());
+      admin
+          .withToken(new CatalogAdmin(channels, stale).newAdminToken())
+          .get("/v1/whoami")
+          .expect(200);
 
       cluster.stop("c1");
       assertThat(admin.get("/v1/documents").status()).isEqualTo(503);
