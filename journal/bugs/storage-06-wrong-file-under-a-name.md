@@ -33,13 +33,13 @@ table has a foreign salt. A read probes two slots on average. Older readers igno
 Tiles of 65baa26b have no table. For them the first option is all there is, and the first read of a part checks the whole file. Formats 1 and 2 have no parts.
 Sealing and extraction had the same blindness, and a run has no vote of three behind it. They now check the draft's CRC-32.
 
-**Still open:** a chunk of 65baa26b that gets a twin's values after that first check, while it stays mapped, is read until the scrub finds it. Nothing in such a file
-vouches for less than all of it, and digests kept in memory would take a thousandth of the disk in heap. Ingesting the document again ends this.
+That first check missed damage that came later. Keeping each part's checksum in memory would need every decoder to list its parts, and a sixteenth of each Bloom filter in heap.
+But a part vouches for itself, so only its last four bytes need vouching for. The first check now keeps a CRC-32 of each of up to 1,024 blocks, and each read checks the block that has its part's checksum.
 
 **Cost.** The index is read twice more when a chunk is first mapped, and four bytes at each task. The scrub, sealing and each copy take a second checksum over cached pages.
-A part takes six more bytes and a tile up to 20. A worker's first query on a chunk of 65baa26b reads all of it.
+A part takes six more bytes and a tile up to 20. A worker's first query on a chunk of 65baa26b reads all of it. Each later read of a part checks 4 KiB more, or a thousandth of a larger chunk, and the chunk takes 4 KiB of heap.
 
-**Test.** `ForeignPartsTest`, whose `aChunkWithoutTablesIsNotReadOnceItHasChanged` is expected to fail; `WorkerStoreTest.anotherChunkUnderThisOnesNameIsRefused`,
+**Test.** `ForeignPartsTest`; `WorkerStoreTest.anotherChunkUnderThisOnesNameIsRefused`,
 `anotherChunksValuesAreNotReadByAQuery` and `anotherChunksValuesAreNeitherKeptByTheScrubNorCopied`; `DiskFaultsTest.anotherUploadsDraftsUnderThisOnesNamesAreNotSealed`.
 The checker's `wrong-files` fault at first only exchanged chunks of equal length, and one round of it against the unfixed release found nothing.
 It now also changes the first part of each column, with its checksum.

@@ -24,7 +24,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Twins have the same values in another order, so one's parts fit in the other's file. */
 class ForeignPartsTest {
@@ -96,7 +95,6 @@ class ForeignPartsTest {
   }
 
   @Test
-  @ExpectedToFail("storage/06: a chunk of build 65baa26b is checked only once while it is mapped")
   void aChunkWithoutTablesIsNotReadOnceItHasChanged() throws IOException {
     byte[] file = released(1);
     Piece piece = open(file);

@@ -41,6 +41,7 @@ final class RemoteRows {
     // An ID that was used before keeps the first page that it was given then.
     return options.offset == 0
         && first.rows().size() <= options.limit
+        && (!first.rows().isEmpty() || options.wanted(first.total()) == 0)
         && (!options.needsWholeValues() || AnswerPrinter.hasAllValues(first));
   }
 

@@ -17,6 +17,8 @@ final class AnswerJson {
   /** It leaves room for the statistics within the ledger's limit. */
   static final int MAX_BYTES = 768 << 10;
 
+  private static final int MAX_LONE_ROW_BYTES = 8 << 20;
+
   /** The most that JSON takes for one character. */
   private static final long ESCAPE_BYTES = 6;
 
@@ -30,21 +32,50 @@ final class AnswerJson {
     return answer instanceof Answer.Scalar scalar ? type(scalar.value()) : "table";
   }
 
-  /** A page that is too large loses its last rows, which the next page then starts with. */
+  /**
+   * A page that is too large loses its last rows, which the next page then starts with. It keeps
+   * one, so that paging goes on.
+   */
   static ByteString encode(Answer answer) {
+    ByteString json = shorten(answer, 1);
+    if (json.size() > MAX_LONE_ROW_BYTES) {
+      throw tooLarge("one row in a page", MAX_LONE_ROW_BYTES);
+    }
+    return json;
+  }
+
+  /** The same for the first page, which may have to do without any row. */
+  static ByteString encodeForLedger(Answer answer) {
+    ByteString json = shorten(answer, 0);
+    if (json.size() > MAX_BYTES) {
+      throw tooLarge("a scalar answer", MAX_BYTES);
+    }
+    return json;
+  }
+
+  private static ByteString shorten(Answer answer, int leastRows) {
     ByteString json = write(answer);
-    while (json.size() > MAX_BYTES) {
-      if (!(answer instanceof Answer.Table table) || table.rows().size() <= 1) {
-        throw SpinecutException.invalid(
-            "ANSWER_TOO_LARGE", "a scalar answer or one row has at most " + MAX_BYTES + " bytes");
-      }
-      int rows = (int) Math.max(1, 0.95 * table.rows().size() * MAX_BYTES / json.size());
+    while (json.size() > MAX_BYTES
+        && answer instanceof Answer.Table table
+        && table.rows().size() > leastRows) {
+      int size = table.rows().size();
+      int rows = size == 1 ? 0 : (int) Math.max(1, 0.95 * size * MAX_BYTES / json.size());
       answer =
           new Answer.Table(
               table.columns(), table.rows().subList(0, rows), table.offset(), table.total());
       json = write(answer);
     }
     return json;
+  }
+
+  private static SpinecutException tooLarge(String what, int bytes) {
+    return SpinecutException.invalid("ANSWER_TOO_LARGE", what + " has at most " + bytes + " bytes");
+  }
+
+  /** Whether this is a first page that has none of its table's rows. */
+  static boolean lacksRows(ByteString json, long total) {
+    String end = "\"rows\":[],\"offset\":0,\"total\":" + total + "}";
+    return total > 0 && json.endsWith(ByteString.copyFromUtf8(end));
   }
 
   static ByteString write(Answer answer) {

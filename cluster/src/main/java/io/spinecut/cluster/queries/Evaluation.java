@@ -153,7 +153,10 @@ final class Evaluation {
       Query.Result result =
           method.get(page, each -> opened.run(query, each, new OwnPin()), outcome::isDone);
       built
-          .setAnswer(AnswerJson.encode(result.answer()))
+          .setAnswer(
+              key.laterPage() == null
+                  ? AnswerJson.encodeForLedger(result.answer())
+                  : AnswerJson.encode(result.answer()))
           .setType(AnswerJson.type(result.answer()))
           .setRows(result.answer() instanceof Answer.Table table ? table.total() : 0)
           .addAllHints(result.hints())

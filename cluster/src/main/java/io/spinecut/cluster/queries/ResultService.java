@@ -2,6 +2,7 @@ package io.spinecut.cluster.queries;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.results.ResultName;
@@ -9,8 +10,10 @@ import io.spinecut.cluster.results.Room;
 import io.spinecut.cluster.results.StoredResult;
 import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.query.model.Page;
+import io.spinecut.results.rows.Column;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -81,17 +84,42 @@ public final class ResultService {
     if (!Outcomes.isTable(done.outcome())) {
       throw SpinecutException.invalid("NOT_A_TABLE", "the answer is one value, which has no rows");
     }
+    if (isOfAnotherEngine(done) && storedEarlier(done, whole).isEmpty()) {
+      RecordedRows.of(done.outcome(), whole)
+          .filter(RecordedRows::areAll)
+          .ifPresent(rows -> results.store(nameOf(done, whole), () -> false, rows::storeOn));
+    }
     return rows(withoutRows(done), whole, wait);
+  }
+
+  private static boolean isOfAnotherEngine(QueryState.Done done) {
+    return done.outcome().getEngine() != Outcomes.ENGINE;
+  }
+
+  /** An attempt that never got to record its answer may have stored another engine's rows. */
+  private static ResultName nameOf(QueryState.Done done, boolean whole) {
+    return ResultName.of(done.entry(), done.outcome().getEngine(), whole);
+  }
+
+  /** A table without nodes is the same with whole values and with cut ones. */
+  private Optional<StoredResult> storedEarlier(QueryState.Done done, boolean whole) {
+    return results
+        .confirm(nameOf(done, whole))
+        .or(() ->
+            results
+                .confirm(nameOf(done, !whole))
+                .filter(other -> other.table().columns().stream().noneMatch(Column::hasNodes)));
   }
 
   private Rows rows(QueryState.Done done, boolean whole, Duration wait) {
     QueryEntry entry = done.entry();
-    ResultName name = ResultName.of(entry, whole);
-    StoredResult found = results.confirm(name).orElse(null);
+    ResultName name = nameOf(done, whole);
+    StoredResult found =
+        (isOfAnotherEngine(done) ? storedEarlier(done, whole) : results.confirm(name)).orElse(null);
     if (found != null) {
       return new Rows(done, found);
     }
-    if (done.outcome().getEngine() != Outcomes.ENGINE && results.hopeFor(name)) {
+    if (isOfAnotherEngine(done) && results.hopeFor(name)) {
       throw outOfReach("another release made it");
     }
     Outcomes.checkSameEngine(done);
@@ -122,18 +150,31 @@ public final class ResultService {
     QueryState state = get(user, id, wait);
     if (!(state instanceof QueryState.Done done)
         || !Outcomes.isTable(done.outcome())
-        || page.equals(Outcomes.firstPage(state.entry()))) {
+        || isRecorded(done, page)) {
       return state;
+    }
+    if (isOfAnotherEngine(done) && storedEarlier(done, page.whole()).isEmpty()) {
+      var recorded = RecordedRows.of(done.outcome(), page.whole()).flatMap(rows -> rows.page(page));
+      if (recorded.isPresent()) {
+        return withPage(done, AnswerJson.encode(recorded.get()));
+      }
     }
     return laterPage(withoutRows(done), page, wait);
   }
 
+  /** A first row that is too large for the ledger comes in a page like any later one. */
+  private static boolean isRecorded(QueryState.Done done, Page page) {
+    QueryOutcome outcome = done.outcome();
+    return page.equals(Outcomes.firstPage(done.entry()))
+        && (page.limit() == 0 || !AnswerJson.lacksRows(outcome.getAnswer(), outcome.getRows()));
+  }
+
   private QueryState laterPage(QueryState.Done done, Page page, Duration wait) {
     QueryEntry entry = done.entry();
-    if (done.outcome().getEngine() != Outcomes.ENGINE) {
+    if (isOfAnotherEngine(done)) {
       return storedPage(done, page, wait);
     }
-    ResultName name = ResultName.of(entry, page.whole());
+    ResultName name = nameOf(done, page.whole());
     Paging paging = pagings.get(name, _ -> new Paging());
     if (page.offset() >= paging.siftsFrom && results.find(name).isEmpty()) {
       return queries.page(entry, SiftedPages.of(page), wait);
@@ -179,13 +220,17 @@ public final class ResultService {
     if (rows.result == null) {
       return rows.state;
     }
+    return withPage(done, rows.result.page(page.offset(), page.limit(), AnswerJson::encode));
+  }
+
+  private static QueryState withPage(QueryState.Done done, ByteString page) {
     QueryOutcome outcome = done.outcome();
     return new QueryState.Done(
         done.entry(),
         QueryOutcome.newBuilder()
             .setType(outcome.getType())
             .addAllHints(outcome.getHintsList())
-            .setAnswer(rows.result.page(page.offset(), page.limit(), AnswerJson::encode))
+            .setAnswer(page)
             .build());
   }
 
@@ -193,7 +238,9 @@ public final class ResultService {
   public void release(QueryEntry entry) {
     for (boolean whole : new boolean[] {false, true}) {
       queries.stopStoring(entry, storing(whole));
-      results.release(ResultName.of(entry, whole));
+      for (int engine = 0; engine <= Outcomes.ENGINE; engine++) {
+        results.release(ResultName.of(entry, engine, whole));
+      }
     }
   }
 }

@@ -19,7 +19,7 @@ public record Storing(StoredResults results, boolean whole) {
   Query.Result store(
       QueryEntry entry, int limit, Function<Page, Query.Result> run, BooleanSupplier stopped) {
     return results.store(
-        ResultName.of(entry, whole),
+        ResultName.of(entry, Outcomes.ENGINE, whole),
         stopped,
         shelf -> run.apply(new Page(0, limit, whole).storingOn(shelf)));
   }

@@ -9,18 +9,23 @@ import java.util.HexFormat;
  * again, or twice at once, has the same row at each offset.
  *
  * @param pin tells apart what the ID stood for in the histories before and after a restore
+ * @param engine the revision of the engine that makes them, which is 0 for the first two releases
  * @param whole whether nodes have the whole values of attributes and leaves
  */
-public record ResultName(String user, String id, String pin, boolean whole) {
-  public static ResultName of(QueryEntry entry, boolean whole) {
+public record ResultName(String user, String id, String pin, int engine, boolean whole) {
+  public static ResultName of(QueryEntry entry, int engine, boolean whole) {
     String fingerprint = HexFormat.of().formatHex(entry.getFingerprint().toByteArray());
     return new ResultName(
-        entry.getUser(), entry.getId(), fingerprint + entry.getVersion().getNumber(), whole);
+        entry.getUser(),
+        entry.getId(),
+        fingerprint + entry.getVersion().getNumber(),
+        engine,
+        whole);
   }
 
   /** An upload that has ended can't be opened again, so each storing has the next generation. */
   String upload(int generation) {
     String name = String.join("\n", user, id, pin, whole + "-" + generation);
-    return Tokens.hash(name).substring(0, 48);
+    return Tokens.hash(engine == 0 ? name : name + "\n" + engine).substring(0, 48);
   }
 }

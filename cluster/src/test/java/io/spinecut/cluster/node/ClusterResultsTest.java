@@ -196,6 +196,18 @@ class ClusterResultsTest {
   }
 
   @Test
+  void aFirstRowThatIsTooLargeForTheLedgerComesByItself() {
+    String image = "A".repeat(1_000_000);
+    first.ingest("images", "<d><img src='" + image + "'/><img src='x'/></d>");
+    var body = Map.of("document", "images", "query", "//img/string(@src)");
+    var answer = first.put("/v1/queries/images?wait=60000", body).expect(200);
+    assertThat(answer.at("/answer/rows")).isEmpty();
+    var page = first.get("/v1/queries/images?offset=0&wait=60000").expect(200);
+    assertThat(page.at("/answer/rows/0/0").asText().equals(image)).isTrue();
+    assertThat(rows(first, "images", "heading=false").equals(image + "\nx\n")).isTrue();
+  }
+
+  @Test
   void aRowHasAtMostFourMebibytes() {
     first.ingest("wide", "<r><t>a</t><t>" + "x".repeat(250_000) + "</t></r>");
     for (int cells : new int[] {16, 17}) {

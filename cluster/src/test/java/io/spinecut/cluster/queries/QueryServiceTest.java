@@ -20,14 +20,20 @@ import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
+import io.spinecut.cluster.results.ResultName;
+import io.spinecut.cluster.results.StoredResult;
 import io.spinecut.cluster.results.StoredResults;
+import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -176,19 +182,77 @@ class QueryServiceTest {
     pinElsewhere(TEXT);
     QueryOutcome older = QueryOutcome.newBuilder().setType("table").setRows(30).build();
     catalog.record(USER, "q", Outcomes.encode(older), Leases.KEEP_ANSWER);
-    var stored =
-        new StoredResults(
-            catalog,
-            new CatalogView(catalog),
-            address -> {
-              throw new AssertionError("nothing is stored at " + address);
-            });
-    var results = new ResultService(queries, stored);
+    var results = new ResultService(queries, storedResults());
 
     assertThat(results.page(USER, "q", new Page(0, 10), WAIT))
         .isEqualTo(new QueryState.Done(recorded(), older));
     assertRefused("QUERY_EXPIRED", () -> results.page(USER, "q", new Page(10, 10), WAIT));
     assertRefused("QUERY_EXPIRED", () -> results.rows(USER, "q", true, WAIT));
+  }
+
+  private StoredResults storedResults() {
+    return new StoredResults(
+        catalog,
+        new CatalogView(catalog),
+        address -> {
+          throw new AssertionError("nothing is stored at " + address);
+        });
+  }
+
+  @Test
+  void rowsThatAnotherEngineStoredAreNotThoseOfThisOnesAnswer() {
+    StoredResults stored = storedResults();
+    recordTable(Outcomes.ENGINE, numbers(0, 1, 1));
+    storeAsReleased(stored, numbers(0, 20, 20));
+    catalog.removeDocument("doc");
+
+    var results = new ResultService(queries, stored);
+    assertRefused("NO_SUCH_DOCUMENT", () -> results.rows(USER, "q", true, WAIT));
+  }
+
+  @Test
+  void anotherEnginesFirstPageIsServedInPartsAndAsAFile() {
+    recordTable(0, numbers(0, 5, 5));
+    var results = new ResultService(queries, storedResults());
+
+    assertPage(results, new Page(2, 2), numbers(2, 4, 5));
+    StoredResult file = Objects.requireNonNull(results.rows(USER, "q", true, WAIT).result());
+    assertThat(file.page(0, 10, AnswerJson::encode)).isEqualTo(AnswerJson.encode(numbers(0, 5, 5)));
+  }
+
+  @Test
+  void itsDownloadServesPagesToo() {
+    StoredResults stored = storedResults();
+    recordTable(0, numbers(0, 10, 30));
+    storeAsReleased(stored, numbers(0, 30, 30));
+
+    assertPage(new ResultService(queries, stored), new Page(20, 5), numbers(20, 25, 30));
+  }
+
+  private void recordTable(int engine, Answer.Table first) {
+    pinElsewhere(TEXT);
+    var outcome = QueryOutcome.newBuilder().setEngine(engine).setType("table");
+    outcome.setRows(first.total()).setAnswer(AnswerJson.encode(first));
+    catalog.record(USER, "q", Outcomes.encode(outcome.build()), Leases.KEEP_ANSWER);
+  }
+
+  private void storeAsReleased(StoredResults stored, Answer.Table all) {
+    var _ =
+        stored.store(
+            ResultName.of(recorded(), 0, true), () -> false, new RecordedRows(all)::storeOn);
+  }
+
+  private static void assertPage(ResultService results, Page page, Answer.Table expected) {
+    var done = (QueryState.Done) results.page(USER, "q", page, WAIT);
+    assertThat(done.outcome().getAnswer()).isEqualTo(AnswerJson.encode(expected));
+  }
+
+  private static Answer.Table numbers(int from, int to, int total) {
+    List<List<Answer.Cell>> rows =
+        IntStream.range(from, to)
+            .mapToObj(n -> List.<Answer.Cell>of(new Answer.Atom(Answer.Type.NUMBER, "" + n)))
+            .toList();
+    return new Answer.Table(List.of("n"), rows, from, total);
   }
 
   @Test

@@ -48,7 +48,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a coordinator believes about the cluster may be old, and decides nothing about a result. */
 class StoredResultsTest {
   private static final byte[] ROWS = {1, 2, 3};
-  private static final ResultName NAME = new ResultName(USER, "q", "pin", true);
+  private static final ResultName NAME = new ResultName(USER, "q", "pin", 1, true);
 
   private final AtomicLong millis = new AtomicLong();
   private final Catalog catalog = InProcessCatalog.create(millis::get);
@@ -172,7 +172,7 @@ class StoredResultsTest {
         "RESULT_LOST",
         () ->
             results.store(
-                new ResultName(USER, "stalled", "pin", true),
+                new ResultName(USER, "stalled", "pin", 1, true),
                 () -> false,
                 shelf -> {
                   millis.addAndGet(Duration.ofMinutes(6).toMillis());
@@ -202,7 +202,7 @@ class StoredResultsTest {
 
   @Test
   void workersThatHaveReturnedExcuseNoCopy() {
-    ResultName name = new ResultName(USER, "long", "pin", true);
+    ResultName name = new ResultName(USER, "long", "pin", 1, true);
     setStateOfTwo(Member.State.DEAD);
     view.refresh();
     assertRefused(
@@ -242,7 +242,7 @@ class StoredResultsTest {
   private void storeRun() {
     var _ =
         results.store(
-            new ResultName(USER, "sorted", "pin", true),
+            new ResultName(USER, "sorted", "pin", 1, true),
             () -> false,
             shelf -> {
               var _ = shelf.put(ROWS, false);

@@ -165,7 +165,7 @@ public record BlobFile(MemorySegment bytes, StoredFormat format) {
     return (long) readInt(4) << 32 | Integer.toUnsignedLong(readInt(0));
   }
 
-  private long indexStart() {
+  public long indexStart() {
     long end = bytes.byteSize() - TRAILER_BYTES;
     int length = end < HEADER_BYTES ? -1 : readInt(end);
     if (length < 0 || length > end - HEADER_BYTES) {

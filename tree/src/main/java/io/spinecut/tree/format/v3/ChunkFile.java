@@ -8,6 +8,7 @@ import io.spinecut.tree.file.StoredFormat;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sealed chunk, mapped or in memory. Nothing is decoded from the mapping itself: each section of
@@ -19,7 +20,7 @@ public final class ChunkFile implements Chunk {
 
   private final MemorySegment bytes;
   private final boolean hasIdentity;
-  private volatile boolean matchedIdentity;
+  private volatile @Nullable BlockDigests digests;
 
   private ChunkFile(MemorySegment bytes) {
     this.bytes = bytes;
@@ -27,23 +28,25 @@ public final class ChunkFile implements Chunk {
     ByteReader index = file.index();
     long synopses = index.readVarint();
     for (int left = index.readCount(); left > 0; left--) {
-      StoredPiece piece = new StoredPiece(file, synopses, index, this::matchIdentityOnce);
+      StoredPiece piece = new StoredPiece(file, synopses, index, this::digests);
       pieces.add(piece);
       synopses = piece.endOfSynopses();
     }
     hasIdentity = BlobFile.endsWithIdentity(index);
   }
 
-  /** Only the whole file can vouch for the parts of a tile that has no {@link PartTable}. */
-  private void matchIdentityOnce() {
-    if (hasIdentity && !matchedIdentity) {
-      synchronized (this) {
-        if (!matchedIdentity) {
-          new BlobFile(bytes, StoredFormat.CHUNK).requireIdentity();
-          matchedIdentity = true;
-        }
-      }
+  private BlockDigests digests() {
+    BlockDigests known = digests;
+    return known != null ? known : takeDigests();
+  }
+
+  private synchronized BlockDigests takeDigests() {
+    BlockDigests known = digests;
+    if (known == null) {
+      known = new BlockDigests(new BlobFile(bytes, StoredFormat.CHUNK), hasIdentity);
+      digests = known;
     }
+    return known;
   }
 
   /** Whether its index ends with an {@linkplain BlobFile#identity identity}, which is optional. */

@@ -8,11 +8,12 @@ import io.spinecut.tree.Tile;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.file.Blob;
 import io.spinecut.tree.file.BlobFile;
+import java.util.function.Supplier;
 
 /** A piece of a {@link ChunkFile}: its skeleton, and where each tile lies. */
 final class StoredPiece implements Piece {
   private final BlobFile file;
-  private final Runnable checkFile;
+  private final Supplier<BlockDigests> digests;
   private final Skeleton skeleton;
   private final Rim rim;
   private final long[] offsets;
@@ -25,9 +26,9 @@ final class StoredPiece implements Piece {
   /** The checksum of each tile's header, which ties the tile to its place in this file. */
   private final int[] headerChecksums;
 
-  StoredPiece(BlobFile file, long firstSynopsis, ByteReader index, Runnable checkFile) {
+  StoredPiece(BlobFile file, long firstSynopsis, ByteReader index, Supplier<BlockDigests> digests) {
     this.file = file;
-    this.checkFile = checkFile;
+    this.digests = digests;
     int size = index.readCount();
     offsets = new long[size];
     synopses = new long[size + 1];
@@ -66,7 +67,7 @@ final class StoredPiece implements Piece {
     }
     Blob header = new Blob(synopses[part], headerLengths[part], headerChecksums[part]);
     return new StoredTile(
-        new TileSections(file, offsets[part], header, synopses[part + 1], checkFile));
+        new TileSections(file, offsets[part], header, synopses[part + 1], digests));
   }
 
   @Override

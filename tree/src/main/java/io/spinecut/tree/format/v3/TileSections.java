@@ -9,6 +9,7 @@ import io.spinecut.tree.file.BlobFile;
 import io.spinecut.tree.file.StoredFormat;
 import io.spinecut.tree.format.v3.TileHeader.Count;
 import io.spinecut.tree.format.v3.TileHeader.Section;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the synopsis and the sections of one tile out of its file, and checks the copies. */
@@ -23,7 +24,7 @@ final class TileSections {
   private final long body;
   private final int headerBytes;
   private final long columnEntries;
-  private final Runnable checkFile;
+  private final Supplier<BlockDigests> digests;
   private final @Nullable PartTable parts;
   private long @Nullable [] @Nullable [] sets;
   private @Nullable Roots roots;
@@ -34,12 +35,12 @@ final class TileSections {
    * @param body where the tile's sections start in the file
    * @param stored where its header lies
    * @param end where its synopsis ends
-   * @param checkFile stands in for the {@link PartTable} of a tile that has none
+   * @param digests are asked for only if the tile has no {@link PartTable}
    */
-  TileSections(BlobFile file, long body, Blob stored, long end, Runnable checkFile) {
+  TileSections(BlobFile file, long body, Blob stored, long end, Supplier<BlockDigests> digests) {
     this.file = file;
     this.body = body;
-    this.checkFile = checkFile;
+    this.digests = digests;
     headerBytes = stored.length();
     columnEntries = stored.offset() + headerBytes;
     header = new TileHeader(copy(stored.offset(), headerBytes, stored.checksum(), scratch.kept));
@@ -139,13 +140,16 @@ final class TileSections {
     bytesRead += length;
     file.copy(body + start, bytes, length + ColumnHeader.PART_CHECKSUM_BYTES);
     int checksum = ColumnSections.partChecksum(bytes, 0, length, start);
-    if (checksum != Bytes.getInt(bytes, length) || parts != null && !parts.contains(checksum)) {
+    if (checksum != Bytes.getInt(bytes, length) || !isOwn(checksum, body + start + length)) {
       throw damaged(body + start);
     }
-    if (parts == null) {
-      checkFile.run();
-    }
     return bytes;
+  }
+
+  private boolean isOwn(int partChecksum, long offset) {
+    return parts != null
+        ? parts.contains(partChecksum)
+        : digests.get().had(partChecksum, offset, scratch.temporary);
   }
 
   /** Checks every byte of the tile. */

@@ -1,4 +1,4 @@
-# operator2/02: rows were stored on workers that had been called drained
+# storage/16: rows were stored on workers that had been called drained
 
 **Found by** a model reading the code, and shown by one testing the operator's tools.
 
