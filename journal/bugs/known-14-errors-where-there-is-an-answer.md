@@ -1,9 +1,18 @@
-# known/14: errors where sequential evaluation has an answer (open)
+# known/14: errors where sequential evaluation has an answer (partly open)
 
 **Found by** a model reading the journal and the manual against the brief.
 
-**How it shows.** NaN from `number()` in a recursive function is `NOT_A_NUMBER`. An unused `let` or `order by` may raise an error. `MISLEADING_PATH` can refuse a right path. `QUERY_OUT_OF_MEMORY` is final, yet depends on the heap.
+**How it showed.** NaN from `number()` in a recursive function was `NOT_A_NUMBER`. An unused `let` or `order by` may raise an error. `MISLEADING_PATH` can refuse a right path. `QUERY_OUT_OF_MEMORY` is final, yet depends on the heap.
 
-**Done so far.** One wrong `MISLEADING_PATH` (answers/09), and several queries that ran out of memory (groups/02, groups/04, files/04). The rest is not attempted.
+**Cause** of the first: a fold's summary is a linear form over exact decimals, which have no NaN.
 
-**Test.** `OpenBugsTest.nanPassesThroughAFold`, expected to fail.
+**Fix.** NaN stands as 0 in that recursion, and a second one says where the result is NaN (`Nans`). It is a Boolean fold. That may ask only four questions about a node's children, where a
+numeric one may have eight totals, so past four it runs as a maximum. The random queries no longer excuse this error.
+
+**Cost.** A Boolean fold beside each recursion that can meet NaN, as one with `number()` can, in place of the check.
+
+**Also done.** Wrong cases of `MISLEADING_PATH` (answers/09), and several queries that ran out of memory (groups/02, groups/04, files/04).
+
+**Not attempted.** The errors of an unused `let` or `order by`. XQuery allows a processor to raise them, departures.md lists them, and the reference evaluator raises them too, so no test can call them wrong.
+
+**Tests.** `composed.xml.xq` in `ExamplesTest`, and the rule `with-nan` in `composed.grammar`.

@@ -91,3 +91,29 @@ count(//post/(.., 0)[1]), sum(//post/(../@views, 0)[1])  (: => 2; 11 :)
 string-join(reverse(//post)/(@id, 'x')[1]), string-join(reverse(//post)/(@none, 'x')[1])  (: => 123; xxx :)
 count((for $p in //post order by $p/@lang return $p)/(.., 0)[1])  (: => 2 :)
 for $p in //post group by $k := $p/@kind return sum($p/(../@views, 0)[1])  (: => 1; 10 :)
+
+(: A maximum that may be a number or a string is an operand like any other. :)
+count(//post[max((@none, string(@id))) = '2']), //post/max((@none, string(@id))) = '2'  (: => 1; true :)
+string-join(//post/concat(max((@none, string(@id))), '!')), sum(//post/number(max((@id, @none/string()))))  (: => 1!2!3!; 6 :)
+string-join(for $p in //post order by max(($p/@none, string($p/@id))) descending return $p/@id)  (: => 321 :)
+count(//post[max((@id, @none/string())) = '2'])  (: => error TYPE_ERROR :)
+
+(: Any list of literals can be sorted. :)
+sort((3, -1, 2)), sort((true(), false()))  (: => -1; 2; 3; false; true :)
+
+(: NaN passes through a recursion, but for where its other operand is absent. :)
+declare function local:f($n) { (if ($n/@id = '2') then number('x') else 1) + sum($n/*/local:f(.)) };
+local:f(/*), //post/(local:f(.) > 0)  (: => NaN; true; false; true :)
+declare function local:f($n) { sum($n/*/(local:f(.) + @none)) + (if ($n/@id) then number('x') else 1) };
+local:f(/*)  (: => 1 :)
+declare function local:f($n) { number($n/@none) + sum($n/a/b/c/local:f(.)) + sum($n/d/e/f/local:f(.)) };
+local:f(/*)  (: => NaN :)
+
+(: A replacement makes a text only so much longer as it is longer than a match. :)
+(//post)[1]/replace(replace(@author, 'ann', 'Ann of the United States'), 'bob', 'Bob of the United Kingdom')  (: => Ann of the United States :)
+
+(: A group's number has as many digits as name a group. :)
+replace('a1b', '(\d)', '$100'), replace('abcdefghij', '(a)(b)(c)(d)(e)(f)(g)(h)(i)(j)', '$10$11')  (: => a100b; ja1 :)
+
+(: A value of a node that others share can be sorted like one's own. :)
+for $v in //post/(../string(@id)) order by $v descending return $v  (: => t2; t1; t1 :)

@@ -11,7 +11,7 @@ import java.util.function.IntPredicate;
  * passes as {@link Guesses} allows.
  */
 final class Schedule {
-  static final int MAX_PASSES = 64;
+  static final int MAX_PASSES = 96;
 
   private final Graph graph;
   private final Shortcuts shortcuts;

@@ -203,7 +203,19 @@ public final class TextChanges {
       return text.end();
     }
     int at = from;
-    for (int left = characters; left > 0 && at < text.end(); left--) {
+    int left = characters;
+    // Every element of a deep chain may have a long value. Signed, only continuations are below
+    // 0xC0.
+    for (; left >= BYTES.length() && at + BYTES.length() <= text.end(); at += BYTES.length()) {
+      left -=
+          ByteVector.fromArray(BYTES, text.bytes(), at)
+              .compare(VectorOperators.GE, (byte) 0xC0)
+              .trueCount();
+    }
+    while (at < text.end() && Characters.isContinuation(text.bytes()[at])) {
+      at++;
+    }
+    for (; left > 0 && at < text.end(); left--) {
       at += Utf8.width(text.bytes()[at]);
     }
     return Math.min(at, text.end());

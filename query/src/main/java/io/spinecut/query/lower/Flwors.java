@@ -85,11 +85,19 @@ final class Flwors {
 
   private static boolean isListOfLiterals(Expr expr) {
     return (expr instanceof Expr.Range || expr instanceof Expr.Sequence)
-        && Exprs.operands(expr).stream()
-            .allMatch(it ->
-                it instanceof Expr.NumberLiteral
-                    || it instanceof Expr.StringLiteral
-                    || it instanceof Expr.Parameter);
+        && Exprs.operands(expr).stream().allMatch(Flwors::isLiteral);
+  }
+
+  private static boolean isLiteral(Expr expr) {
+    return switch (expr) {
+      case Expr.NumberLiteral _, Expr.StringLiteral _, Expr.Parameter _ -> true;
+      case Expr.Negation(_, Expr operand) -> isLiteral(operand);
+      case Expr.Call(_, String name, List<Expr> arguments) ->
+          name.equals("true")
+              || name.equals("false")
+              || (name.startsWith("xs:") && arguments.stream().allMatch(Flwors::isLiteral));
+      default -> isListOfLiterals(expr);
+    };
   }
 
   private static List<Clause> loops(List<Clause> clauses) {
@@ -219,7 +227,9 @@ final class Flwors {
 
   private Value source(Context context, Clause.For each) {
     Value source = translator.translate(context, each.source());
-    return collecting ? Lists.ofPaths(context, source) : source;
+    return collecting
+        ? Lists.ofPaths(context, Singles.withSharedValuesFetched(context, source))
+        : source;
   }
 
   private Context bind(
@@ -270,8 +280,8 @@ final class Flwors {
   private List<SortKey> keys(Context tuples, Clause.OrderBy clause) {
     List<SortKey> keys = new ArrayList<>();
     for (Clause.OrderKey key : clause.keys()) {
-      Atom value = Singles.single(tuples, translator.translate(tuples, key.value()));
-      keys.add(new SortKey(Keys.checked(tuples, value), key.descending(), key.emptyGreatest()));
+      Atom value = Keys.toSortBy(tuples, translator.translate(tuples, key.value()));
+      keys.add(new SortKey(value, key.descending(), key.emptyGreatest()));
     }
     return keys;
   }

@@ -27,13 +27,17 @@ public final class Replacement implements TextChange {
         text.append(next);
       } else if (next == '\\' && isOneOf("\\$", written, at + 1)) {
         text.append(written.charAt(++at));
-      } else if (next == '$' && namesGroup(written, at + 1)) {
-        named.add(written.charAt(++at) - '0');
+      } else if (next == '$' && namesGroup(0, written, at + 1)) {
+        int group = 0;
+        while (namesGroup(group, written, at + 1)) {
+          group = 10 * group + written.charAt(++at) - '0';
+        }
+        named.add(group);
         texts.add(Slice.of(text.toString()));
         text.setLength(0);
       } else {
         throw Regex.bad(
-            "in a replacement, '$' takes one digit that names a group, and '\\' takes '$' or '\\'");
+            "in a replacement, '$' takes the number of a group, and '\\' takes '$' or '\\'");
       }
     }
     texts.add(Slice.of(text.toString()));
@@ -41,11 +45,16 @@ public final class Replacement implements TextChange {
     needsGroups = named.stream().anyMatch(group -> group > 0);
   }
 
-  private boolean namesGroup(String written, int at) {
-    String digits = "0123456789";
-    return isOneOf(digits, written, at)
-        && written.charAt(at) - '0' <= regex.groups
-        && !isOneOf(digits, written, at + 1);
+  /** Whether a group's number goes on with another digit. Any that would name no group is text. */
+  private boolean namesGroup(int before, String written, int at) {
+    return isOneOf("0123456789", written, at)
+        && 10 * before + written.charAt(at) - '0' <= regex.groups;
+  }
+
+  /** At most how many times as many characters it makes of a text. */
+  public long growth() {
+    long written = texts.stream().mapToLong(Slice::codePoints).sum();
+    return Math.max(1, groups.length + Math.ceilDiv(written, Math.max(1, regex.term.shortest())));
   }
 
   private static boolean isOneOf(String characters, String written, int at) {

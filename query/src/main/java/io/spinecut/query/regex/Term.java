@@ -28,13 +28,19 @@ sealed interface Term {
 
   /** Whether it can match without taking a character. */
   default boolean mayBeEmpty() {
+    return shortest() == 0;
+  }
+
+  /** The fewest characters in a match. */
+  default long shortest() {
     return switch (this) {
-      case One _ -> false;
-      case Anchor _ -> true;
-      case Group group -> group.term.mayBeEmpty();
-      case Sequence(List<Term> terms) -> terms.stream().allMatch(Term::mayBeEmpty);
-      case Choice(List<Term> terms) -> terms.stream().anyMatch(Term::mayBeEmpty);
-      case Repeat repeat -> repeat.least == 0 || repeat.term.mayBeEmpty();
+      case One _ -> 1;
+      case Anchor _ -> 0;
+      case Group group -> group.term.shortest();
+      case Sequence(List<Term> terms) -> terms.stream().mapToLong(it -> it.shortest()).sum();
+      case Choice(List<Term> terms) ->
+          terms.stream().mapToLong(it -> it.shortest()).min().orElse(1);
+      case Repeat repeat -> repeat.least * repeat.term.shortest();
     };
   }
 

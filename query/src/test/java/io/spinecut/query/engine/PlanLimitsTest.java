@@ -35,8 +35,8 @@ class PlanLimitsTest {
   @Test
   void operators() {
     check(
-        2_000,
-        "2000 operators",
+        20_000,
+        "20000 operators",
         count -> {
           var all = IntStream.range(0, count).mapToObj(at -> operator(at, List.of())).toList();
           assertThat(new Graph(all, _ -> true).size()).isEqualTo(count);
@@ -60,8 +60,8 @@ class PlanLimitsTest {
   @Test
   void passes() {
     check(
-        64,
-        "64 passes",
+        96,
+        "96 passes",
         count -> {
           Operator<Numbers> total = Arithmetic.ONE;
           for (int at = 0; at < count; at++) {

@@ -31,6 +31,18 @@ class TextChangesTest {
     }
   }
 
+  @Test
+  void longTextsAreCutBetweenCharacters() {
+    for (int trial = 0; trial < 500; trial++) {
+      String text = random.ints(400, 0, ANY.size()).mapToObj(ANY::get).collect(joining());
+      int from = random.nextInt(200);
+      int to = from + random.nextInt(200);
+      String part =
+          text.substring(text.offsetByCodePoints(0, from), text.offsetByCodePoints(0, to));
+      check(TextChanges.between(from, to), text, part);
+    }
+  }
+
   /** Java's own rule looks for letters anywhere in the word. */
   @Test
   void aSigmaIsFinalAfterALetterAndBeforeNone() {

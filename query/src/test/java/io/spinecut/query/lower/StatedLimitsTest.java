@@ -39,8 +39,41 @@ class StatedLimitsTest {
   }
 
   @Test
+  void wideTablesAndLongConditions() {
+    assertThat(
+            Answers.of("for $r in /r return [%s]".formatted(each(100, "$r/f%d", ", ")), DOCUMENT))
+        .isEqualTo(", ".repeat(99));
+    assertThat(Answers.of("count(/r[%s])".formatted(each(18, "f%d > 1", " and ")), DOCUMENT))
+        .isEqualTo("0");
+    assertThat(Answers.of("count(/r[%s])".formatted(each(8, "f%1$d = g%1$d", " or ")), DOCUMENT))
+        .isEqualTo("0");
+  }
+
+  @Test
+  void wordsThatAreLookedUpInAList() {
+    String query = "count(//a[tokenize(@w) = (%s)])".formatted(each(1_000, "'%d'", ","));
+    assertThat(Answers.of(query, DOCUMENT)).isEqualTo("999");
+  }
+
+  private static String each(int count, String form, String separator) {
+    return IntStream.range(0, count).mapToObj(form::formatted).collect(joining(separator));
+  }
+
+  @Test
   void itemsThatAreJoined() {
     check("string-length(string-join(//a[@w <= %d]/'x'))", 100_000, "100000", "TOO_MANY_ITEMS");
+  }
+
+  @Test
+  void aBranchThatIsNotTakenPassesNoLimit() {
+    String guarded = "for $r in /r return if (count($r/a) <= %d) then %s else 'too many'";
+    for (String use :
+        List.of(
+            "string-join(//a/'x')",
+            "string(max(for $w at $i in (for $a in //a order by -$a/@w return $a) return $i))")) {
+      assertThat(Answers.of(guarded.formatted(100_000, use), DOCUMENT)).isEqualTo("too many");
+      assertThat(Answers.of(guarded.formatted(100_001, use), DOCUMENT)).isEqualTo("error " + MANY);
+    }
   }
 
   @Test
@@ -68,6 +101,29 @@ class StatedLimitsTest {
     for (String path : List.of(items, ".//" + items)) {
       check("sum(//*[*]/string-length(string-join(" + path + ")))", 2_048, "262144", MANY);
     }
+  }
+
+  @Test
+  void onlyTheCharactersOfAJoinsResultCount() {
+    // The later items and their separators are 3,495 times 75, or 262,125 characters.
+    String query =
+        "a[@w <= 3496]/(if (@w = 1) then substring('%s', 1, %%d) else '%s')"
+            .formatted("x".repeat(30), "😀".repeat(65));
+    check("sum(//r/string-length(string-join(" + query + ", '0123456789')))", 19, "262144", MANY);
+  }
+
+  @Test
+  void positionsThatASortedSequenceSkips() {
+    check(
+        "count((for $a in //a order by -$a/@w return $a)[position() > %d])",
+        100_000, "1", "UNSUPPORTED");
+  }
+
+  @Test
+  void charactersThatAreSortedFromTheEnd() {
+    String sorted =
+        "(for $a in //a order by '%s' || ($a/@w mod 2) return $a)".formatted("x".repeat(99));
+    check("count(" + sorted + "[last() - %d])", 39_999, "1", "RESULT_TOO_LARGE");
   }
 
   @Test

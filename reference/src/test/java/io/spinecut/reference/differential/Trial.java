@@ -38,8 +38,6 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   private static final String TOO_LARGE = "RESULT_TOO_LARGE";
   private static final String SLOW = "too slow for the evaluator, but the same under every cut";
   private static final String OTHER_ERROR = "both raise an error, but not the same";
-  private static final String FOLD_ERROR =
-      "a recursion meets NaN, and fails as docs/folds.md allows";
 
   private static final int MAX_SHOWN = 300;
   private static final Pattern POSITION = Pattern.compile("position ([0-9]+)");
@@ -47,7 +45,7 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   /** What became of a case. */
   record Verdict(String name, String detail) {
     boolean failed() {
-      return Stream.of(EQUAL, REFUSED, SLOW, OTHER_ERROR, FOLD_ERROR).noneMatch(name::startsWith);
+      return Stream.of(EQUAL, REFUSED, SLOW, OTHER_ERROR).noneMatch(name::startsWith);
     }
   }
 
@@ -115,9 +113,6 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
       if (new Limits(query.text(), tree).explain(failure)) {
         return new Verdict(REFUSED + failure.code(), both);
       }
-      if (isNanInAFold(failure, expected)) {
-        return new Verdict(FOLD_ERROR, both);
-      }
       return expected instanceof Failure theirs
           ? new Verdict(errors(theirs, failure), both)
           : new Verdict("raises " + failure.code() + " for no reason", both);
@@ -183,11 +178,6 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
       rows.addAll(next.rows());
     }
     return rows;
-  }
-
-  private static boolean isNanInAFold(Failure actual, Outcome expected) {
-    return expected instanceof Rows
-        && actual.message().startsWith("a recursive function can't work with NaN");
   }
 
   /**

@@ -2,6 +2,7 @@ package io.spinecut.query.lower.fold;
 
 import io.spinecut.query.logical.FunctionDeclaration;
 import io.spinecut.query.logical.Labels;
+import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Atom;
@@ -134,7 +135,9 @@ public final class Folds {
   }
 
   private Atom number(List<Term> functions, Term term) {
-    return Atom.Numeric.of(LinearSystem.solve(compilation, functions, term));
+    Amounts amounts = LinearSystem.solve(compilation, functions, term);
+    Mask nan = Nans.of(compilation, functions, term);
+    return new Atom.Numeric(amounts.where(nan.not()), nan, Atom.Unit.NUMBER);
   }
 
   /**

@@ -102,16 +102,9 @@ final class LinearSystem {
   }
 
   private static boolean hasExtreme(Term term) {
-    return switch (term) {
-      case Term.Known _, Term.Call _ -> false;
-      case Term.Plus(Term left, Term right) -> hasExtreme(left) || hasExtreme(right);
-      case Term.Choice(_, Term left, Term right) -> hasExtreme(left) || hasExtreme(right);
-      case Term.Combined(Kind kind, Term left, Term right) ->
-          kind != Kind.SUM || hasExtreme(left) || hasExtreme(right);
-      case Term.Over(Kind kind, _, Term body) -> kind != Kind.SUM || hasExtreme(body);
-      case Term.Negated(Term operand) -> hasExtreme(operand);
-      case Term.Only(Term.Over over) -> hasExtreme(over);
-    };
+    return (term instanceof Term.Combined combined && combined.kind() != Kind.SUM)
+        || (term instanceof Term.Over over && over.kind() != Kind.SUM)
+        || term.operands().stream().anyMatch(LinearSystem::hasExtreme);
   }
 
   private Amounts solve(Term term, int sign) {
@@ -226,7 +219,7 @@ final class LinearSystem {
   private Form form(Term term, int sign) {
     compilation.spend();
     return switch (term) {
-      case Term.Known(Amounts amounts) -> Form.of(CONSTANT, signed(amounts, sign));
+      case Term.Known(Amounts amounts, _) -> Form.of(CONSTANT, signed(amounts, sign));
       case Term.Call(int function) ->
           Folds.unfold(unfolding, function, () -> form(functions.get(function), sign));
       case Term.Negated(Term operand) -> form(operand, -sign);

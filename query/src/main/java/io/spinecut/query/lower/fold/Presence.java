@@ -40,7 +40,7 @@ final class Presence {
   private Formula formula(Term term, boolean unfold) {
     compilation.spend();
     return switch (term) {
-      case Term.Known(Amounts amounts) -> new Formula.Known(amounts.valid());
+      case Term.Known(Amounts amounts, _) -> new Formula.Known(amounts.valid());
       case Term.Call(int function) ->
           unfold
               ? Folds.unfold(unfolding, function, () -> formula(functions.get(function), true))

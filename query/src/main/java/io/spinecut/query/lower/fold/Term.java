@@ -2,6 +2,7 @@ package io.spinecut.query.lower.fold;
 
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
+import java.util.List;
 
 /** A number for each row, or none, that may depend on recursive calls. */
 sealed interface Term {
@@ -13,12 +14,26 @@ sealed interface Term {
 
     /** What it makes of no terms. */
     Term nothing() {
-      return new Known(this == SUM ? Amounts.ZERO : Amounts.NONE);
+      return new Known(this == SUM ? Amounts.ZERO : Amounts.NONE, Mask.NONE);
     }
   }
 
-  record Known(Amounts amounts) implements Term {
-    static final Term ABSENT = new Known(Amounts.NONE);
+  /** The terms that it is made of. */
+  default List<Term> operands() {
+    return switch (this) {
+      case Known _, Call _ -> List.of();
+      case Plus(Term left, Term right) -> List.of(left, right);
+      case Negated(Term operand) -> List.of(operand);
+      case Combined(_, Term left, Term right) -> List.of(left, right);
+      case Choice(_, Term chosen, Term others) -> List.of(chosen, others);
+      case Over over -> List.of(over.body());
+      case Only(Over sum) -> List.of(sum);
+    };
+  }
+
+  /** On the rows where it is NaN, its amounts are 0. */
+  record Known(Amounts amounts, Mask nan) implements Term {
+    static final Term ABSENT = new Known(Amounts.NONE, Mask.NONE);
   }
 
   /** A function of the cycle, on the same row. */

@@ -5,6 +5,7 @@ import io.spinecut.query.logical.Expr;
 import io.spinecut.query.lower.fold.Cycle.Site;
 import io.spinecut.query.lower.fold.Term.Kind;
 import io.spinecut.query.lower.function.NumberFunctions;
+import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atoms;
@@ -61,14 +62,9 @@ final class Terms {
     Context context = site.context();
     Value atoms = Sequences.atomize(context, cycle.translate(site, expr));
     Singles.requireAtMostOne(context, atoms);
-    Atom atom = Atoms.apply(context, NumberFunctions.operand(context, atoms), Terms::checked);
-    return new Term.Known(((Atom.Numeric) atom.here()).amounts());
-  }
-
-  private static Atom checked(Context context, Atom atom) {
-    Atom.Numeric number = Atoms.operand(context, atom);
-    context.check(number.nan(), "NOT_A_NUMBER", "a recursive function can't work with NaN");
-    return Atom.Numeric.of(number.amounts());
+    Atom atom = Atoms.apply(context, NumberFunctions.operand(context, atoms), Atoms::operand);
+    Atom.Numeric number = (Atom.Numeric) atom.here();
+    return new Term.Known(number.amounts().orElse(Amounts.ZERO.where(number.nan())), number.nan());
   }
 
   private Term recursive(Site site, Expr expr) {

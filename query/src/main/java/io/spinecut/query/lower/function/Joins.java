@@ -31,6 +31,7 @@ import io.spinecut.query.lower.value.Words;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.sink.Listing;
+import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Output;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +64,7 @@ final class Joins {
   /** Absent where the sequence is empty. */
   private Atom join(Context context, Value atoms, boolean backward) {
     if (Singles.isAtMostOne(atoms)) {
-      return Atoms.string(Singles.anyOne(context, atoms).here());
+      return Atoms.string(Singles.anyOne(context, ItemTypes.convertible(context, atoms)).here());
     }
     if (atoms instanceof Arranged(Value items, Arranged.Kind kind, _)
         && kind == Arranged.Kind.REVERSED) {
@@ -88,7 +89,7 @@ final class Joins {
   }
 
   private Atom listed(Context context, Value atoms) {
-    List<List<Flat>> runs = Flattening.runs(context.detach(), atoms);
+    List<List<Flat>> runs = Flattening.runs(context.detach().ifAsked(), atoms);
     if (runs.isEmpty()) {
       return Atoms.ABSENT;
     }
@@ -96,7 +97,10 @@ final class Joins {
         Tables.parts(
             runs.getFirst(),
             flat -> {
-              Atom item = Atoms.string(Singles.anyOne(flat.rows(), flat.item()).here());
+              Atom item =
+                  Atoms.string(
+                      Singles.anyOne(flat.rows(), ItemTypes.convertible(flat.rows(), flat.item()))
+                          .here());
               return List.of(Fields.key(flat.rows(), item));
             });
     return new Textual(
@@ -122,7 +126,6 @@ final class Joins {
         };
     sets.checked(
         context, "string-join", "take fewer, with [position() <= 10], or give each item a row");
-    // Every item starts with the separator, which so counts toward the limit.
     var joined =
         RowFunctions.text(
             "drop the first separator",
@@ -159,7 +162,7 @@ final class Joins {
     return items instanceof Members members
         && (Singles.isAtMostOne(members.body())
             || (members.body() instanceof Each each
-                && each.over().route().isDownByLevels()
+                && (each.leadsNowhere() || each.over().route().levels() >= 0)
                 && Singles.isAtMostOne(each.body())));
   }
 
@@ -219,7 +222,16 @@ final class Joins {
   }
 
   private ItemSet.Union union(List<SortKey> order, boolean backward) {
+    // Every item starts with the separator, and the first one's is no part of the result.
+    int spare =
+        separator.constant() instanceof Constant<String> known
+            ? known.map("characters", it -> it.codePointCount(0, it.length())).decide()
+            : 0;
     return new ItemSet.Union(
-        SortKey.ordering(backward ? SortKey.reversed(order) : order), order.size() + 1, 0, most);
+        SortKey.ordering(backward ? SortKey.reversed(order) : order),
+        order.size() + 1,
+        0,
+        most,
+        spare);
   }
 }

@@ -4,10 +4,13 @@ import io.spinecut.query.analyze.Spelling;
 import io.spinecut.query.logical.FunctionDeclaration;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atoms;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.ItemTypes;
+import io.spinecut.query.lower.value.Mapping;
+import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Value;
 import java.util.List;
@@ -92,6 +95,42 @@ public final class Library {
     addOfAtoms(name, fewest, most, /* texts= */ most, body);
   }
 
+  /**
+   * The same for one that gives a number or a Boolean for a text of any length. A group's text
+   * can't come to the group whole, so the function goes to its members.
+   */
+  void addMeasure(String name, int fewest, int most, BiFunction<Context, List<Atom>, Atom> body) {
+    Body plain = ofAtoms(most, body);
+    add(
+        name,
+        fewest,
+        most,
+        (context, arguments) -> {
+          if (arguments.isEmpty()
+              || !hasMembers(arguments.getFirst())
+              || !arguments.stream().skip(1).allMatch(Value::isConstant)) {
+            return plain.call(context, arguments);
+          }
+          BiFunction<Context, Value, Value> measure =
+              (rows, text) ->
+                  plain.call(
+                      rows, Stream.concat(Stream.of(text), arguments.stream().skip(1)).toList());
+          Value texts = Sequences.atomize(context, arguments.getFirst());
+          Singles.requireAtMostOne(context, texts);
+          Mask present = Sequences.exists(context, texts);
+          return Sequences.choose(
+              present,
+              Singles.anyOne(
+                  context,
+                  Mapping.map(context, texts, (rows, text, _) -> measure.apply(rows, text))),
+              measure.apply(context.where(present.not()), Atoms.ABSENT));
+        });
+  }
+
+  private static boolean hasMembers(Value value) {
+    return value instanceof Value.Members || value.sources().stream().anyMatch(Library::hasMembers);
+  }
+
   /** The same for one that takes numbers, or a Boolean. */
   void addOfNumbers(String name, int fewest, int most, BiFunction<Context, List<Atom>, Atom> body) {
     addOfAtoms(name, fewest, most, /* texts= */ 0, body);
@@ -100,19 +139,19 @@ public final class Library {
   /** The same for one that takes so many texts, and then numbers. */
   void addOfAtoms(
       String name, int fewest, int most, int texts, BiFunction<Context, List<Atom>, Atom> body) {
-    add(
-        name,
-        fewest,
-        most,
-        (context, arguments) -> {
-          List<Value> given = arguments.isEmpty() ? List.of(context.contextItem()) : arguments;
-          List<Atom> first =
-              given.stream()
-                  .limit(texts)
-                  .map(value -> Singles.single(context, ItemTypes.convertible(context, value)))
-                  .toList();
-          return withNumbers(context, first, given, body);
-        });
+    add(name, fewest, most, ofAtoms(texts, body));
+  }
+
+  private static Body ofAtoms(int texts, BiFunction<Context, List<Atom>, Atom> body) {
+    return (context, arguments) -> {
+      List<Value> given = arguments.isEmpty() ? List.of(context.contextItem()) : arguments;
+      List<Atom> first =
+          given.stream()
+              .limit(texts)
+              .map(value -> Singles.argument(context, ItemTypes.convertible(context, value)))
+              .toList();
+      return withNumbers(context, first, given, body);
+    };
   }
 
   /** Applies a body to the atoms of the first arguments, and the rest as numbers. */

@@ -34,13 +34,14 @@ final class Regexes {
     if (regex.test(new Slice())) {
       throw Regex.bad("replace needs a pattern that doesn't match the empty string");
     }
-    String replacement = Patterns.literal(arguments.get(2));
-    return DerivedTexts.map(
+    String written = Patterns.literal(arguments.get(2));
+    Replacement replacement = new Replacement(regex, written);
+    return DerivedTexts.mapRows(
         context,
-        "replace " + replacement.length() + " " + replacement + " for " + regex,
+        "replace " + written.length() + " " + written + " for " + regex,
         arguments.getFirst(),
-        replacement.length() + 1L,
-        new Replacement(regex, replacement));
+        replacement.growth(),
+        replacement);
   }
 
   /** The separator for {@code tokenize}, given its pattern and any flags. */

@@ -38,7 +38,7 @@ final class StringFunctions {
   static void register(Library library) {
     add(library, "string", 0, 1, (_, texts) -> texts.getFirst());
     library.addOfAtoms("xs:string", 1, 1, (_, atoms) -> Atoms.string(atoms.getFirst()));
-    library.addOfAtoms(
+    library.addMeasure(
         "string-length",
         0,
         1,
@@ -60,7 +60,7 @@ final class StringFunctions {
     library.addOfAtoms("substring", 2, 3, /* texts= */ 1, StringFunctions::substring);
     add(library, "concat", 2, Integer.MAX_VALUE, StringFunctions::concatenate);
     library.add("string-join", 1, 2, Joins::join);
-    library.addOfAtoms(
+    library.addMeasure(
         "matches", 2, 3, (context, atoms) -> Truth.of(Regexes.matches(context, texts(atoms))));
     add(library, "replace", 3, 4, Regexes::replace);
     library.add("tokenize", 1, 3, Regexes::tokenize);
@@ -89,7 +89,7 @@ final class StringFunctions {
         (context, texts) ->
             texts.getFirst() instanceof Text.StringValue value
                 ? new Text.Cased(value, name, body)
-                : DerivedTexts.map(context, name, texts.getFirst(), 1, body));
+                : DerivedTexts.map(context, name, texts.getFirst(), body));
   }
 
   /** A search for a literal needs only a part of the text, and so has no limit on it. */
@@ -99,7 +99,7 @@ final class StringFunctions {
       BiPredicate<String, String> onLiterals,
       BiFunction<Operator<Texts>, Operator<Texts>, Operator<long[]>> onColumns,
       Function<Constant<String>, TextUse<Operator<long[]>>> forLiteral) {
-    library.addOfAtoms(
+    library.addMeasure(
         name,
         2,
         2,
@@ -138,7 +138,7 @@ final class StringFunctions {
             String identity =
                 name + " " + literals.getFirst().length() + " " + String.join(" ", literals);
             return DerivedTexts.map(
-                context, identity, texts.getFirst(), 1, body.apply(at -> literals.get(at - 1)));
+                context, identity, texts.getFirst(), body.apply(at -> literals.get(at - 1)));
           }
           var columns = texts.stream().map(text -> text.whole(context)).toList();
           var part =

@@ -144,6 +144,18 @@ public record Route(List<Link> links) {
     return links.stream().filter(link -> !(link instanceof Keep)).toList();
   }
 
+  /** The route by way of each branch of its first fork, or only itself if it has none. */
+  public List<Route> branches() {
+    for (int at = 0; at < links.size(); at++) {
+      if (links.get(at) instanceof Fork fork) {
+        Route before = upTo(at);
+        Route after = from(at + 1);
+        return fork.branches().stream().map(branch -> before.then(branch).then(after)).toList();
+      }
+    }
+    return List.of(this);
+  }
+
   /** Whether no row has two targets. */
   public boolean isFunctional() {
     return links.stream().allMatch(Route::isFunctional);
@@ -164,6 +176,22 @@ public record Route(List<Link> links) {
   /** Whether it only goes to children, so that each target has one start, a fixed way above it. */
   public boolean isDownByLevels() {
     return isEmpty() || moves().stream().allMatch(link -> link.is(Reach.CHILD));
+  }
+
+  /** How many levels it goes down, the same by every branch, or -1 if it goes anywhere else. */
+  public int levels() {
+    int levels = 0;
+    for (Link link : moves()) {
+      List<Integer> depths =
+          link instanceof Fork fork
+              ? fork.branches().stream().map(Route::levels).distinct().toList()
+              : List.of(link.is(Reach.CHILD) ? 1 : -1);
+      if (depths.size() > 1 || depths.getFirst() < 0) {
+        return -1;
+      }
+      levels += depths.getFirst();
+    }
+    return levels;
   }
 
   /**

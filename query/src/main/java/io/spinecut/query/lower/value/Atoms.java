@@ -102,6 +102,10 @@ public final class Atoms {
     return atom instanceof Numeric number && number.unit() == Unit.NUMBER;
   }
 
+  static boolean isString(Atom atom) {
+    return atom instanceof Textual text && !text.untyped();
+  }
+
   /** The same atom, given that it is known to be present on every row that matters. */
   static Atom alwaysPresent(Atom atom) {
     return switch (atom) {

@@ -44,7 +44,11 @@ public final class Comparisons {
             first,
             second,
             (a, b) ->
-                atoms(context, relation, Singles.anyOne(context, a), Singles.anyOne(context, b)));
+                atoms(
+                    context,
+                    relation,
+                    Singles.anyInPlace(context, a),
+                    Singles.anyInPlace(context, b)));
     return new Truth(
         holds, Sequences.exists(context, first).and(Sequences.exists(context, second)));
   }

@@ -79,6 +79,14 @@ public record Context(
     return focus.isSingle() ? this : at(focus.detach(), live.any(), Mask.ALL, null);
   }
 
+  /**
+   * The same context of one row, wanting it only if it is live. That may take a pass, and is for
+   * listings, which fail as soon as they are too long.
+   */
+  public Context ifAsked() {
+    return where(live);
+  }
+
   /** The context whose rows are groups. Only constants can be brought in from this one. */
   public Context enter(Groups groups) {
     Mask asked = live.equals(wanted) ? Mask.ALL : live.any();

@@ -17,11 +17,16 @@ import java.util.List;
 public final class DerivedTexts {
   private DerivedTexts() {}
 
-  /** A function of one string, which makes it at most {@code growth} times as long. */
-  public static Text map(Context context, String name, Text text, long growth, TextChange body) {
-    if (growth == 1 && text.constant() instanceof Constant<String> constant) {
-      return Text.of(constant.map(name, (String it) -> body.apply(it)));
-    }
+  /** A cheap function of one string, which makes it no longer. */
+  public static Text map(Context context, String name, Text text, TextChange body) {
+    return text.constant() instanceof Constant<String> constant
+        ? Text.of(constant.map(name, (String it) -> body.apply(it)))
+        : mapRows(context, name, text, 1, body);
+  }
+
+  /** Any function of one string, which makes it at most {@code growth} times as long. */
+  public static Text mapRows(
+      Context context, String name, Text text, long growth, TextChange body) {
     return new Text.Column(
         Strings.map(name, text.whole(context), body),
         Mask.NONE,
@@ -32,7 +37,7 @@ public final class DerivedTexts {
   public static Text normalized(Context context, Text text) {
     return text instanceof Text.StringValue value
         ? new Text.Normalized(value)
-        : map(context, "normalize-space", text, 1, TextChanges.NORMALIZE_SPACE);
+        : map(context, "normalize-space", text, TextChanges.NORMALIZE_SPACE);
   }
 
   public static Text join(Context context, List<Atom> atoms, Text separator) {

@@ -1,7 +1,6 @@
 package io.spinecut.query.lower.value;
 
 import io.spinecut.query.logical.Refusal;
-import io.spinecut.query.lower.path.Link;
 import io.spinecut.query.lower.path.Link.Jump;
 import io.spinecut.query.lower.path.Link.Move;
 import io.spinecut.query.lower.path.Mask;
@@ -121,7 +120,11 @@ public final class Focus {
    * Whether each target of a route from these rows has only one start, whose values it can so use.
    */
   public boolean leadsBack(Route route) {
-    return route.isDownByLevels() || (rows.apart && route.staysInside());
+    return isFromOneLevel(route) || (rows.apart && route.staysInside());
+  }
+
+  private static boolean isFromOneLevel(Route route) {
+    return route.isEmpty() || route.levels() >= 0;
   }
 
   /** A value of a focus around this one, for the rows of this one. */
@@ -142,11 +145,11 @@ public final class Focus {
       // Groups and parts are nobody's parents.
       return Route.NOWHERE;
     }
-    if (!route.isDownByLevels()) {
+    if (!isFromOneLevel(route)) {
       return Route.SELF.then(new Move(Reach.ANCESTOR_OR_SELF, true)).keep(starts);
     }
     Route back = Route.SELF;
-    for (Link _ : route.moves()) {
+    for (int level = route.isEmpty() ? 1 : route.levels(); level > 0; level--) {
       back = back.then(Route.move(Reach.PARENT));
     }
     return back.keep(Mask.of(starts.labels()));

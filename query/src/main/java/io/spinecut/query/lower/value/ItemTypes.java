@@ -68,11 +68,11 @@ public final class ItemTypes {
 
   /**
    * The items for a function that converts its argument to a string or a date. Where some are
-   * numbers and some untyped, as in {@code (@w, 0)[1]}, the numbers become untyped too.
+   * numbers and some texts, as in {@code (@w, 0)[1]}, the numbers become untyped.
    */
   public static Value convertible(Context context, Value value) {
     Value atoms = Sequences.atomize(context, value);
-    if (!mixesNumbersWithUntyped(atoms)) {
+    if (!mixesNumbersWithTexts(atoms)) {
       return atoms;
     }
     return Mapping.map(
@@ -86,8 +86,8 @@ public final class ItemTypes {
         });
   }
 
-  static boolean mixesNumbersWithUntyped(Value atoms) {
-    return hasUntyped(atoms) && Atoms.isNumber(sample(atoms));
+  static boolean mixesNumbersWithTexts(Value atoms) {
+    return only(atoms, Atoms::isNumber) != null && ofType(atoms, Textual.class) != null;
   }
 
   static boolean hasUntyped(Value atoms) {

@@ -7,6 +7,7 @@ import io.spinecut.query.lower.value.Value.Arranged;
 import io.spinecut.query.lower.value.Value.Each;
 import io.spinecut.query.lower.value.Value.Items;
 import io.spinecut.query.lower.value.Value.Members;
+import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.lower.value.Value.Parted;
 import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.physical.Field;
@@ -51,11 +52,14 @@ final class KeyedValues {
         Context rows = members.enter(owners).where(groups.membersOf(members.groups()));
         yield groups.equals(owners.grouping()) && add(rows, groups.memberKeys(), members.body());
       }
+      case Value one when Singles.isAtMostOne(one) && owners.grouping() instanceof Groups groups ->
+          add(owners, groups.keys(), one);
       default -> false;
     };
   }
 
   private boolean add(Context rows, List<Atom> keys, Value atoms) {
+    rows.compilation().spend();
     return switch (atoms) {
       case Value one when Singles.isAtMostOne(one) -> {
         Atom value = Singles.anyOne(rows, one).here();
@@ -65,6 +69,9 @@ final class KeyedValues {
       case Items items -> items.items().stream().allMatch(item -> add(rows, keys, item));
       case Each each when rows.focus().leadsBack(each.over().route()) ->
           addBelow(rows, rows.enter(each.over()), keys, each.body());
+      case Each(Nodes over, Value body) when over.route().branches().size() > 1 ->
+          over.route().branches().stream()
+              .allMatch(branch -> add(rows, keys, new Each(over.along(branch), body)));
       case Words words when rows.isInDocument() -> add(rows, keys, words.onRows(rows));
       case Parted parted -> addBelow(rows, parted.enter(rows), keys, parted.body());
       default -> false;

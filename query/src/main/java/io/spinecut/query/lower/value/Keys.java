@@ -83,6 +83,23 @@ public final class Keys {
     return List.of(merged);
   }
 
+  /**
+   * The only item of a sequence, checked. If it may be a number or a string, it sorts as JSON does.
+   */
+  public static Atom toSortBy(Context context, Value value) {
+    List<Atom> each =
+        Singles.singleOfEachType(context, value).stream()
+            .map(atom -> checked(context, atom))
+            .toList();
+    if (each.size() == 1) {
+      return each.getFirst();
+    }
+    List<Atom> types = each.stream().map(Atom::here).toList();
+    return types.size() == 2 && Atoms.isString(types.getFirst()) && Atoms.isNumber(types.getLast())
+        ? Atoms.orElse(types.getFirst(), asJson(context, types.getLast()))
+        : types.stream().reduce(Atoms::orElse).orElseThrow();
+  }
+
   private static Textual asJson(Context context, Atom atom) {
     Text printed = Atoms.string(atom).text();
     if (!(atom instanceof Atom.Numeric number)) {

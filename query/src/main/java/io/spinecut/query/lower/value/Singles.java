@@ -80,6 +80,53 @@ public final class Singles {
     return anyOne(context, atoms);
   }
 
+  /**
+   * As {@link #single}, for {@link Atoms#apply} alone. Each text that the item may be stays on its
+   * own row, where a function can read it whatever its length.
+   */
+  public static Atom argument(Context context, Value value) {
+    Value atoms = Sequences.atomize(context, value);
+    requireAtMostOne(context, atoms);
+    return anyInPlace(context, atoms);
+  }
+
+  /** The same, on the rows where an atomized sequence has at most one item. */
+  static Atom anyInPlace(Context context, Value atoms) {
+    if (ItemTypes.only(atoms, atom -> !(atom instanceof Textual)) != null) {
+      return anyOne(context, atoms);
+    }
+    return switch (atoms) {
+      case Items items ->
+          items.items().stream()
+              .map(item -> anyInPlace(context, item))
+              .reduce(Singles::either)
+              .orElse(Atoms.ABSENT);
+      case Each(Nodes over, Value body) when !over.route().links().isEmpty() ->
+          remote(over, anyInPlace(context.enter(over), body));
+      case Each(Nodes over, Value body) -> anyInPlace(context.enter(over), body);
+      case Table(Context rows, _, Value body) when rows.isInDocument() ->
+          remote(
+              new Nodes(Route.jump(rows.wanted(), false), null),
+              anyInPlace(context.enter(rows), body));
+      case Arranged arranged -> anyInPlace(context, arranged.items());
+      default -> anyOne(context, atoms);
+    };
+  }
+
+  /** Whichever of two is present, with neither brought to the row in hand. */
+  private static Atom either(Atom first, Atom second) {
+    if (first instanceof Remote(Nodes node, Atom there, Atom otherwise)) {
+      return new Remote(node, there, either(otherwise, second));
+    }
+    return second instanceof Remote ? either(second, first) : Atoms.orElse(first, second);
+  }
+
+  /** What is on the row of the one node that has anything. */
+  private static Atom remote(Nodes nodes, Atom there) {
+    return new Remote(
+        nodes.along(nodes.route().keep(there.present())), Atoms.alwaysPresent(there), Atoms.ABSENT);
+  }
+
   /** As {@link #single}, where the item may be of several types: one atom for each. */
   public static List<Atom> singleOfEachType(Context context, Value value) {
     Value atoms = Sequences.atomize(context, value);
@@ -97,15 +144,15 @@ public final class Singles {
 
   /**
    * Applies a function that takes a number to the only item. Where that is a number on some rows
-   * and a node's value on others, it is applied to each as it is: a number's spelling would not do,
-   * since a node that says NaN is an error, and one that says 1.5 is no integer.
+   * and a text on others, it is applied to each as it is: a number's spelling would not do, since a
+   * node that says NaN is an error, and one that says 1.5 is no integer.
    */
   public static Atom applyToNumber(
       Context context, Value value, BiFunction<Context, Atom, Atom> function) {
     Value atoms = Sequences.atomize(context, value);
     requireAtMostOne(context, atoms);
-    if (!ItemTypes.mixesNumbersWithUntyped(atoms)) {
-      return function.apply(context, anyOne(context, atoms));
+    if (!ItemTypes.mixesNumbersWithTexts(atoms)) {
+      return function.apply(context, anyInPlace(context, atoms));
     }
     Atom number = anyOne(context, Objects.requireNonNull(ItemTypes.only(atoms, Atoms::isNumber)));
     Value others = Objects.requireNonNull(ItemTypes.only(atoms, atom -> !Atoms.isNumber(atom)));
@@ -115,6 +162,21 @@ public final class Singles {
             isNumber,
             function.apply(context.where(isNumber), number),
             function.apply(context.where(isNumber.not()), anyOne(context, others)));
+  }
+
+  /**
+   * The same sequence. Where rows each give one value of a node that they may share, that is now
+   * their own, so that each item has a row.
+   */
+  public static Value withSharedValuesFetched(Context context, Value value) {
+    if (!(value instanceof Each(Nodes over, Value body)) || !ItemTypes.isAtoms(value)) {
+      return value;
+    }
+    return isAtMostOne(value)
+            && !context.focus().isSingle()
+            && !context.focus().leadsBack(over.route())
+        ? anyOne(context, value)
+        : new Each(over, withSharedValuesFetched(context.enter(over), body));
   }
 
   /** Whether it is at most the node of the row in hand. */
@@ -129,14 +191,7 @@ public final class Singles {
       case Words words -> words.at(context, PositionRange.FIRST);
       case Each(Nodes over, Value body) -> {
         Atom item = anyOne(context.enter(over), body);
-        if (over.route().links().isEmpty()) {
-          yield item;
-        }
-        Atom there = item.here();
-        yield new Remote(
-            over.along(over.route().keep(there.present())),
-            Atoms.alwaysPresent(there),
-            Atoms.ABSENT);
+        yield over.route().links().isEmpty() ? item : remote(over, item.here());
       }
       case Items items ->
           items.items().stream()

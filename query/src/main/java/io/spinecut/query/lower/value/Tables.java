@@ -123,7 +123,7 @@ public final class Tables {
       throw Refusal.unsupported(
           "this sequence takes only constant positions, such as [position() <= 10]");
     }
-    Context rows = context.detach().enter(table.rows());
+    Context rows = context.detach().ifAsked().reach(table.rows());
     Flat flat =
         new Flat(
             rows.where(Sequences.exists(rows, table.body())),
@@ -135,7 +135,7 @@ public final class Tables {
   /** The items of a sorted or grouped sequence in a range of positions. */
   static Value window(Context context, Table table, PositionRange range) {
     boolean unbounded = !range.isBounded();
-    if ((unbounded ? range.low() : range.high()) > Listing.MAX_ROWS) {
+    if ((unbounded ? range.low() - 1 : range.high()) > Listing.MAX_ROWS) {
       throw Refusal.unsupported(
           "a sorted sequence takes positions up to " + Listing.MAX_ROWS + " from either end");
     }

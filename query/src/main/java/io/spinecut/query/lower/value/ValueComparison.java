@@ -17,6 +17,7 @@ import io.spinecut.tree.JsonType;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -46,7 +47,10 @@ final class ValueComparison {
       Value left,
       Value right,
       BiFunction<Value, Value, Mask> typed) {
-    if (!ItemTypes.hasUntyped(left) && !ItemTypes.hasUntyped(right)) {
+    if (!ItemTypes.hasUntyped(left)
+        && !ItemTypes.hasUntyped(right)
+        && !isNumberOrString(left)
+        && !isNumberOrString(right)) {
       return typed.apply(left, right);
     }
     var forward = new ValueComparison(context, relation, typed);
@@ -54,6 +58,14 @@ final class ValueComparison {
     Mask holds = Mask.NONE;
     for (Value first : ItemTypes.byType(left)) {
       for (Value second : ItemTypes.byType(right)) {
+        if ((isNumberOrString(left) || isNumberOrString(right))
+            && areNumberAndString(first, second)) {
+          context.check(
+              Sequences.exists(context, first).and(Sequences.exists(context, second)),
+              "TYPE_ERROR",
+              "can't compare a number with a string: use number() or string() on one");
+          continue;
+        }
         boolean firstIsNodes = ItemTypes.hasUntyped(first);
         boolean secondIsNodes = ItemTypes.hasUntyped(second);
         holds =
@@ -68,6 +80,20 @@ final class ValueComparison {
       }
     }
     return holds;
+  }
+
+  /** Whether only the document tells which of the two it has, as for some uses of {@code max}. */
+  private static boolean isNumberOrString(Value atoms) {
+    return has(atoms, Atoms::isNumber) && has(atoms, Atoms::isString);
+  }
+
+  private static boolean areNumberAndString(Value one, Value other) {
+    return (has(one, Atoms::isNumber) && has(other, Atoms::isString))
+        || (has(one, Atoms::isString) && has(other, Atoms::isNumber));
+  }
+
+  private static boolean has(Value atoms, Predicate<Atom> type) {
+    return ItemTypes.only(atoms, type) != null;
   }
 
   private Mask withTyped(Value nodes, Value others) {

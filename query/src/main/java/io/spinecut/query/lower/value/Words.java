@@ -29,6 +29,8 @@ import java.util.function.Predicate;
  * compared or taken by position.
  */
 public record Words(Textual source, Regex separator) implements Value {
+  /** The longest list that is searched for item by item. Parts are looked up in a longer one. */
+  private static final int MAX_SEARCHES = 100;
 
   /** The same parts on rows of their own, for what has to go through them. */
   public Value onRows(Context context) {
@@ -97,6 +99,13 @@ public record Words(Textual source, Regex separator) implements Value {
 
   /** The rows where some part compares so with one of a list of single values. */
   Mask compare(Context context, Relation relation, Value others) {
+    if (others instanceof Items list
+        && list.items().size() > MAX_SEARCHES
+        && relation == Relation.EQUAL
+        && context.isInDocument()
+        && Literals.isLongList(list)) {
+      return Comparisons.any(context, this, (rows, word) -> Literals.contain(rows, list, word));
+    }
     if (others instanceof Items items) {
       return items.items().stream()
           .map(item -> compare(context, relation, item))

@@ -57,7 +57,7 @@ public sealed interface Datum extends Comparable<Datum> {
   /** How much text it holds, for limits on memory. */
   default long characters() {
     return switch (this) {
-      case Plain(Type _, String text) -> text.length();
+      case Plain(Type _, String text) -> text.codePointCount(0, text.length());
       case Decimal(BigDecimal number) -> number.precision();
       case Reference(Answer.Node node) ->
           node.name().length()
@@ -70,7 +70,7 @@ public sealed interface Datum extends Comparable<Datum> {
 
   /** About how much memory it takes. */
   default long footprint() {
-    return OVERHEAD_BYTES + 2 * characters();
+    return OVERHEAD_BYTES + 2 * (this instanceof Plain plain ? plain.text.length() : characters());
   }
 
   default @Nullable BigDecimal number() {

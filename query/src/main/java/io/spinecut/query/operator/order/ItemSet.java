@@ -50,10 +50,12 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
    * @param keep how many of the first items to keep, or 0 to keep all while they are within the
    *     limits
    * @param most the limit on items
+   * @param spare how many of its characters don't count toward their limit
    */
-  public record Union(Ordering order, int width, int keep, int most) implements Combiner<ItemSet> {
+  public record Union(Ordering order, int width, int keep, int most, int spare)
+      implements Combiner<ItemSet> {
     public Union(Ordering order, int width, int keep) {
-      this(order, width, keep, MAX_ITEMS);
+      this(order, width, keep, MAX_ITEMS, 0);
     }
 
     /** The set of one item that has the same {@link #text}. */
@@ -112,7 +114,7 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
       long characters = set.characters + added;
       Heap.expect(BYTES_PER_ADDITION + 2 * added);
       if (keep == 0) {
-        boolean fits = items.size() <= most && characters <= MAX_CHARACTERS;
+        boolean fits = items.size() <= most && characters - spare <= MAX_CHARACTERS;
         return fits ? new ItemSet(items, characters, false) : overflow();
       }
       return items.size() > keep

@@ -15,6 +15,8 @@ import java.util.TreeSet;
  * is the last one kept, so what remains doesn't depend on the order in which entries were added.
  */
 public final class Shortlist {
+  private static final int RANK_DIGITS = 19;
+
   /**
    * One row: its sort keys, its {@link Grouping#tieBreak}, its position in the document or among
    * the groups, and its values.
@@ -28,7 +30,9 @@ public final class Shortlist {
     long characters() {
       long characters = 0;
       for (Datum datum : keys) {
-        characters += datum.characters();
+        // A short number takes no room of its own, and may be a rank that the query never named.
+        boolean isShort = datum instanceof Datum.Decimal && datum.characters() <= RANK_DIGITS;
+        characters += isShort ? 0 : datum.characters();
       }
       for (Datum datum : values) {
         characters += datum.characters();
