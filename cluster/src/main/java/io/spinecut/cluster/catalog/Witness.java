@@ -10,6 +10,7 @@ import io.spinecut.cluster.catalog.state.IdSpans;
 import io.spinecut.cluster.io.DurableFiles;
 import io.spinecut.cluster.rpc.Replies;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -53,6 +54,21 @@ public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
     saved = load(file);
     seen = new AtomicReference<>(saved.getMark());
     used = new AtomicReference<>(saved.getUsedList());
+  }
+
+  /**
+   * For a node whose data was removed, but not this file. If it comes from a restored catalog, that
+   * may have been a backup that was tried out, whose entries would stop the real one.
+   */
+  public static Witness ofNewcomer(String node, Path file) {
+    if (load(file).getMark().getEpoch() != 0) {
+      try {
+        Files.delete(file);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return new Witness(node, file);
   }
 
   Mark seen() {

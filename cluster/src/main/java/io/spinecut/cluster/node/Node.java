@@ -51,8 +51,20 @@ public final class Node implements AutoCloseable {
   private Worker.@Nullable Started worker;
 
   private Node(NodeConfig config) {
-    witness = new Witness(config.id(), config.dir().resolve("witness"));
+    Path file = config.dir().resolve("witness");
+    witness =
+        startsEmpty(config)
+            ? Witness.ofNewcomer(config.id(), file)
+            : new Witness(config.id(), file);
     voters = new VoterAddresses(config.catalogAddresses(), witness);
+  }
+
+  private static boolean startsEmpty(NodeConfig config) {
+    return switch (config.role()) {
+      case CATALOG -> Files.notExists(voterConfig(config).dir().resolve("seat"));
+      case WORKER -> Files.notExists(config.dir().resolve("data"));
+      case COORDINATOR -> false;
+    };
   }
 
   /**

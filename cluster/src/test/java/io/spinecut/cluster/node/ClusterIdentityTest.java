@@ -76,6 +76,13 @@ class ClusterIdentityTest {
       cluster.start("c1", Map.of());
 
       TestCluster.await(() -> admin.get("/v1/documents").status() == 200);
+
+      TestCluster.await(() -> Files.exists(dir.resolve("c9/witness")));
+      cluster.stop("c9");
+      Files.move(dir.resolve("c9/catalog"), dir.resolve("tried"));
+      cluster.start("c9", Map.of("catalog", both));
+      ApiUser spared = cluster.admin("c9");
+      TestCluster.await(() -> spared.get("/v1/documents").status() == 200);
     }
   }
 
