@@ -5,6 +5,7 @@ import io.spinecut.cluster.catalog.proto.RaftReply;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
@@ -61,6 +62,7 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
   private @Nullable Admissions admissions;
   private long campaignTerm;
   private long ballots;
+  private volatile long abstainsUntilNanos = System.nanoTime();
 
   GatedRpc(
       VoteGate gate,
@@ -82,6 +84,9 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     RaftServer.Division division = Objects.requireNonNull(server).getDivision(Replica.GROUP);
+    if (abstainsUntilNanos - System.nanoTime() > 0) {
+      throw new IOException("This voter leaves the election to others");
+    }
     guard.check(division);
     forks.requireReplayed(division);
     RaftPeer peer =
@@ -148,6 +153,11 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
   /** What a follower has last told this leader of itself. */
   synchronized Optional<RaftReply> reportOf(String follower) {
     return admissions == null ? Optional.empty() : admissions.report(follower);
+  }
+
+  /** Keeps this voter from campaigning for a while. It still votes. */
+  void abstain(Duration time) {
+    abstainsUntilNanos = System.nanoTime() + time.toNanos();
   }
 
   /** How many rounds this boot has begun. */

@@ -30,6 +30,7 @@ final class RaftEndpoint {
   private final Timeouts timeouts;
   private final Forks forks;
   private final Objection objection;
+  private final LeaderProbe probe;
 
   private final VoterListGuard guard;
 
@@ -46,13 +47,15 @@ final class RaftEndpoint {
       Timeouts timeouts,
       VoterListGuard guard,
       Forks forks,
-      Objection objection) {
+      Objection objection,
+      LeaderProbe probe) {
     this.division = division;
     this.gate = gate;
     this.rpc = rpc;
     this.timeouts = timeouts;
     this.forks = forks;
     this.objection = objection;
+    this.probe = probe;
     this.guard = guard;
     writing = guard.writing();
     server = division.getRaftServer();
@@ -63,6 +66,9 @@ final class RaftEndpoint {
     if (!call.getTo().equals(gate.id())) {
       throw SpinecutException.unavailable(
           "ANOTHER_VOTER", "This is voter " + gate.id() + ", not " + call.getTo() + ".");
+    }
+    if (call.getProbe()) {
+      return RaftReply.getDefaultInstance();
     }
     forks.requireReplayed(division);
     gate.dismiss(call.getDismissBoot());
@@ -98,6 +104,7 @@ final class RaftEndpoint {
       gate.setHearing(call.getHearing());
     }
     RaftReply.Builder report = gate.report(wasAdmitted).setApplied(applied);
+    report.setCannotCall(probe.hasFailedIn(division.getInfo().getCurrentTerm()));
     if (call.hasRequestVote()) {
       report.setWitnessed(objection.furthest());
     }

@@ -70,6 +70,9 @@ final class Replica implements AutoCloseable {
   private static final int STALLED_LEADER_CHECKS = 10;
   private static final int STALLED_CAMPAIGN_CHECKS = 150;
 
+  /** Time for an election, and less than a candidate may go without a ballot. */
+  private static final Duration ABSTENTION = Duration.ofSeconds(8);
+
   private final Seat seat;
   private final Peer self;
   private final boolean beganEmpty;
@@ -78,6 +81,7 @@ final class Replica implements AutoCloseable {
   private final Timeouts timeouts = new Timeouts(System::nanoTime);
   private final VoterListGuard guard;
   private final Objection objection;
+  private final LeaderProbe probe;
   private final GatedRpc rpc;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -109,6 +113,7 @@ final class Replica implements AutoCloseable {
     applier = new LogApplier(folder, this::applied, failure -> logFailure = failure);
     guard = new VoterListGuard(applier);
     objection = new Objection(applier, folder.objection());
+    probe = new LeaderProbe(channels);
     Forks forks = new Forks(applier, this::report);
     rpc =
         new GatedRpc(
@@ -142,7 +147,7 @@ final class Replica implements AutoCloseable {
     }
     timeouts.installIn(division);
     forks.started(division);
-    endpoint = new RaftEndpoint(division, gate, rpc, timeouts, guard, forks, objection);
+    endpoint = new RaftEndpoint(division, gate, rpc, timeouts, guard, forks, objection, probe);
     witnesses = new Witnesses(this, channels, config.grace());
   }
 
@@ -160,6 +165,10 @@ final class Replica implements AutoCloseable {
 
   Objection objection() {
     return objection;
+  }
+
+  LeaderProbe probe() {
+    return probe;
   }
 
   Peer self() {
@@ -367,11 +376,17 @@ final class Replica implements AutoCloseable {
   /** A leader that cannot commit steps down, since its heartbeats keep others from taking over. */
   void resignIfStalled() {
     boolean slow = hasHungDisk();
-    if (silences.check(isCutOff(), 0) || slow) {
+    boolean deaf = cannotBeCalled();
+    if (deaf) {
+      rpc.abstain(ABSTENTION);
+    }
+    if (silences.check(isCutOff(), 0) || slow || deaf) {
       LOG.warn(
           "Voter {} resigns as leader, as {}",
           self.getId(),
-          slow ? "its disk is too slow" : "it reaches no majority");
+          slow
+              ? "its disk is too slow"
+              : deaf ? "most voters cannot call it" : "it reaches no majority");
       try {
         var _ =
             server.transferLeadershipAsync(
@@ -386,6 +401,14 @@ final class Replica implements AutoCloseable {
         LOG.debug("Cannot resign", e);
       }
     }
+  }
+
+  private boolean cannotBeCalled() {
+    List<Peer> voters = leads() ? voters() : List.of();
+    return voters.stream()
+            .filter(peer -> rpc.reportOf(peer.getId()).filter(RaftReply::getCannotCall).isPresent())
+            .count()
+        > voters.size() / 2;
   }
 
   /** Ratis commits nothing that the leader has not synced itself, even if a majority has. */

@@ -57,7 +57,7 @@ public final class Voter implements AutoCloseable {
   /** Apart from the watcher, because its calls may wait for a paused peer. */
   private final Thread seatKeeper = Thread.ofVirtual().name("voter-seat").unstarted(this::keepSeat);
 
-  /** The same, for a candidate's calls to witnesses, which must not hold it up once it leads. */
+  /** The same, for the calls of one that doesn't lead, which must not hold it up once it does. */
   private final Thread canvasser =
       Thread.ofVirtual().name("voter-canvass").unstarted(() -> repeat(Voter::canvass));
 
@@ -255,6 +255,8 @@ public final class Voter implements AutoCloseable {
   private static void canvass(Replica current) {
     if (current.isSeated() && current.division().getInfo().getLeaderId() == null) {
       current.witnesses().canvass();
+    } else if (current.division().getInfo().isFollower()) {
+      current.probe().tend(current.division());
     }
   }
 

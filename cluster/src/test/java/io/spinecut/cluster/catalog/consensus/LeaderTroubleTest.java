@@ -27,6 +27,16 @@ class LeaderTroubleTest {
   @TempDir Path dir;
 
   @Test
+  void aLeaderThatNobodyCanCallGivesWay() {
+    try (Voters voters = Voters.found(dir)) {
+      int deaf = voters.leader();
+      IntStream.of(Voters.ALL).forEach(other -> voters.cut(other, deaf));
+
+      assertThat(voters.catalogWithout(deaf).members()).isEmpty();
+    }
+  }
+
+  @Test
   void aLeaderWhoseAppenderThrowsResigns() {
     try (Voters voters = Voters.found(dir)) {
       Catalog catalog = voters.catalog(Duration.ofSeconds(20));
