@@ -117,3 +117,7 @@ replace('a1b', '(\d)', '$100'), replace('abcdefghij', '(a)(b)(c)(d)(e)(f)(g)(h)(
 
 (: A value of a node that others share can be sorted like one's own. :)
 for $v in //post/(../string(@id)) order by $v descending return $v  (: => t2; t1; t1 :)
+
+(: A group's one distinct value can be measured and searched. :)
+for $p in //post group by $a := $p/@author
+return [string-length(distinct-values($p/@author)), contains(distinct-values($p/@author), 'n')]  (: => 3, true; 3, false :)

@@ -13,6 +13,7 @@ import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Value;
+import io.spinecut.query.lower.value.Words;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -108,6 +109,7 @@ public final class Library {
         (context, arguments) -> {
           if (arguments.isEmpty()
               || !hasMembers(arguments.getFirst())
+              || needsRows(arguments.getFirst())
               || !arguments.stream().skip(1).allMatch(Value::isConstant)) {
             return plain.call(context, arguments);
           }
@@ -125,6 +127,14 @@ public final class Library {
                   Mapping.map(context, texts, (rows, text, _) -> measure.apply(rows, text))),
               measure.apply(context.where(present.not()), Atoms.ABSENT));
         });
+  }
+
+  /** Whether it has distinct values or words, which a group can't go through. */
+  private static boolean needsRows(Value value) {
+    return value instanceof Words
+        || (value instanceof Value.Arranged arranged
+            && arranged.kind() == Value.Arranged.Kind.DISTINCT)
+        || value.sources().stream().anyMatch(Library::needsRows);
   }
 
   private static boolean hasMembers(Value value) {
