@@ -6,6 +6,7 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalIngest;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steps that might give nodes and values, and give only nodes. */
 class MixedStepsTest {
@@ -54,6 +55,13 @@ class MixedStepsTest {
         <h><p id='3' k='y' a='3'/><p id='4' k='y'/></h></r>\
         """;
     assertThat(answer(query, xml)).isEqualTo("12, 1; -3, 2");
+  }
+
+  @Test
+  @ExpectedToFail("queries2/02: an inherited attribute with a default can't be listed in a loop")
+  void anInheritedAttributeIsListedForEachNode() {
+    String query = "for $t in /f/t return data($t/p/(@lang, ../@lang, '?')[1])";
+    assertThat(answer(query, "<f><t lang='en'><p lang='de'/><p/></t></f>")).isEqualTo("en; de");
   }
 
   @Test
