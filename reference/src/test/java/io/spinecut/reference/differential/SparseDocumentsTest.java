@@ -74,10 +74,11 @@ class SparseDocumentsTest {
         seed -> {
           SplittableRandom random = new SplittableRandom(seed);
           Grammar grammar = Cases.queryGrammar(seed % 2 == 0 ? Notation.XML : Notation.JSON);
-          for (int i = 0; i < Cases.QUERIES; i++) {
-            String sort = seed % 3 == 2 ? "composed" : "query";
-            String query = grammar.derive(sort, random.nextInt(2, 8), random).toString();
-            DOCUMENTS.forEach(document -> note(query, document.judge(query), tally));
+          for (String sort : seed % 3 == 2 ? List.of("query", "composed") : List.of("query")) {
+            for (int i = 0; i < Cases.QUERIES; i++) {
+              String query = grammar.derive(sort, random.nextInt(2, 8), random).toString();
+              DOCUMENTS.forEach(document -> note(query, document.judge(query), tally));
+            }
           }
         });
     tally.conclude("The engine against the evaluator, on sparse documents");

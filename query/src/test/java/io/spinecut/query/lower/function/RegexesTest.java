@@ -62,10 +62,9 @@ class RegexesTest {
       Pattern theirs = inRe2(written, flags);
       for (int j = 0; j < 8; j++) {
         List<String> parts = List.of(draw(LETTERS, 3), draw(LETTERS, 3), draw(LETTERS, 3));
-        if (!flags.contains("m") || parts.stream().noneMatch(part -> part.endsWith("\n"))) {
-          matched += check(regex, theirs, String.join("", parts)) ? 1 : 0;
-          checkParts(regex, theirs, parts);
-        }
+        String text = String.join("", parts);
+        matched += dialectsAgree(theirs, text) && check(regex, theirs, text) ? 1 : 0;
+        checkParts(regex, theirs, parts);
       }
     }
     assertThat(matched).isGreaterThan(PATTERNS / 3);
@@ -141,6 +140,17 @@ class RegexesTest {
   }
 
   /** Three nested values, of which the innermost is known only by its effect. */
+  /** RE2/J takes a last newline for the start of one more line. */
+  private static boolean dialectsAgree(Pattern pattern, String text) {
+    return (pattern.flags() & Pattern.MULTILINE) == 0 || !text.endsWith("\n");
+  }
+
+  private static void checkRun(boolean found, Pattern pattern, String text, List<String> parts) {
+    if (dialectsAgree(pattern, text)) {
+      assertThat(found).as("%s in %s", pattern, parts).isEqualTo(pattern.matcher(text).find());
+    }
+  }
+
   private static void checkParts(Regex regex, Pattern pattern, List<String> parts) {
     Searcher searcher = regex.searcher();
     List<Effect> effects =
@@ -153,18 +163,12 @@ class RegexesTest {
     Runs.Run inner = runs.start();
     runs.read(effects.get(2).then(effects.get(0)));
     String text = parts.get(2) + parts.get(0);
-    assertThat(runs.end(inner))
-        .as("%s in %s", regex, parts)
-        .isEqualTo(pattern.matcher(text).find());
+    checkRun(runs.end(inner), pattern, text, parts);
     text = parts.get(1) + text;
-    assertThat(runs.end(middle))
-        .as("%s in %s", regex, parts)
-        .isEqualTo(pattern.matcher(text).find());
+    checkRun(runs.end(middle), pattern, text, parts);
     runs.read(Slice.of(parts.get(1)));
     text = parts.get(0) + text + parts.get(1);
-    assertThat(runs.end(outer))
-        .as("%s in %s", regex, parts)
-        .isEqualTo(pattern.matcher(text).find());
+    checkRun(runs.end(outer), pattern, text, parts);
   }
 
   private String draw(List<String> pieces, int most) {

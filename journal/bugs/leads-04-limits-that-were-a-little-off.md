@@ -1,4 +1,4 @@
-# leads/01: four limits that were a little tighter than the manual says, and a refused sort
+# leads/04: four limits that were a little tighter than the manual says, and a refused sort
 
 **Found by** models testing the answers, as leads.
 
