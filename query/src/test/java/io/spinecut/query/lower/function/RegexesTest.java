@@ -139,7 +139,6 @@ class RegexesTest {
     return expected;
   }
 
-  /** Three nested values, of which the innermost is known only by its effect. */
   /** RE2/J takes a last newline for the start of one more line. */
   private static boolean dialectsAgree(Pattern pattern, String text) {
     return (pattern.flags() & Pattern.MULTILINE) == 0 || !text.endsWith("\n");
@@ -151,6 +150,7 @@ class RegexesTest {
     }
   }
 
+  /** Three nested values, of which the innermost is known only by its effect. */
   private static void checkParts(Regex regex, Pattern pattern, List<String> parts) {
     Searcher searcher = regex.searcher();
     List<Effect> effects =
