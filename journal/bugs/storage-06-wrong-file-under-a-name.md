@@ -42,4 +42,5 @@ A part takes six more bytes and a tile up to 20. A worker's first query on a chu
 **Test.** `ForeignPartsTest`; `WorkerStoreTest.anotherChunkUnderThisOnesNameIsRefused`,
 `anotherChunksValuesAreNotReadByAQuery` and `anotherChunksValuesAreNeitherKeptByTheScrubNorCopied`; `DiskFaultsTest.anotherUploadsDraftsUnderThisOnesNamesAreNotSealed`.
 The checker's `wrong-files` fault at first only exchanged chunks of equal length, and one round of it against the unfixed release found nothing.
-It now also changes the first part of each column, with its checksum.
+Changing the first part of each column, with its checksum, while the worker was down found nothing either, against a build without the check: the scrub came before any query.
+It now keeps doing that for ten seconds under the running worker, and two such faults gave that build 42 wrong answers.

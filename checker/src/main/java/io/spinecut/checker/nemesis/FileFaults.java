@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -40,20 +41,17 @@ final class FileFaults {
     return new Injected(broken > 0, broken + " files can't be opened", () -> {});
   }
 
-  /** The worker is restarted, so that it has mapped none of them before. */
+  /** Whole chunks are exchanged across a restart, so that the worker has mapped none of them. */
   static Injected swapChunks(Machine machine) throws IOException, InterruptedException {
-    for (int tries = 0; tries < 120 && twins(machine).isEmpty(); tries++) {
-      Thread.sleep(500);
-    }
-    machine.worker().kill();
+    awaitTwins(machine);
+    // A scrub soon finds such values, so they keep coming while the worker serves queries.
     int planted = 0;
-    for (Path file : Copies.storedFiles(machine)) {
-      if (file.getFileName().toString().startsWith("chunk") && Copies.isGood(file)) {
-        byte[] chunk = Files.readAllBytes(file);
-        planted += new ChunkBytes(chunk).plantForeignValues() ? 1 : 0;
-        Files.write(file, chunk);
-      }
+    for (int round = 0; round < 40; round++) {
+      planted += plantValues(machine);
+      Thread.sleep(250);
     }
+    awaitTwins(machine);
+    machine.worker().kill();
     int swapped = 0;
     for (List<Path> twins : twins(machine)) {
       byte[] first = Files.readAllBytes(twins.getFirst());
@@ -69,6 +67,30 @@ final class FileFaults {
         swapped > 0 && planted > 0,
         swapped + " chunks have another's bytes, and " + planted + " a twin's values",
         () -> {});
+  }
+
+  private static void awaitTwins(Machine machine) throws IOException, InterruptedException {
+    for (int tries = 0; tries < 120 && twins(machine).isEmpty(); tries++) {
+      Thread.sleep(500);
+    }
+  }
+
+  private static int plantValues(Machine machine) throws IOException {
+    int planted = 0;
+    for (Path file : Copies.storedFiles(machine)) {
+      try {
+        if (Copies.isGood(file)) {
+          byte[] chunk = Files.readAllBytes(file);
+          if (new ChunkBytes(chunk).plantForeignValues()) {
+            Files.write(file, chunk, StandardOpenOption.WRITE);
+            planted++;
+          }
+        }
+      } catch (NoSuchFileException removedMeanwhile) {
+        // Its version is gone, or it has been set aside.
+      }
+    }
+    return planted;
   }
 
   /** The sets of chunks that have one length and different checksums. */
