@@ -8,7 +8,6 @@ import argparse
 import contextlib
 import http.client
 import json
-import socket
 import statistics
 import subprocess
 import sys
@@ -63,18 +62,16 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("queries", nargs="?", type=Path, default=HERE / "chain.txt")
     parser.add_argument("--workers", default="64")
+    parser.add_argument("--port", default="0", help="as for spinecut up")
     parser.add_argument("--size", default="1GB")
     parser.add_argument("--seconds", type=float, default=15, help="for each query")
     options = parser.parse_args()
     queries = [line.split(" ", 1) for line in options.queries.read_text().splitlines()]
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        port = str(probe.getsockname()[1])
     with tempfile.TemporaryDirectory() as folder:
         where = ["--dir", f"{folder}/cluster"]
-        up = [SPINECUT, "up", *where, "--workers", options.workers, "--port", port, "--no-warmup"]
+        up = [SPINECUT, "up", *where, "--workers", options.workers, "--port", options.port]
         try:
-            subprocess.run(up, stdout=subprocess.DEVNULL, check=True)
+            subprocess.run([*up, "--no-warmup"], stdout=subprocess.DEVNULL, check=True)
             cluster = json.loads(Path(folder, "cluster", "cluster.json").read_text())
             for form in sorted({form for form, _ in queries}):
                 ingest(where, form, options.size)
