@@ -245,14 +245,26 @@ abstract class Spans {
 
     @Override
     void visit(int firstStep, int endStep, long[] entries) {
+      // Rows with no push between them often have the same window, and share its total.
+      int lastFrom = 0;
+      int lastTo = -1;
+      long total = nothing;
       for (int step = firstStep; step < endStep; step++) {
         int row = slots.row(step);
         if (levels == 1 || slots.pushes(row) != 0) {
           push(slots.slot(row), entries[row]);
+          lastTo = -1;
         }
         int floor = slots.floor(row);
         int top = slots.top(row);
-        entries[row] = total(slots.from(floor, top), slots.to(floor, top));
+        int from = slots.from(floor, top);
+        int to = slots.to(floor, top);
+        if (from != lastFrom || to != lastTo) {
+          total = total(from, to);
+          lastFrom = from;
+          lastTo = to;
+        }
+        entries[row] = total;
       }
     }
 
