@@ -2,6 +2,10 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
+import java.util.HashSet;
+import java.util.Set;
 import io.spinecut.query.physical.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -18,12 +22,12 @@ import java.util.Map;
  */
 final class Claims {
   /** A piece's keys are from {@code start} up to {@code end}. It settled so many groups. */
-  private record Claim(long start, long end, long settled) {}
+  private record Claim(int chunk, long start, long end, long settled) {}
 
   private static final Comparator<Claim> ASCENDING =
       Comparator.comparingLong(Claim::start)
           .thenComparingLong(Claim::end)
-          .thenComparingLong(Claim::settled);
+          .thenComparingLong(Claim::settled).thenComparingInt(Claim::chunk);
 
   private final Graph graph;
   private final List<Integer> targets;
@@ -42,9 +46,10 @@ final class Claims {
     return partials;
   }
 
-  void add(long start, long end, long settled) {
+  /** The chunk is negative if the task doesn't know it. */
+  void add(int chunk, long start, long end, long settled) {
     if (start < end) {
-      claims.add(new Claim(start, end, settled));
+      claims.add(new Claim(chunk, start, end, settled));
     }
   }
 
@@ -73,15 +78,27 @@ final class Claims {
     return !hasFailed;
   }
 
-  /** For claims that {@link #hold}. */
-  boolean areSameAs(Claims others) {
-    return claims.equals(others.claims);
+  /** Passes the chunks that may have settled a key that passes, given a range of keys. */
+  IntPredicate chunksWith(BiPredicate<Long, Long> hasKey) {
+    Set<Integer> chunks = new HashSet<>();
+    for (Claim claim : claims) {
+      if (claim.settled > 0 && hasKey.test(claim.start, claim.end)) {
+        chunks.add(claim.chunk);
+      }
+    }
+    return chunk -> chunks.contains(chunk) || chunks.contains(-1);
+  }
+
+  /** For claims that {@link #hold}: whether they are what some chunks claimed before. */
+  boolean repeat(Claims before, IntPredicate chunks) {
+    return claims.equals(before.claims.stream().filter(it -> chunks.test(it.chunk)).toList());
   }
 
   void write(DataOutput out) throws IOException {
     out.writeBoolean(hasFailed);
     Wire.writeLong(out, claims.size());
     for (Claim claim : claims) {
+      Wire.writeLong(out, claim.chunk + 1L);
       Wire.writeLong(out, claim.start);
       Wire.writeLong(out, claim.end - claim.start);
       Wire.writeLong(out, claim.settled);
@@ -95,8 +112,9 @@ final class Claims {
   void absorb(DataInput in) throws IOException {
     hasFailed |= in.readBoolean();
     for (int left = Wire.readInt(in); left > 0; left--) {
+      int chunk = Wire.readInt(in) - 1;
       long start = Wire.readLong(in);
-      add(start, start + Wire.readLong(in), Wire.readLong(in));
+      add(chunk, start, start + Wire.readLong(in), Wire.readLong(in));
     }
     for (int id : targets) {
       partials.put(id, graph.sink(id).absorb(requireNonNull(partials.get(id)), in));

@@ -102,12 +102,14 @@ public final class Driver implements AutoCloseable {
     solving.claims = claims;
     sent.send(executor, solving.mergeable, solving);
     solving.finish();
-    if (groups != null
-        && groups.accept(
-            requireNonNull(claims),
-            (again, into) ->
-                repeat(
-                    new SentPass(plan, index, errands, tasks, exchange, results, again), into))) {
+    SettledGroups.Repeat repeat =
+        (again, chunks, into) -> {
+          List<Superstep.Task> some = tasks.stream().filter(it -> chunks.test(it.chunk())).toList();
+          if (!some.isEmpty()) {
+            repeat(new SentPass(plan, index, errands, some, exchange, results, again), into);
+          }
+        };
+    if (groups != null && groups.accept(requireNonNull(claims), repeat)) {
       results.add(groups);
     }
   }

@@ -2,6 +2,10 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spinecut.query.physical.Support;
+import io.spinecut.query.operator.sink.Rankings;
+import java.util.Arrays;
+import java.util.BitSet;
 import io.spinecut.query.exchange.ByPartition;
 import io.spinecut.query.exchange.ExchangeExecutor;
 import io.spinecut.query.exchange.ExchangeSettings;
@@ -17,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,12 @@ import org.jspecify.annotations.Nullable;
  * sink that needs another's result, they run again.
  */
 final class SettledGroups {
+  /** Runs the pass's tasks on some chunks once more. */
+  @FunctionalInterface
+  interface Repeat {
+    void run(Settling settling, IntPredicate chunks, Claims into);
+  }
+
   /** Of the groups that a worker may return to the driver, the share that is few, and a margin. */
   private static final int FEW = 4;
 
@@ -40,7 +49,7 @@ final class SettledGroups {
   private final int margin;
   private final Map<Integer, Object> partials = new HashMap<>();
   private @Nullable Claims first;
-  private @Nullable BiConsumer<Settling, Claims> repeat;
+  private @Nullable Repeat repeat;
 
   private SettledGroups(Graph graph, Results results, int source, int few, int margin) {
     this.graph = graph;
@@ -133,10 +142,8 @@ final class SettledGroups {
 
   /**
    * Takes the claims of all the pass's tasks, and returns whether any group was settled.
-   *
-   * @param again runs the tasks once more
    */
-  boolean accept(Claims claims, BiConsumer<Settling, Claims> again) {
+  boolean accept(Claims claims, Repeat again) {
     if (!claims.hold(margin)) {
       throw new Driver.Mistaken();
     }
@@ -156,12 +163,43 @@ final class SettledGroups {
                   id == sink
                       || (!partials.containsKey(id) && results.needsOnlyFinished(id, source)));
       Claims claims = new Claims(graph, settling.targets());
-      requireNonNull(repeat).accept(settling, claims);
-      if (!claims.hold(margin) || !claims.areSameAs(requireNonNull(first))) {
+      List<long @Nullable []> wanted = settling.targets().stream().map(this::confinedTo).toList();
+      IntPredicate chunks =
+          requireNonNull(first)
+              .chunksWith((start, end) -> wanted.stream().anyMatch(it -> hasKey(it, start, end)));
+      requireNonNull(repeat).run(settling, chunks, claims);
+      if (!claims.hold(margin) || !claims.repeat(first, chunks)) {
         throw new Driver.Mistaken();
       }
       partials.putAll(claims.partials());
     }
     return requireNonNull(partials.get(sink));
+  }
+
+  /** The ascending numbers of the only groups that a sink wants, such as a top ten, or null. */
+  private long @Nullable [] confinedTo(int sink) {
+    BitSet within = new BitSet();
+    within.set(sink);
+    for (int id = sink; id >= 0; id = within.previousSetBit(id - 1)) {
+      if (Rankings.positionsOf(graph.operator(id)) instanceof Operator<?> positions
+          && GroupSources.sourceOf(graph, id) == source) {
+        return (long[]) results.get(graph.id(positions));
+      }
+      if (graph.relevance().support(id) instanceof Support.Within) {
+        IntStream.of(graph.relevance().guards(id))
+            .filter(guard -> !graph.isSink(guard))
+            .forEach(within::set);
+      }
+    }
+    return null;
+  }
+
+  private static boolean hasKey(long @Nullable [] groups, long start, long end) {
+    if (groups == null) {
+      return true;
+    }
+    int found = Arrays.binarySearch(groups, Settling.FIRST_GROUP + start);
+    int next = found < 0 ? ~found : found;
+    return next < groups.length && groups[next] < Settling.FIRST_GROUP + end;
   }
 }

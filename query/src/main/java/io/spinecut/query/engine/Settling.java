@@ -38,7 +38,7 @@ record Settling(
     List<Integer> targets,
     Map<Integer, Object> results) {
   /** Settled groups are numbered by their keys from here, past those of any partition. */
-  private static final long FIRST_GROUP = 1L << 62;
+  static final long FIRST_GROUP = 1L << 62;
 
   static void write(@Nullable Settling settling, Graph graph, DataOutput out) throws IOException {
     out.writeBoolean(settling != null);
@@ -88,11 +88,11 @@ record Settling(
 
   /** Settles what it can of a piece whose tiles are done with the scratch, and returns the rest. */
   GroupTable finishPiece(
-      Graph graph, Stretches piece, GroupTable rest, Scratch scratch, Claims claims) {
+      Graph graph, int chunk, Stretches piece, GroupTable rest, Scratch scratch, Claims claims) {
     GroupTable left = piece.finish(rest, margin);
     List<Stretches.Complete> complete = new ArrayList<>(piece.complete());
     long settled = complete.stream().mapToLong(it -> it.groups().size()).sum();
-    claims.add(piece.start(), piece.end(), settled);
+    claims.add(chunk, piece.start(), piece.end(), settled);
     // The best groups are often at one end, and those in between then lose at little cost.
     if (complete.size() > 2) {
       complete.add(1, complete.removeLast());

@@ -174,7 +174,7 @@ public final class Sweep {
             isRepeat() ? nowhere() : counted);
         int at = Arrays.binarySearch(pass.collected(), source);
         partials[at] =
-            settling.finishPiece(graph, piece, (GroupTable) partials[at], frame.scratch(), claims);
+            settling.finishPiece(graph, number, piece, (GroupTable) partials[at], frame.scratch(), claims);
       }
       reading = reading.plus(sweep.reading());
     }

@@ -2,6 +2,7 @@ package io.spinecut.query.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.query.LocalExecutor;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
@@ -65,6 +66,19 @@ class ChainWorkTest {
     Run run = run(CHAIN, query, new Page(0, 10));
     assertThat(run.firstRow()).isEqualTo(firstRow);
     assertThat(run.sent).isLessThan(LEVELS / 10);
+  }
+
+  @Test
+  void aTopTenOfDepthsReadsOnlyItsOwnChunksAgain() {
+    String sorted = BY_DEPTH + "order by $d mod 200000 descending return $d";
+    Query.Result page = runOnAllCores(sorted);
+    Query.Result top = runOnAllCores("(" + sorted + ")[position() <= 10]");
+    assertThat(new Run(top, 0).firstRow()).isEqualTo("199999");
+    assertThat(top.reading().tiles()).isLessThan(page.reading().tiles() * 5 / 4);
+  }
+
+  private static Query.Result runOnAllCores(String query) {
+    return Query.parse(query).run(CHAIN.manifest(), Page.FIRST, new LocalExecutor(CHAIN.chunks()));
   }
 
   @Test

@@ -34,7 +34,7 @@ final class GroupsByDepthTest {
           "count($n/ancestor::*) idiv 2",
           "count($n/ancestor::*) - 20",
           "300 - count($n/ancestor::*)",
-          "count($n/ancestor::*) + 0.5");
+          "count($n/ancestor::*) + 0.5 - 0.5");
 
   private static final List<String> NODES = List.of("//*", "//*[W]", "//*[W > 1]", "//*[*]");
 

@@ -1,5 +1,6 @@
 package io.spinecut.query.operator.sink;
 
+import org.jspecify.annotations.Nullable;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.physical.Filter;
@@ -51,6 +52,13 @@ public final class Rankings {
   public static Operator<long[]> kept(Output.Part part, int count) {
     var keys = new Output.Part(part.rows(), List.of(), part.order());
     return marked(part, new Positions(FirstRows.of(keys, count), 0, false));
+  }
+
+  /** If a mask is empty but for the rows that a listing keeps, the sink of their positions. */
+  public static @Nullable Operator<?> positionsOf(Operator<?> mask) {
+    return mask instanceof Filter && mask.inputs().stream().findFirst().orElse(null) instanceof Positions positions
+        ? positions
+        : null;
   }
 
   private static Operator<long[]> marked(Output.Part part, Positions positions) {

@@ -1,5 +1,6 @@
 package io.spinecut.query.operator.sink;
 
+import java.math.BigDecimal;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.group.GroupTable;
@@ -103,28 +104,14 @@ public final class Stretches {
       long[] rows = frame.among(members, key.when());
       Numbers numbers =
           scratch.isEmpty(rows) ? Numbers.none(scratch) : frame.get(key.column()).where(rows);
-      long[] ranged = scratch.none();
-      if (scratch.isEmpty(numbers.valid())) {
-        grouping.collect(rest, frame, members);
-        continue;
-      }
-      if (numbers.narrow() instanceof Narrow whole && whole.scale() == 0) {
-        Selection valid = scratch.exactly(numbers.valid());
-        ranged = valid.unpack(whole.values(valid).between(few, MAX_KEY));
-        ranged = scratch.and(ranged, numbers.valid());
-        if (!scratch.isEmpty(ranged)) {
-          Selection chosen = scratch.exactly(ranged);
-          Integers keys = whole.values(chosen);
-          long[] every = scratch.range(0, chosen.count());
-          from = Math.min(from, keys.minimum(every));
-          to = Math.max(to, keys.maximum(every) + 1);
-          keyed.add(new Keyed(frame, chosen, keys.longs()));
-        }
-      } else {
-        // Some of these may be whole numbers all the same.
-        hasGivenUp = true;
-        start = few;
-        end = MAX_KEY + 1;
+      long[] ranged = inRange(scratch, numbers);
+      if (!scratch.isEmpty(ranged)) {
+        Selection chosen = scratch.exactly(ranged);
+        Integers keys = keys(scratch, numbers, chosen);
+        long[] every = scratch.range(0, chosen.count());
+        from = Math.min(from, keys.minimum(every));
+        to = Math.max(to, keys.maximum(every) + 1);
+        keyed.add(new Keyed(frame, chosen, keys.longs()));
       }
       grouping.collect(rest, frame, scratch.andNot(members, ranged));
     }
@@ -132,6 +119,38 @@ public final class Stretches {
       add(rest, keyed, from, to);
     }
     return trim.apply(rest);
+  }
+
+  /** The rows whose key a stretch can have. That goes by its value, however the tile holds it. */
+  private long[] inRange(Scratch scratch, Numbers numbers) {
+    if (scratch.isEmpty(numbers.valid())) {
+      return scratch.none();
+    }
+    if (numbers.narrow() instanceof Narrow whole && whole.scale() == 0) {
+      Selection valid = scratch.exactly(numbers.valid());
+      return scratch.and(valid.unpack(whole.values(valid).between(few, MAX_KEY)), numbers.valid());
+    }
+    long[] rows = scratch.copy(numbers.valid());
+    scratch.retain(rows, row -> isInRange(numbers.get(row)));
+    return rows;
+  }
+
+  private boolean isInRange(BigDecimal key) {
+    return key.compareTo(BigDecimal.valueOf(few)) >= 0
+        && key.compareTo(BigDecimal.valueOf(MAX_KEY)) <= 0
+        && key.stripTrailingZeros().scale() <= 0;
+  }
+
+  private static Integers keys(Scratch scratch, Numbers numbers, Selection rows) {
+    if (numbers.narrow() instanceof Narrow whole && whole.scale() == 0) {
+      return whole.values(rows);
+    }
+    long[] keys = scratch.longs();
+    for (int at = 0, row = -1; at < rows.count(); at++) {
+      row = scratch.next(rows.mask(), row + 1);
+      keys[at] = numbers.get(row).longValueExact();
+    }
+    return Integers.of(scratch, keys, rows.count());
   }
 
   private void add(GroupTable rest, List<Keyed> keyed, long from, long to) {
