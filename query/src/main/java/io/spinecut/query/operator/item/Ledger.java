@@ -1,5 +1,6 @@
 package io.spinecut.query.operator.item;
 
+import java.util.Arrays;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Limbs;
 import io.spinecut.query.column.Narrow;
@@ -145,8 +146,11 @@ public sealed interface Ledger<V> {
     private final Cells<V> rows;
     private final int count;
 
-    /** An entry is a row, or an index here plus the number of rows. */
-    private final List<Supplier<V>> values = new ArrayList<>();
+    /** An entry is a row, or an index here plus the number of rows. Null until it is asked for. */
+    private final List<@Nullable V> values = new ArrayList<>();
+
+    /** For each of those, the two entries that it is the total of. */
+    private long[] operands = new long[64];
 
     /** Asking recurses as deep as totals were made of totals. */
     public Deferred(Combiner<V> combiner, Cells<V> rows, int count) {
@@ -177,27 +181,39 @@ public sealed interface Ledger<V> {
 
     @Override
     public long enter(V value) {
-      return defer(() -> value);
+      return add(value, 0);
     }
 
-    private long defer(Supplier<V> value) {
+    private long add(@Nullable V value, long pair) {
       Heap.expect(Datum.OVERHEAD_BYTES);
-      values.add(new Lazy<>(value));
+      if (values.size() == operands.length) {
+        operands = Arrays.copyOf(operands, 2 * operands.length);
+      }
+      operands[values.size()] = pair;
+      values.add(value);
       return count + values.size() - 1L;
     }
 
     @Override
     public long combine(long left, long right) {
       return isValue(left) && isValue(right)
-          ? defer(() -> combiner.combineLazily(value(left), value(right)))
+          ? add(null, left << Integer.SIZE | right)
           : Math.max(left, right);
     }
 
     @Override
     public V value(long entry) {
-      return entry < count
-          ? rows.values().apply((int) entry)
-          : values.get((int) entry - count).get();
+      if (entry < count) {
+        return rows.values().apply((int) entry);
+      }
+      int index = (int) entry - count;
+      V value = values.get(index);
+      if (value == null) {
+        long pair = operands[index];
+        value = combiner.combineLazily(value(pair >>> Integer.SIZE), value((int) pair));
+        values.set(index, value);
+      }
+      return value;
     }
 
     @Override

@@ -33,7 +33,37 @@ public final class ValueSet {
    * Two sets that are known to fit together. Merging them would copy about as many values as a
    * window has, for each row, where a look-up in both takes a few steps.
    */
-  private record Unmerged(ValueSet left, ValueSet right, int characters, long signature) {}
+  private static final class Unmerged {
+    final ValueSet left;
+    final ValueSet right;
+    final int characters;
+
+    /** The words of its {@linkplain ValueTrie#signature signature}. */
+    final long first;
+
+    final long second;
+    final long third;
+    final long fourth;
+
+    Unmerged(ValueSet left, ValueSet right, int characters) {
+      this.left = left;
+      this.right = right;
+      this.characters = characters;
+      first = left.signature(0) | right.signature(0);
+      second = left.signature(1) | right.signature(1);
+      third = left.signature(2) | right.signature(2);
+      fourth = left.signature(3) | right.signature(3);
+    }
+
+    long signature(int word) {
+      return word < 2 ? word == 0 ? first : second : word == 2 ? third : fourth;
+    }
+
+    boolean mayMeet(ValueTrie other) {
+      long shared = first & other.signature(0) | second & other.signature(1);
+      return (shared | third & other.signature(2) | fourth & other.signature(3)) != 0;
+    }
+  }
 
   /** Of an unmerged set, no less than the true size. */
   private final int size;
@@ -64,8 +94,8 @@ public final class ValueSet {
     return unmerged != null ? unmerged.characters : trie().characters();
   }
 
-  private long signature() {
-    return unmerged != null ? unmerged.signature : trie().signature();
+  private long signature(int word) {
+    return unmerged != null ? unmerged.signature(word) : trie().signature(word);
   }
 
   private static ValueSet of(ValueTrie trie) {
@@ -152,7 +182,7 @@ public final class ValueSet {
     if (unmerged == null || trie != null) {
       return trie().meets(other);
     }
-    return (unmerged.signature & other.signature()) != 0
+    return unmerged.mayMeet(other)
         && (unmerged.left.meets(other) || unmerged.right.meets(other));
   }
 
@@ -212,8 +242,7 @@ public final class ValueSet {
       if (!fits(size, characters)) {
         return combine(left, right);
       }
-      long signature = left.signature() | right.signature();
-      return new ValueSet(size, new Unmerged(left, right, characters, signature));
+      return new ValueSet(size, new Unmerged(left, right, characters));
     }
 
     @Override

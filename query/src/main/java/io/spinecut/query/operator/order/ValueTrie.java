@@ -56,9 +56,12 @@ final class ValueTrie {
     return characters;
   }
 
-  /** A bit for each value, of 64, or more bits than that. Tries that share none don't meet. */
-  long signature() {
-    return value != null ? 1L << (bits >>> Long.SIZE - 6) : -1;
+  /**
+   * One of four words that have a bit for each value, or more bits than that. Tries that share none
+   * don't meet.
+   */
+  long signature(int word) {
+    return value == null ? -1 : bits >>> Long.SIZE - 2 == word ? 1L << (bits >>> Long.SIZE - 8) : 0;
   }
 
   /** There is at least one leaf. */
