@@ -25,6 +25,7 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The first or last node in document order, with what it carries. */
 enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
@@ -70,9 +71,31 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
                   ? picks.lookup().apply(known.visitors()[~source])
                   : known.node().apply(source)));
     }
+    if (ofFieldsAfterHole(frame, picks, valid) instanceof Picked picked) {
+      return Optional.of(copy(picked));
+    }
     return NumberTotals.extreme(picks.positions().get().where(valid), sign)
         .map(position -> picks.lookup().apply(position.longValue()))
         .map(PickMonoid::copy);
+  }
+
+  /**
+   * Fields of the hole's ancestors that all follow it are in the reverse order of their rows. Null
+   * unless the picks are such fields themselves.
+   */
+  private @Nullable Picked ofFieldsAfterHole(Frame frame, Picks picks, long[] rows) {
+    Scratch scratch = frame.scratch();
+    if (!(frame.owner() instanceof Frame owner
+        && owner.tile().hole() >= 0
+        && picks.provenance() instanceof Picks.Provenance known
+        && known.sources() == Picks.Provenance.OWN_ROW
+        && scratch.isWithin(rows, owner.shape().spine())
+        && frame.tile().fieldsBeforeHole() == 0)) {
+      return null;
+    }
+    int row = sign < 0 ? Bits.last(rows, scratch.rows()) : scratch.next(rows, 0);
+    Picked picked = known.node().apply(row);
+    return picked.position() == Nodes.lonePosition(frame, row) ? picked : null;
   }
 
   /** A field comes after its row, whose position is cheap where those of fields are not. */
