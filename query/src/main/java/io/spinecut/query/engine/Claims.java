@@ -2,10 +2,7 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.BiPredicate;
-import java.util.function.IntPredicate;
-import java.util.HashSet;
-import java.util.Set;
+import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.physical.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -13,8 +10,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 
 /**
  * What some pieces report about their {@link Settling}: the range of keys that each has, and the
@@ -27,15 +28,19 @@ final class Claims {
   private static final Comparator<Claim> ASCENDING =
       Comparator.comparingLong(Claim::start)
           .thenComparingLong(Claim::end)
-          .thenComparingLong(Claim::settled).thenComparingInt(Claim::chunk);
+          .thenComparingLong(Claim::settled)
+          .thenComparingInt(Claim::chunk);
 
   private final Graph graph;
   private final List<Integer> targets;
   private final Map<Integer, Object> partials = new HashMap<>();
   private final List<Claim> claims = new ArrayList<>();
+  private final int few;
   private boolean hasFailed;
 
-  Claims(Graph graph, List<Integer> targets) {
+  /** A sink that groups the groups again may have {@code few} of its own. */
+  Claims(Graph graph, List<Integer> targets, int few) {
+    this.few = few;
     this.graph = graph;
     this.targets = targets;
     targets.forEach(id -> partials.put(id, graph.sink(id).start()));
@@ -53,7 +58,19 @@ final class Claims {
     }
   }
 
-  /** A sink has thrown, perhaps only because some group wasn't complete. */
+  boolean hasFailed() {
+    return hasFailed;
+  }
+
+  /** More would have to be exchanged, which partial results over settled groups never are. */
+  void requireFewGroups() {
+    if (partials.values().stream()
+        .anyMatch(it -> it instanceof GroupTable table && table.size() > few)) {
+      fail();
+    }
+  }
+
+  /** A sink has grown too large, or has thrown, perhaps because some group wasn't complete. */
   void fail() {
     hasFailed = true;
     targets.forEach(id -> partials.put(id, graph.sink(id).start()));
@@ -119,5 +136,6 @@ final class Claims {
     for (int id : targets) {
       partials.put(id, graph.sink(id).absorb(requireNonNull(partials.get(id)), in));
     }
+    requireFewGroups();
   }
 }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Runs one plan on one version: sends out each pass, then solves the skeleton with what comes back.
  */
 public final class Driver implements AutoCloseable {
-  /** Some groups were settled before they were complete, so the query has to start again. */
+  /** Some groups should not have been settled, so the query has to start again without that. */
   public static final class Mistaken extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
@@ -97,7 +97,7 @@ public final class Driver implements AutoCloseable {
         settles ? SettledGroups.of(graph, solving.pass, layout, results, executor) : null;
     Settling settling = groups == null ? null : groups.firstSettling();
     SentPass sent = new SentPass(plan, index, errands, tasks, exchange, results, settling);
-    Claims claims = settling == null ? null : new Claims(graph, settling.targets());
+    Claims claims = settling == null ? null : settling.newClaims(graph);
     solving.stage = sent.hasReceipts() ? sent : null;
     solving.claims = claims;
     sent.send(executor, solving.mergeable, solving);

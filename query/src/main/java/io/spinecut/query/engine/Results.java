@@ -2,6 +2,7 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spinecut.query.physical.Sink;
 import io.spinecut.query.physical.Wire;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -37,7 +38,7 @@ final class Results {
   /** By source, for those of which tasks have settled some groups. */
   private final Map<Integer, SettledGroups> settled = new HashMap<>();
 
-  /** The results of the sinks over those. What the exchange has of one is only over the rest. */
+  /** The results of the sinks over those. What the exchange was given is only over the rest. */
   private final Map<Integer, Object> joined = new HashMap<>();
 
   private @Nullable GroupSources sources;
@@ -96,8 +97,14 @@ final class Results {
     if (!settled.isEmpty()
         && !joined.containsKey(id)
         && settled.get(GroupSources.sourceOf(graph, id)) instanceof SettledGroups groups) {
+      if (exchange.isSpread(id)) {
+        throw new Driver.Mistaken();
+      }
+      Sink<Object> sink = graph.sink(id);
       Object partial = groups.partial(id);
-      joined.put(id, graph.sink(id).merge(exchange.returned(id), partial));
+      byte[] written = Wire.encode(out -> sink.write(partial, out));
+      // A table is changed in place, so the exchange has all of it too.
+      joined.put(id, Wire.decode(written, in -> sink.absorb(exchange.returned(id), in)));
     }
   }
 

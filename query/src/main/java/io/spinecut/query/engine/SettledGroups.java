@@ -2,21 +2,21 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spinecut.query.physical.Support;
-import io.spinecut.query.operator.sink.Rankings;
-import java.util.Arrays;
-import java.util.BitSet;
 import io.spinecut.query.exchange.ByPartition;
 import io.spinecut.query.exchange.ExchangeExecutor;
 import io.spinecut.query.exchange.ExchangeSettings;
 import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.operator.sink.Grouping;
+import io.spinecut.query.operator.sink.Rankings;
 import io.spinecut.query.operator.sink.Spool;
 import io.spinecut.query.operator.sink.Stretches;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Support;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Skeleton;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +95,9 @@ final class SettledGroups {
     return levels <= depth;
   }
 
-  /** Whether nothing looks a key up in the groups, and the sinks over them have small results. */
+  /**
+   * Whether nothing looks a key up in the groups, and the sinks over them may have small results.
+   */
   private static boolean isOnlyRows(Graph graph, GroupSources sources, int source) {
     for (int id = 0; id < graph.size(); id++) {
       Operator<?> operator = graph.operator(id);
@@ -110,7 +112,7 @@ final class SettledGroups {
         .over(source)
         .allMatch(id -> {
           GroupSources.Needs needs = requireNonNull(sources.of(id));
-          return !isTable(graph, id)
+          return (!isTable(graph, id) || graph.operator(id) instanceof Grouping)
               && !(graph.operator(id) instanceof Spool)
               && needs.parted().cardinality() == 1
               && needs.whole().stream().noneMatch(it -> isTable(graph, it));
@@ -140,9 +142,7 @@ final class SettledGroups {
     return new Settling(source, few, margin, isRepeat, targets, needed);
   }
 
-  /**
-   * Takes the claims of all the pass's tasks, and returns whether any group was settled.
-   */
+  /** Takes the claims of all the pass's tasks, and returns whether any group was settled. */
   boolean accept(Claims claims, Repeat again) {
     if (!claims.hold(margin)) {
       throw new Driver.Mistaken();
@@ -162,7 +162,7 @@ final class SettledGroups {
               id ->
                   id == sink
                       || (!partials.containsKey(id) && results.needsOnlyFinished(id, source)));
-      Claims claims = new Claims(graph, settling.targets());
+      Claims claims = settling.newClaims(graph);
       List<long @Nullable []> wanted = settling.targets().stream().map(this::confinedTo).toList();
       IntPredicate chunks =
           requireNonNull(first)

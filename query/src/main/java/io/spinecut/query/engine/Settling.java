@@ -82,6 +82,10 @@ record Settling(
     return settling;
   }
 
+  Claims newClaims(Graph graph) {
+    return new Claims(graph, targets, few);
+  }
+
   Stretches startPiece(Graph graph, UnaryOperator<GroupTable> trim) {
     return new Stretches((Grouping) graph.operator(source), few, trim);
   }
@@ -98,7 +102,10 @@ record Settling(
       complete.add(1, complete.removeLast());
     }
     try {
-      complete.forEach(each -> collect(graph, each, scratch, claims.partials()));
+      for (int at = 0; at < complete.size() && !claims.hasFailed(); at++) {
+        collect(graph, complete.get(at), scratch, claims.partials());
+        claims.requireFewGroups();
+      }
     } catch (SpinecutException e) {
       if (e.kind() != SpinecutException.Kind.INVALID) {
         throw e;

@@ -174,7 +174,8 @@ public final class Sweep {
             isRepeat() ? nowhere() : counted);
         int at = Arrays.binarySearch(pass.collected(), source);
         partials[at] =
-            settling.finishPiece(graph, number, piece, (GroupTable) partials[at], frame.scratch(), claims);
+            settling.finishPiece(
+                graph, number, piece, (GroupTable) partials[at], frame.scratch(), claims);
       }
       reading = reading.plus(sweep.reading());
     }
@@ -196,7 +197,7 @@ public final class Sweep {
   }
 
   private Claims newClaims() {
-    return new Claims(graph, settling == null ? List.of() : settling.targets());
+    return settling == null ? new Claims(graph, List.of(), 0) : settling.newClaims(graph);
   }
 
   private byte[] readErrands(DataInput in) throws IOException {

@@ -2,11 +2,11 @@ package io.spinecut.query.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.spinecut.query.LocalExecutor;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.LocalExecutor;
 import io.spinecut.query.Query;
 import io.spinecut.query.SerialExecutor;
 import io.spinecut.query.model.Answer;
@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work that would grow with a document's depth. It is counted, and never timed. */
 class ChainWorkTest {
@@ -60,6 +62,7 @@ class ChainWorkTest {
         BY_DEPTH + "return [$d, count($n)] | 0 1",
         BY_DEPTH + "order by $d descending return [$d, sum($n/@w)] | 299999 299999",
         "(" + BY_DEPTH + "order by $d mod 200000 descending return $d)[position() <= 3] | 199999",
+        BY_DEPTH + "let $c := count($n) group by $c return [$c, count($d)] | 1 300000",
         "max(" + BY_DEPTH + "return count($n)) | 1"
       })
   void groupsByDepthStayWhereTheyAreMade(String query, String firstRow) {
@@ -98,14 +101,14 @@ class ChainWorkTest {
     assertThat(reading.skippedTiles()).isGreaterThan(reading.tiles() / 8);
   }
 
-  @Test
-  void theFirstNodeBelowIsFoundWithoutRankingEveryField() {
+  @ParameterizedTest
+  @ValueSource(strings = {"//c/sum((.//*)[1]/w)", "//c/sum((.//w)[1])"})
+  void theFirstNodeBelowIsFoundWithoutRankingEveryField(String query) {
     int[] ranked = {0};
     List<Chunk> chunks =
         OBJECTS.chunks().stream().map(it -> countingRanks(Chunk.class, it, ranked)).toList();
     Query.Result result =
-        Query.parse("//c/sum((.//*)[1]/w)")
-            .run(OBJECTS.manifest(), new Page(0, 1), new SerialExecutor(chunks));
+        Query.parse(query).run(OBJECTS.manifest(), new Page(0, 1), new SerialExecutor(chunks));
     assertThat(new Run(result, 0).firstRow()).isEqualTo("5");
     assertThat(ranked[0]).isLessThan(chunks.size());
   }
@@ -147,6 +150,24 @@ class ChainWorkTest {
     Run run = run(document, "count(//a[@w = ancestor::a[position() <= 1000]/@w])", Page.FIRST);
     assertThat(Heap.allocatedByThisThread() - before).isLessThan(20_000 * 15_000L);
     assertThat(run.firstRow()).isEqualTo("0");
+  }
+
+  @Test
+  @ExpectedToFail("known/1: groups by depth and a second key are all exchanged")
+  void groupsByDepthAndNameStayWhereTheyAreMade() {
+    String query =
+        "count(for $n in //a group by $d := count($n/ancestor::*), $k := name($n) return $d)";
+    assertThat(run(CHAIN, query, Page.FIRST).sent).isLessThan(LEVELS / 10);
+  }
+
+  @Test
+  @ExpectedToFail("known/1: a count of a window's distinct values merges all of them for each node")
+  void distinctValuesOfAWindowAreCountedWithoutMergingItsSets() {
+    LocalDocument document = xml(chain(10_000));
+    String query = "max(//a/count(distinct-values(ancestor::a[position() <= 1000]/@w)))";
+    long before = Heap.allocatedByThisThread();
+    var _ = run(document, query, Page.FIRST);
+    assertThat(Heap.allocatedByThisThread() - before).isLessThan(10_000 * 15_000L);
   }
 
   /** The node at each level has that number, from 0. */

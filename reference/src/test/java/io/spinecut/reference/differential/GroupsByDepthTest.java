@@ -63,7 +63,12 @@ final class GroupsByDepthTest {
           "(GROUPS return [$d, count($n)])[last()]",
           "for $k at $i in (GROUPS order by count($n) return $d) return [$i, $k]",
           "let $c := (GROUPS return count($n)) return count($c[. > avg($c)])",
-          "let $m := max(GROUPS where count($n) > 1 return $d) return count(//*[count(ancestor::*) = $m])");
+          "let $m := max(GROUPS where count($n) > 1 return $d) return count(//*[count(ancestor::*) = $m])",
+          "GROUPS where $d mod 40 = 1 return count($n[W > 1]/*[1])",
+          "count(GROUPS where $d mod 40 = 1 return $n)",
+          "GROUPS group by $r := $d mod 3 return [$r, max($d), count($d)]",
+          "count(distinct-values(GROUPS return max($n/W) > 2))",
+          "let $c := (GROUPS return count($n)) return count(//*[W][number(W) = $c])");
 
   @Test
   void giveTheEvaluatorsAnswer() {
@@ -101,6 +106,11 @@ final class GroupsByDepthTest {
         assertThat(cut.run(Query.parse(query), page, workers))
             .as("seed %d, %s, %s: %s", seed, cut, page, query)
             .isEqualTo(expected);
+        if (page.offset() == 0) {
+          assertThat(cut.run(Query.parse(query), page.storingOn(new MemoryShelf()), workers))
+              .as("stored, seed %d, %s: %s", seed, cut, query)
+              .isEqualTo(expected);
+        }
         assertThat(workers.isHolding()).as("runs are left").isFalse();
       }
     }

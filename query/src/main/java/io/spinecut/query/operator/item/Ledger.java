@@ -1,6 +1,5 @@
 package io.spinecut.query.operator.item;
 
-import java.util.Arrays;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Limbs;
 import io.spinecut.query.column.Narrow;
@@ -8,16 +7,15 @@ import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.RowOrder;
 import io.spinecut.query.kernel.Lanes;
-import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,7 +208,7 @@ public sealed interface Ledger<V> {
       V value = values.get(index);
       if (value == null) {
         long pair = operands[index];
-        value = combiner.combineLazily(value(pair >>> Integer.SIZE), value((int) pair));
+        value = combiner.combineLazily(value(pair >>> Integer.SIZE), value(pair & 0xFFFF_FFFFL));
         values.set(index, value);
       }
       return value;

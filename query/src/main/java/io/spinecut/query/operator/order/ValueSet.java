@@ -182,8 +182,7 @@ public final class ValueSet {
     if (unmerged == null || trie != null) {
       return trie().meets(other);
     }
-    return unmerged.mayMeet(other)
-        && (unmerged.left.meets(other) || unmerged.right.meets(other));
+    return unmerged.mayMeet(other) && (unmerged.left.meets(other) || unmerged.right.meets(other));
   }
 
   /** It doesn't matter in how many ways a path reaches a node. */

@@ -1,6 +1,5 @@
 package io.spinecut.query.operator.sink;
 
-import org.jspecify.annotations.Nullable;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.physical.Filter;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The first rows of a sorted part, for use in the rest of a query. */
 public final class Rankings {
@@ -56,7 +56,8 @@ public final class Rankings {
 
   /** If a mask is empty but for the rows that a listing keeps, the sink of their positions. */
   public static @Nullable Operator<?> positionsOf(Operator<?> mask) {
-    return mask instanceof Filter && mask.inputs().stream().findFirst().orElse(null) instanceof Positions positions
+    return mask instanceof Filter
+            && mask.inputs().stream().findFirst().orElse(null) instanceof Positions positions
         ? positions
         : null;
   }

@@ -1,6 +1,5 @@
 package io.spinecut.query.operator.sink;
 
-import java.math.BigDecimal;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.group.GroupTable;
@@ -13,6 +12,7 @@ import io.spinecut.query.operator.scan.Scans;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
