@@ -2,6 +2,7 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Optional;
 import io.spinecut.query.exchange.ByPartition;
 import io.spinecut.query.exchange.ExchangeExecutor;
 import io.spinecut.query.exchange.ExchangeSettings;
@@ -163,7 +164,7 @@ final class SettledGroups {
                   id == sink
                       || (!partials.containsKey(id) && results.needsOnlyFinished(id, source)));
       Claims claims = settling.newClaims(graph);
-      List<long @Nullable []> wanted = settling.targets().stream().map(this::confinedTo).toList();
+      List<Optional<long[]>> wanted = settling.targets().stream().map(this::confinedTo).toList();
       IntPredicate chunks =
           requireNonNull(first)
               .chunksWith((start, end) -> wanted.stream().anyMatch(it -> hasKey(it, start, end)));
@@ -176,14 +177,14 @@ final class SettledGroups {
     return requireNonNull(partials.get(sink));
   }
 
-  /** The ascending numbers of the only groups that a sink wants, such as a top ten, or null. */
-  private long @Nullable [] confinedTo(int sink) {
+  /** The ascending numbers of the only groups that a sink wants, such as a top ten, if known. */
+  private Optional<long[]> confinedTo(int sink) {
     BitSet within = new BitSet();
     within.set(sink);
     for (int id = sink; id >= 0; id = within.previousSetBit(id - 1)) {
       if (Rankings.positionsOf(graph.operator(id)) instanceof Operator<?> positions
           && GroupSources.sourceOf(graph, id) == source) {
-        return (long[]) results.get(graph.id(positions));
+        return Optional.of((long[]) results.get(graph.id(positions)));
       }
       if (graph.relevance().support(id) instanceof Support.Within) {
         IntStream.of(graph.relevance().guards(id))
@@ -191,13 +192,14 @@ final class SettledGroups {
             .forEach(within::set);
       }
     }
-    return null;
+    return Optional.empty();
   }
 
-  private static boolean hasKey(long @Nullable [] groups, long start, long end) {
-    if (groups == null) {
+  private static boolean hasKey(Optional<long[]> wanted, long start, long end) {
+    if (wanted.isEmpty()) {
       return true;
     }
+    long[] groups = wanted.get();
     int found = Arrays.binarySearch(groups, Settling.FIRST_GROUP + start);
     int next = found < 0 ? ~found : found;
     return next < groups.length && groups[next] < Settling.FIRST_GROUP + end;
