@@ -2,7 +2,6 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Optional;
 import io.spinecut.query.exchange.ByPartition;
 import io.spinecut.query.exchange.ExchangeExecutor;
 import io.spinecut.query.exchange.ExchangeSettings;
@@ -21,6 +20,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
