@@ -127,7 +127,7 @@ Four forms on threads took 0.72 of their time. The cheapest look-ups took up to 
 - Nobody sees the top piece from above, so we stopped summarizing it. A fold of the root then waited in its last pass for one task that read that whole piece.
   So a piece that wants a scan summarizes itself beside those below it. But where every piece wants it, that reads the top piece twice: 1.4 times the task time
   on 24 MB of a JSON caterpillar. Doing it only where few pieces want the scan (in `Errands.see`) took that from 61 ms back to 43.
-  That condition was measured, and is not in the code yet.
+  That condition [went in later](bugs/known-01-deep-shapes.md).
 - We took `count(/*/*[1])` at 8.6 for a cost of each node. It was one of each piece.
 
 ### At equal counts
@@ -143,6 +143,8 @@ The same method, in XML, after these changes. The balanced tree is ten levels de
 | `string-join` over children | | 0.7 | every shape has a child a node |
 
 ## What remains
+
+This is how the third hunt ended. [Most of these were taken up later](bugs/known-01-deep-shapes.md).
 
 **The promise doesn't yet hold for every query.** In the last hunt 1% of random queries were over 2 in XML, and 3% in JSON.
 

@@ -1,10 +1,68 @@
-# known/1 and seen/05: some queries take far longer on a chain (open)
+# known/1 and seen/05: some queries take far longer on a chain (partly fixed)
 
 **Found by** a model reading the journal and the manual against the brief, and by one that timed queries at 64 workers.
 
-**How it shows.** Chain over balanced, on 1 GB at 64 workers on one busy host, two runs each: a group by depth 40 and 57, distinct depths 33 and 34, `=` in a window of 20 ancestors 4.3 and 4.5.
-A page of `//_/sum((.//*)[1]/w)` took 3.0, and eleven other queries 0.9 to 1.7. The brief allows 2. [The hunt](../hunting-for-deep-shapes.md#what-remains) has the cases on one core.
+**How it showed.** Chain over balanced, on 1 GB at 64 workers on one busy host: a group by depth 40 and 57, distinct depths 33 and 34, `=` in a window of 20 ancestors 4.3 and 4.5,
+and a page of `//_/sum((.//*)[1]/w)` 3.0. The brief allows 2. [The hunt](../hunting-for-deep-shapes.md#what-remains) had more cases on one core.
+[Performance](../../docs/performance.md#a-chain-at-64-workers) has today's figures.
 
-**Cause.** For the first two, a chain has a key for each level, and a balanced tree a few dozen. The others have causes of their own.
+## Groups by depth
 
-**Not attempted yet.** No test shows it: a ratio of times doesn't fail every time, so a test would have to count work.
+**Cause.** A chain has a key for each level. On 96 MB, 6.2 million keys were hashed in the tasks (180 ns each), sent (19 MB), and merged and sorted again (260 ns each). A balanced tree has 13, at 5 ns a node.
+
+| Way | Verdict |
+|---|---|
+| A bitmap of the keys, and then a pass for those of the page | Not built. It serves distinct counts and pages by key, but no filter, maximum or top ten of the totals |
+| A pass that finds each piece's range of keys | Not built. It is exact, but a third pass where the balanced tree has two |
+| Settle each tile as it is visited | Not built. Every tile would need margins, and the result would depend on the order of the visit |
+| **A piece takes the middle of its range for its own, and the driver checks** | Chosen |
+
+A tile totals its groups in arrays indexed by key (`Stretch`). After its last tile, a piece collects the query's sinks over the keys that one tile alone has, but for 40 at each end, as if they were one more
+partition (`Settling`). The others are grouped as ever. Each piece reports its range (`Claims`). If another's reaches into the settled part, the query starts again without settling, so a wrong guess costs time and never the answer.
+It is tried only for one key that counts ancestors or descendants, on a skeleton with one long spine. A balanced document runs as before.
+
+A sink that needs another's result, as `[position() <= 10]` does, has the pass run again, and a top ten only on the chunks that have its groups.
+
+**What it costs.** A task holds up to 3 million totals, 24 MB, until its piece ends. A document with side branches of over 40 levels may run the grouping twice.
+
+**A bug on the way.** The first version sorted a piece's stretches by their starts alone. Where two began alike, what was settled depended on the order of the tiles, and a task that ran again for a lost run can visit them
+the other way round. A group then went missing. The default 8 seeds passed, and 1 of 100 more failed. It was never released. `aTaskThatRunsAgainLeavesTheSameRest` has that seed.
+
+## What each change gained
+
+CPU ms of the driver and all tasks on one core of a busy VM, the least of a few runs, where a repeat can differ by half. Each query is touched by its own change only, but for the window's three.
+
+| Query | MB | Chain ÷ balanced, before | After | The chain's ms | Change |
+|---|---|---|---|---|---|
+| distinct depths | 96 | 58 | 0.9 | 2,321 to 110, still warming up | settling |
+| a page of groups by depth | 96 | 42 | 1.4 | 2,818 to 51 | settling |
+| `for $n in reverse(//c) return $n/..` | 48 | 3.7 | 1.2 | 354 to 129 | a tile before the page's bound is ruled out, so it reads no parent to hand down |
+| JSON: `reverse(//w)` | 48 | 1.8 | 0.7 | 92 to 22 | the same |
+| `=` in a window of 20 | 48 | 3.0 | 1.6 | 2,844 to 1,453 | a window's sets stay unmerged, with a bit for each value to steer a look-up |
+| `//*/number(..)` | 48 | 2.1 | 1.0 | 108 to 26 | the test for `INF` ran on each parent's empty string, and now runs once |
+| JSON: a page of `//_/sum((.//*)[1]/w)` | 48 | 3.0 | 0.7 | 107 to 25 | no field is ranked if a row precedes them all |
+| JSON: a page of `//_/sum((.//w)[last()])` | 48 | 2.5 | 0.9 | 152 to 20, with other collectors | fields after the hole are in the reverse order of their rows |
+| JSON: `//_[l = 'a']/w` by value | 48 | 2.4 | 1.2 | 861 to 394 | one field's rank walked the whole subtree before it, and now skips by words |
+| JSON: a fold over `*` on every item | 48 | 1.3 | 1.1 | 138 to 116 | the measured condition in `Errands.see` |
+
+At 64 workers the window stayed at 2.4 to 2.8 after its first change. Sharing a total among rows with one window gave nothing that we could see (2.7 on four workers). A signature of 256 bits for 64 and a ledger
+without a closure for each entry then took it to 1.6 to 2.0; we didn't time those two apart. Reading only a top ten's chunks again took it from 3.2 to 2.2 at 64 workers.
+
+**The filter near the root** needed no change. Its 11 was measured on 16 MB in three chunks. On 96 MB it is 1.3, and at 64 workers 1.2. We think that the balanced tree's top piece, which knows the answer, was most of the small document.
+A page of `/*/*` is 1.0 at 64 workers, so that was a fixed cost.
+
+**What failed.** Reading the parents of only the page's rows, as an unsorted page does, gave 0.8 for `reverse`. But it took the balanced tree from 5 passes to 9, and we took it out.
+Leaving only unions of up to 64 values unmerged kept a window of 200 at 11; without that cap it was 4.5.
+
+## Still open
+
+| Kind | Ratio | Why |
+|---|---|---|
+| A page of groups by depth; sorted by a sum; a top ten | 2.5 to 2.7; 3.9 to 4.0; 2.1 to 2.2, at 64 workers | Each task lists its own first 1,000 groups, where the balanced answer has 13 rows. We didn't profile it there. A sampled bound as in `FirstRows` may help |
+| Depth and a second key | 34 on one core | A stretch has one key |
+| Groups by depth that are looked up, or grouped again into over 2,500, or on several long spines | not measured; as before | They aren't settled |
+| `=` in a window of 200 ancestors; a distinct count in one of 20 | 3.5; 3.3, on one core | A full window has 10 to 100 times the values. One set that slides down the spine would cure it |
+| Storing every group by depth | not measured | **No fix is possible.** 1 GB of chain has 65 million rows, and the balanced tree 14. Rows are stored at 2 to 3 million a second, and the whole balanced query takes 60 ms |
+
+**Tests.** `ChainWorkTest` counts bytes sent, tiles, tasks, rankings and allocation, and has two cases that are expected to fail. `GroupsByDepthTest` compares settled groups with the evaluator on workers that lose runs; it fails if the driver's check is taken out.
+`AbridgingTest` counts tests of strings. `DeepFieldRanksTest` checks the skipping rank, but can't tell it from the slow one. No test counts the excess of the first row above, which shows only in time.
