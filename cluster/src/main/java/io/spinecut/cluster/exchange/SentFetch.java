@@ -35,6 +35,10 @@ import java.util.stream.IntStream;
  */
 final class SentFetch extends ClientCall.Listener<Portion> {
   private static final int PINGS = 2;
+
+  /** A broken connection is no lost holder. A dead one refuses each of these at once. */
+  private static final int CALLS = 3;
+
   private static final CallOptions ON_EVENT_LOOP = CallOptions.DEFAULT.withExecutor(Runnable::run);
   private static final Executor AFTER_A_WHILE =
       CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
@@ -42,10 +46,13 @@ final class SentFetch extends ClientCall.Listener<Portion> {
   private final CompletableFuture<byte[]> result = new CompletableFuture<>();
   private final List<ByteString> portions = new ArrayList<>();
   private final Channel channel;
+  private final byte[] request;
   private final Duration patience;
+  private int calls;
 
-  private SentFetch(Channel channel, Duration patience) {
+  private SentFetch(Channel channel, byte[] request, Duration patience) {
     this.channel = channel;
+    this.request = request;
     this.patience = patience;
   }
 
@@ -54,22 +61,27 @@ final class SentFetch extends ClientCall.Listener<Portion> {
     if (address.isEmpty()) {
       return CompletableFuture.failedFuture(LostInput.error("it has left the cluster"));
     }
-    SentFetch fetch = new SentFetch(channels.get(address), patience);
+    SentFetch fetch = new SentFetch(channels.get(address), request, patience);
+    fetch.call();
+    AFTER_A_WHILE.execute(fetch::watch);
+    return fetch.result;
+  }
+
+  private void call() {
+    calls++;
     ClientCall<FetchRequest, Portion> call =
-        fetch.channel.newCall(ExchangeGrpc.getFetchMethod(), ON_EVENT_LOOP);
-    call.start(fetch, new Metadata());
+        channel.newCall(ExchangeGrpc.getFetchMethod(), ON_EVENT_LOOP);
+    call.start(this, new Metadata());
     call.request(Integer.MAX_VALUE);
     call.sendMessage(
         FetchRequest.newBuilder().setRequest(UnsafeByteOperations.unsafeWrap(request)).build());
     call.halfClose();
     var _ =
-        fetch.result.whenComplete((table, _) -> {
+        result.whenComplete((table, _) -> {
           if (table == null) {
             call.cancel("not needed", null);
           }
         });
-    AFTER_A_WHILE.execute(fetch::watch);
-    return fetch.result;
   }
 
   static ListenableFuture<Done> ping(Channel channel, Duration deadline) {
@@ -121,7 +133,13 @@ final class SentFetch extends ClientCall.Listener<Portion> {
       return;
     }
     SpinecutException error = RpcErrors.fromStatus(status.asRuntimeException(trailers));
-    result.completeExceptionally(
-        error.code().equals("NODE_UNREACHABLE") ? LostInput.unreachable(error.toString()) : error);
+    portions.clear();
+    if (!error.code().equals("NODE_UNREACHABLE")) {
+      result.completeExceptionally(error);
+    } else if (calls < CALLS && !result.isDone()) {
+      Thread.startVirtualThread(this::call);
+    } else {
+      result.completeExceptionally(LostInput.unreachable(error.toString()));
+    }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.exchange.proto.Done;
 import io.spinecut.cluster.exchange.proto.ExchangeGrpc;
@@ -74,7 +75,30 @@ class SentFetchTest {
             SpinecutException.class, it -> assertThat(it.code()).isEqualTo(LostInput.CODE));
   }
 
-  private byte[] fetchFrom(Holder holder, Duration patience) {
+  @Test
+  void aCallThatBreaksOffIsMadeAgainFromItsStart() {
+    AtomicInteger calls = new AtomicInteger();
+    var holder =
+        new ExchangeGrpc.ExchangeImplBase() {
+          @Override
+          public void fetch(FetchRequest request, StreamObserver<Portion> reply) {
+            reply.onNext(Portion.newBuilder().setBytes(ByteString.copyFromUtf8("groups")).build());
+            if (calls.incrementAndGet() == 1) {
+              reply.onError(Status.UNAVAILABLE.asRuntimeException());
+            } else {
+              reply.onCompleted();
+            }
+          }
+
+          @Override
+          public void keep(Exchanges none, StreamObserver<Done> reply) {
+            Replies.unary(reply, Done::getDefaultInstance);
+          }
+        };
+    assertThat(fetchFrom(holder, Duration.ofMinutes(1))).asString().isEqualTo("groups");
+  }
+
+  private byte[] fetchFrom(ExchangeGrpc.ExchangeImplBase holder, Duration patience) {
     var _ = ClusterSecrets.create(dir, List.of());
     NodeIdentity identity = NodeIdentity.load(dir);
     try (RpcServer server = RpcServer.start("127.0.0.1", 0, identity, List.of(holder));

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Groups that real workers exchange and spill, while one of those fails. */
 class ClusterExchangeTest {
@@ -92,6 +93,24 @@ class ClusterExchangeTest {
           cluster.stop("w2");
           cluster.start("w2", Map.of());
         });
+  }
+
+  @Test
+  @ExpectedToFail("known/8: a query whose coordinator dies starts over")
+  void aCoordinatorThatDiesCostsNoFinishedPass() {
+    var merging = new CompletableFuture<Boolean>();
+    var stopped = new CompletableFuture<Boolean>();
+    cluster.beforePartition =
+        _ -> {
+          merging.complete(true);
+          stopped.join();
+        };
+    var _ = cluster.admin("q1").submit("q", "forum", QUERY);
+    TestCluster.await(merging::isDone);
+    cluster.stop("q1");
+    stopped.complete(true);
+
+    assertThat(ask().at("/stats/timeline/0/superstep").asInt()).isGreaterThan(1);
   }
 
   /** The fault comes before any task of a round of the exchange has run. */
