@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one query's supersteps on the workers. Other threads may watch it or stop it. */
@@ -59,27 +60,32 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
   private void stream(Job job, Superstep superstep, Receiver receiver) {
     int count = superstep.tasks().size();
     Tally tally = new Tally(count, receiver);
-    runWave(
-        job,
-        superstep,
-        bundles ->
-            superstep.mergeable()
-                ? (task, output) -> tally.acceptLabelled(task, output, bundles::taskAt)
-                : tally);
+    boolean moved =
+        runWave(
+            job,
+            superstep,
+            bundles ->
+                superstep.mergeable()
+                    ? (task, output) -> tally.acceptLabelled(task, output, bundles::taskAt)
+                    : tally);
     for (int before = 0; tally.counted() < count; ) {
-      int waveSize = Math.max(1, tally.counted() - before);
+      int waveSize = moved ? count : Math.max(1, tally.counted() - before);
       before = tally.counted();
       int[] wave = tally.left().limit(waveSize).toArray();
       List<Superstep.Task> tasks = Arrays.stream(wave).mapToObj(superstep.tasks()::get).toList();
-      runWave(
-          job,
-          new Superstep(superstep.number(), superstep.shared(), tasks),
-          _ -> (slot, output) -> tally.accept(wave[slot], output));
+      moved =
+          runWave(
+              job,
+              new Superstep(superstep.number(), superstep.shared(), tasks),
+              _ -> (slot, output) -> tally.accept(wave[slot], output));
     }
   }
 
-  /** Hands over at least one result, and all of them unless the receiver falls behind. */
-  private void runWave(Job job, Superstep wave, Function<Bundles, Receiver> receivers) {
+  /**
+   * Hands over all results, unless the receiver falls behind after at least one, or a chunk has
+   * left all of its holders. Returns whether it was the latter.
+   */
+  private boolean runWave(Job job, Superstep wave, Function<Bundles, Receiver> receivers) {
     job.locations().refresh();
     Arrivals arrivals = new Arrivals(maxWaitingBytes);
     SuperstepRun run = dispatcher.assign(job, wave);
@@ -98,11 +104,14 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
         }
       }
       var _ = run.result().join();
+      return false;
     } catch (CompletionException e) {
       SpinecutException error = RpcErrors.fromStatus(e);
-      if (!error.code().equals(SuperstepRun.BEHIND)) {
+      boolean moved = error.code().equals("CHUNK_UNAVAILABLE") && hasNewHolders(run);
+      if (!moved && !error.code().equals(SuperstepRun.BEHIND)) {
         throw error;
       }
+      return moved;
     } finally {
       dispatcher.run(scheduler -> {
         if (!run.result().isDone()) {
@@ -113,6 +122,16 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
         current = null;
       });
     }
+  }
+
+  /** Whether a task without a result has a copy that wasn't there when the run began. */
+  private static boolean hasNewHolders(SuperstepRun run) {
+    Locations locations = run.job.locations();
+    locations.refresh();
+    return IntStream.range(0, run.slots.length)
+        .filter(at -> run.slots[at] == null || run.slots[at].outcome == null)
+        .anyMatch(at ->
+            !run.bundles.holders(at).containsAll(locations.holders(run.bundles.firstChunk(at))));
   }
 
   /** Workers share their time among users. Queries with none named count as one user's. */

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -169,6 +170,42 @@ class ClusterExecutorTest {
 
   private static int filled(ClusterExecutor executor) {
     return executor.timeline().stream().mapToInt(SuperstepStats::getDoneTasks).sum();
+  }
+
+  @Test
+  void chunksThatLeaveAllTheirHoldersInASuperstepAreFollowed() {
+    List<List<Locations.Holder>> copies =
+        new CopyOnWriteArrayList<>(
+            Collections.nCopies(TASKS, List.of(new Locations.Holder("old", 1))));
+    long[] costs = new long[TASKS];
+    Arrays.fill(costs, 1);
+    TaskService.Engine drained =
+        (_, task, _, _) -> {
+          if (task.getChunk() < TASKS / 2) {
+            return new byte[1];
+          }
+          copies.replaceAll(_ -> List.of(new Locations.Holder("new", 1)));
+          throw SpinecutException.unavailable("NO_COPY", "the worker has no copy");
+        };
+    try (TaskService first = new TaskService(drained, 1);
+        TaskService second = new TaskService((_, _, _, _) -> new byte[1], 1);
+        RpcServer old = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(first));
+        RpcServer fresh = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(second));
+        Channels channels = new Channels(TestIdentity.NODE);
+        Dispatcher dispatcher =
+            new Dispatcher(
+                id -> channels.get((id.equals("old") ? old : fresh).address()),
+                HedgePolicyTest.NONE)) {
+      ClusterExecutor executor =
+          dispatcher.executor("q", new SimulatedCluster.Document(copies, costs));
+      int[] results = new int[TASKS];
+
+      executor.stream(SUPERSTEP, (task, _) -> results[task]++);
+
+      assertThat(results).containsOnly(1);
+      assertThat(executor.timeline()).hasSize(2);
+      assertThat(executor.timeline().getLast().getTasks()).isLessThan(TASKS);
+    }
   }
 
   private static void withExecutor(Consumer<ClusterExecutor> test) {
