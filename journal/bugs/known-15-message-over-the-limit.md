@@ -11,4 +11,6 @@ or after ten seconds of asking the leader again as `CATALOG_UNAVAILABLE`, though
 
 **Cost.** A client no longer moves on to a coordinator that may have a larger heap.
 
+Sending the list of documents in pages was weighed and not built. By estimate, a coordinator's JSON for the list takes more heap for each document than the limit allows, so paging would only turn this error into a full heap.
+
 **Tests.** `RpcServerTest.aReplyOverTheLimitIsNotWorthAnotherTry` and `norIsARequest`.
