@@ -9,7 +9,8 @@
 | 8c: a sorted result's unmerged runs | It belongs to stored results, and isn't judged here |
 | 8d: a coordinator's death starts its query over | **Open.** The solved skeleton and the receipts are only in its heap, and saving them would add a durable write to each superstep. Not attempted |
 | 8e: a hedge spoils a merged batch; bad copies of three chunks in a bundle | Left: the first costs a batch, and the second takes corrupt copies on three machines, which is past the budget |
-| Two workers' connections break in turn under one task of an exchange | **Open,** and without a test. That counts as two deaths, and a guarded task can't fetch, so the query gets `CHUNK_UNAVAILABLE` and starts over. Seen in 4 of 555 queries under constant resets. A worker that answers with its old boot has not died, and should be taken off the count |
-| All but one worker are avoided, and that one's connection breaks | **Open,** and without a test. A partition then has no other choice, with the same result. Seen once in those 555 |
+| Two workers' connections break in turn under one task of an exchange | **Open.** That counts as two deaths, and a guarded task can't fetch, so the query gets `CHUNK_UNAVAILABLE` and starts over. Seen in 4 of 555 queries under constant resets. A worker that answers with its old boot has not died, and should be taken off the count |
+| All but one worker are avoided, and that one's connection breaks | **Open.** A partition then has no other choice, with the same result. Seen once in those 555 |
 
-**Test.** `ClusterExchangeTest.aCoordinatorThatDiesCostsNoFinishedPass`, which is expected to fail.
+**Tests,** all expected to fail: `ClusterExchangeTest.aCoordinatorThatDiesCostsNoFinishedPass`, `SchedulerTest.aTaskIsNotSuspectIfOneOfItsTwoLostWorkersStillAnswers`
+and `ReducersTest.aPartitionKeepsAnotherChoiceWhenAllButOneAreAvoided`.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReducersTest {
   @Test
@@ -28,6 +29,16 @@ class ReducersTest {
 
     assertThat(moves).containsOnlyKeys("ab", "ac", "ad", "ae");
     assertThat(moves.values()).containsOnly(5L);
+  }
+
+  @Test
+  @ExpectedToFail("known/8: with all others avoided, a partition has only one worker")
+  void aPartitionKeepsAnotherChoiceWhenAllButOneAreAvoided() {
+    List<Member> workers =
+        Stream.of("a", "b", "c")
+            .map(id -> Member.newBuilder().setId(id).setMachine(id).build())
+            .toList();
+    assertThat(new Reducers(workers).among(workers.subList(0, 1)).holders(0)).hasSizeGreaterThan(1);
   }
 
   private static String home(Reducers reducers, int partition) {
