@@ -9,8 +9,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * The times in the IDs that a catalog has taken, as a few spans. A span may cover times that no ID
- * had, and no time is ever dropped.
+ * The times in the IDs that a catalog has taken, as a few spans. Where there are too many, short
+ * gaps are closed. Failing that, the oldest span is dropped if it is past, since a restore's own
+ * time bars it, and else the one that is furthest ahead, which is least likely to be from a clock.
  */
 public final class IdSpans {
   private static final Pattern UUID_VERSION_7 =
@@ -18,6 +19,9 @@ public final class IdSpans {
 
   /** So many for the latest epoch, and so many for all before it, fit in a witness's sector. */
   private static final int MOST = 8;
+
+  /** A gap that is closed bars new IDs for as long, once a restored catalog's time reaches it. */
+  private static final long LONGEST_GAP_MILLIS = 60_000;
 
   private IdSpans() {}
 
@@ -32,9 +36,6 @@ public final class IdSpans {
     return IdSpan.newBuilder().setEpoch(epoch).setFirst(time).setLast(time).build();
   }
 
-  /**
-   * {@code wallMillis} only decides which gaps are given up: those in which no new ID will fall.
-   */
   public static List<IdSpan> union(List<IdSpan> some, List<IdSpan> others, long wallMillis) {
     List<IdSpan> all = Stream.concat(some.stream(), others.stream()).toList();
     long latest = all.stream().mapToLong(IdSpan::getEpoch).max().orElse(0);
@@ -69,18 +70,23 @@ public final class IdSpans {
     while (apart.size() > MOST) {
       int best = 1;
       for (int next = 2; next < apart.size(); next++) {
-        if (gapAhead(apart, next, wallMillis) < gapAhead(apart, best, wallMillis)) {
+        if (gapBefore(apart, next) < gapBefore(apart, best)) {
           best = next;
         }
       }
-      apart.set(best - 1, join(apart.get(best - 1), apart.remove(best)));
+      if (gapBefore(apart, best) <= LONGEST_GAP_MILLIS) {
+        apart.set(best - 1, join(apart.get(best - 1), apart.remove(best)));
+      } else if (apart.getFirst().getLast() < wallMillis) {
+        apart.removeFirst();
+      } else {
+        apart.removeLast();
+      }
     }
     return apart;
   }
 
-  private static long gapAhead(List<IdSpan> apart, int next, long wallMillis) {
-    long from = Math.max(apart.get(next - 1).getLast(), wallMillis);
-    return Math.max(0, apart.get(next).getFirst() - from);
+  private static long gapBefore(List<IdSpan> apart, int next) {
+    return apart.get(next).getFirst() - apart.get(next - 1).getLast();
   }
 
   private static IdSpan join(IdSpan first, IdSpan second) {

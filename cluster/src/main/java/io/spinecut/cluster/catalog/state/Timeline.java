@@ -132,15 +132,18 @@ final class Timeline {
 
   /** Whether {@link #noteUsed} would add anything. */
   boolean isNews(List<IdSpan> told) {
-    return isGuarded()
-        && !IdSpans.before(epoch(), told).stream().allMatch(span -> IdSpans.covers(used(), span));
+    return isGuarded() && !told.isEmpty() && !usedWith(told).equals(used());
   }
 
   void noteUsed(List<IdSpan> told) {
-    if (!told.isEmpty() && isNews(told)) {
-      List<IdSpan> union = IdSpans.union(used(), IdSpans.before(epoch(), told), wallMillis());
+    if (isNews(told)) {
+      List<IdSpan> union = usedWith(told);
       counters.clearUsed().addAllUsed(union);
     }
+  }
+
+  private List<IdSpan> usedWith(List<IdSpan> told) {
+    return IdSpans.union(used(), IdSpans.before(epoch(), told), wallMillis());
   }
 
   void schedule(long due, Purpose purpose, String... subject) {
