@@ -2,6 +2,7 @@ package io.spinecut.cluster.ingest;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
@@ -117,7 +118,23 @@ public final class Uploads {
       if (!isSource(request, dtd, input, version)) {
         throw madeFromOtherBytes(version);
       }
+      reaffirm(record);
       return version;
+    }
+  }
+
+  /**
+   * The last step before a version is acknowledged again. The catalog then refuses every removal
+   * that was asked for earlier, and refuses this if one has been carried out.
+   */
+  private void reaffirm(Upload record) {
+    if (record.hasVersion()) {
+      var _ =
+          catalog.commit(
+              record.getId(),
+              record.getAttempt(),
+              Placement.getDefaultInstance(),
+              ByteString.EMPTY);
     }
   }
 
@@ -452,6 +469,7 @@ public final class Uploads {
     if (checksum.isPresent() && stored.getAsInt() != (int) checksum.getAsLong()) {
       throw madeFromOtherBytes(version);
     }
+    reaffirm(record);
     return version;
   }
 

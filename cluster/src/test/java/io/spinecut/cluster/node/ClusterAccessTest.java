@@ -420,6 +420,25 @@ class ClusterAccessTest {
     admin.get("/v1/documents/held").expect(200);
   }
 
+  @Test
+  void aRepeatedCommitOvertakesATicketAndIsRefusedAfterARemoval() {
+    String upload =
+        "/v1/uploads/"
+            + admin
+                .send("POST", "/v1/uploads?document=twice&format=xml", "")
+                .json()
+                .path("upload")
+                .asText();
+    admin.send("PUT", upload + "?offset=0", "<r/>").expect(200);
+    admin.send("POST", upload + "/commit", "").expect(201);
+    String givenUp = "/v1/documents/twice?ticket=" + ticket();
+    admin.send("POST", upload + "/commit", "").expect(201);
+    assertThat(admin.delete(givenUp).refusal(409)).isEqualTo("REQUEST_OVERTAKEN");
+
+    admin.delete("/v1/documents/twice").expect(200);
+    assertThat(admin.send("POST", upload + "/commit", "").refusal(409)).isEqualTo("UPLOAD_CLOSED");
+  }
+
   private String ticket() {
     return admin.get("/v1/ticket").expect(200).path("ticket").asText();
   }

@@ -122,6 +122,7 @@ final class Uploads {
   Version commit(Command.Commit commit) {
     Upload known = existing(commit.getPlacement().getUploadId());
     if (known.hasVersion()) {
+      checkNotWithdrawn(known.getVersion());
       documents.reaffirm(known.getVersion());
       return documents.current(known.getVersion());
     }
