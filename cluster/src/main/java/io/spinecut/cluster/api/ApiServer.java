@@ -144,6 +144,7 @@ public final class ApiServer implements AutoCloseable {
 
   private ServerConnector connector(Server server, HttpConfiguration http) {
     http.setSendServerVersion(false);
+    http.setHeaderCacheSize(0); // It takes 100 KB of heap for each open connection.
     http.setInputBufferSize(INPUT_BUFFER_BYTES);
     SslContextFactory.Server tls = null;
     if (listener.key() != null) {

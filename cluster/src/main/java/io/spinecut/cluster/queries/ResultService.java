@@ -1,5 +1,6 @@
 package io.spinecut.cluster.queries;
 
+import java.util.function.Supplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
@@ -38,7 +39,9 @@ public final class ResultService {
   /** The later pages that a query has been asked for here. */
   private static final class Paging {
     final Set<Long> offsets = ConcurrentHashMap.newKeySet();
-    volatile boolean cannotStore;
+
+    /** Why its rows could not be stored. The poll that learns it may not be the one that cares. */
+    volatile @Nullable SpinecutException failure;
 
     /** The least offset that needed a stored result when there was no room for one. */
     volatile long siftsFrom = Long.MAX_VALUE;
@@ -68,7 +71,10 @@ public final class ResultService {
     return state instanceof QueryState.Done || wait.isZero() ? state : queries.get(user, id, wait);
   }
 
-  /** A request that waits for other rows must not keep the first page on the heap. */
+  /**
+   * A request that waits for other rows must not keep the first page on the heap. A parked thread
+   * keeps even its unused variables, so a method that has seen that page must have returned.
+   */
   private static QueryState.Done withoutRows(QueryState.Done done) {
     return new QueryState.Done(
         done.entry().toBuilder().clearAnswer().build(),
@@ -77,9 +83,14 @@ public final class ResultService {
 
   /** Waits up to {@code wait} for the query, and as long again for its rows to be stored. */
   public Rows rows(String user, String id, boolean whole, Duration wait) {
+    QueryState state = tableOf(user, id, whole, wait);
+    return state instanceof QueryState.Done done ? rows(done, whole, wait) : new Rows(state, null);
+  }
+
+  private QueryState tableOf(String user, String id, boolean whole, Duration wait) {
     QueryState state = get(user, id, wait);
     if (!(state instanceof QueryState.Done done)) {
-      return new Rows(state, null);
+      return state;
     }
     if (!Outcomes.isTable(done.outcome())) {
       throw SpinecutException.invalid("NOT_A_TABLE", "the answer is one value, which has no rows");
@@ -89,7 +100,7 @@ public final class ResultService {
           .filter(RecordedRows::areAll)
           .ifPresent(rows -> results.store(nameOf(done, whole), () -> false, rows::storeOn));
     }
-    return rows(withoutRows(done), whole, wait);
+    return withoutRows(done);
   }
 
   private static boolean isOfAnotherEngine(QueryState.Done done) {
@@ -147,19 +158,24 @@ public final class ResultService {
    * so a glance into a billion rows stays cheap and paging through them is not quadratic.
    */
   public QueryState page(String user, String id, Page page, Duration wait) {
+    return wayTo(user, id, page, wait).get();
+  }
+
+  private Supplier<QueryState> wayTo(String user, String id, Page page, Duration wait) {
     QueryState state = get(user, id, wait);
     if (!(state instanceof QueryState.Done done)
         || !Outcomes.isTable(done.outcome())
         || isRecorded(done, page)) {
-      return state;
+      return () -> state;
     }
     if (isOfAnotherEngine(done) && storedEarlier(done, page.whole()).isEmpty()) {
       var recorded = RecordedRows.of(done.outcome(), page.whole()).flatMap(rows -> rows.page(page));
       if (recorded.isPresent()) {
-        return withPage(done, AnswerJson.encode(recorded.get()));
+        return () -> withPage(done, AnswerJson.encode(recorded.get()));
       }
     }
-    return laterPage(withoutRows(done), page, wait);
+    QueryState.Done table = withoutRows(done);
+    return () -> laterPage(table, page, wait);
   }
 
   /** A first row that is too large for the ledger comes in a page like any later one. */
@@ -186,14 +202,14 @@ public final class ResultService {
     boolean pays =
         paging.offsets.size() * ROWS_PER_COMPUTED_PAGE >= total
             && page.offset() < total - page.limit();
-    if (!paging.cannotStore && (pays || results.find(name).isPresent())) {
+    if (paging.failure == null && (pays || results.find(name).isPresent())) {
       try {
         return storedPage(done, page, wait);
       } catch (SpinecutException e) {
         if (e.code().equals(Room.FULL)) {
           throw e; // Computing the page would take more of the heap.
         }
-        paging.cannotStore = true;
+        paging.failure = e;
       }
     }
     try {
@@ -202,9 +218,13 @@ public final class ResultService {
       if (!OUT_OF_REACH.contains(e.code()) && e.kind() != SpinecutException.Kind.NOT_FOUND) {
         throw e;
       }
-      paging.cannotStore = false;
     }
+    SpinecutException failure = paging.failure;
+    paging.failure = null;
     try {
+      if (failure != null && results.find(name).isEmpty()) {
+        throw failure;
+      }
       return storedPage(done, page, wait);
     } catch (SpinecutException e) {
       if (!StoredResults.isNoRoom(e)) {

@@ -64,6 +64,12 @@ class ClusterResultSpaceTest {
           .put("/v1/queries/g?wait=60000", Map.of("document", "d", "query", groups, "limit", 1))
           .expect(200);
       assertThat(firstColumn(admin, "g", 110_000)).isEqualTo(sorted.subList(50_000, 51_000));
+
+      // The failure to store comes between two polls.
+      admin
+          .put("/v1/queries/p?wait=60000", Map.of("document", "d", "query", groups, "limit", 1))
+          .expect(200);
+      await(() -> admin.get("/v1/queries/p?wait=0&offset=110000").status() == 200);
     }
   }
 

@@ -93,7 +93,7 @@ class LastWordTest {
           dispatcher.executor("q", copies).run(new Superstep(1, new byte[0], tasks));
 
       assertThat(doomed.waitFor(LONG)).isTrue();
-      assertThat(outputs.getFirst()).hasSize(1);
+      assertThat(outputs.getFirst()).isIn(new byte[] {0}, new byte[] {1});
       return outputs.getFirst()[0] == 1;
     } finally {
       doomed.destroyForcibly().waitFor();

@@ -37,22 +37,24 @@ class AnswerJsonTest {
   }
 
   @Test
-  void aScalarOrOneRowFitsExactly() {
-    List<IntFunction<Answer>> answers =
-        List.of(
-            n -> new Answer.Scalar(string(n)),
-            n -> new Answer.Table(List.of("s"), List.of(List.of(string(n))), 0, 1));
-    for (IntFunction<Answer> answer : answers) {
-      int longest = (768 << 10) - AnswerJson.write(answer.apply(0)).size();
-      assertThat(AnswerJson.encode(answer.apply(longest)).size()).isEqualTo(768 << 10);
-      assertThatThrownBy(() -> AnswerJson.encode(answer.apply(longest + 1)))
-          .hasMessageContaining("at most");
-    }
+  void aScalarFitsExactly() {
+    int longest = (768 << 10) - AnswerJson.write(new Answer.Scalar(string(0))).size();
+    assertThat(AnswerJson.encodeForLedger(new Answer.Scalar(string(longest))).size())
+        .isEqualTo(768 << 10);
+    assertThatThrownBy(() -> AnswerJson.encodeForLedger(new Answer.Scalar(string(longest + 1))))
+        .hasMessageContaining("at most");
   }
 
   @Test
-  void aValueIsNeverCut() {
-    assertThatThrownBy(() -> AnswerJson.encode(new Answer.Scalar(string(AnswerJson.MAX_BYTES))))
+  void aRowFitsExactlyAndIsNeverCut() {
+    IntFunction<Answer> row = n -> new Answer.Table(List.of("s"), List.of(List.of(string(n))), 0, 1);
+    int frame = AnswerJson.write(row.apply(0)).size();
+    assertThat(AnswerJson.encodeForLedger(row.apply((768 << 10) - frame)).size())
+        .isEqualTo(768 << 10);
+    assertThat(AnswerJson.encodeForLedger(row.apply((768 << 10) - frame + 1)).toStringUtf8())
+        .contains("\"rows\":[],", "\"total\":1");
+    assertThat(AnswerJson.encode(row.apply((8 << 20) - frame)).size()).isEqualTo(8 << 20);
+    assertThatThrownBy(() -> AnswerJson.encode(row.apply((8 << 20) - frame + 1)))
         .hasMessageContaining("at most");
   }
 }

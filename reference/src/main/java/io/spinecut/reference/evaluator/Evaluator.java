@@ -276,6 +276,9 @@ public final class Evaluator {
     }
     if (!(first.getFirst() instanceof BigDecimal a)
         || !(second.getFirst() instanceof BigDecimal b)) {
+      if (operator == Expr.Operator.INTEGER_DIVIDE) {
+        throw SpinecutException.invalid("NOT_A_NUMBER", "idiv can't take NaN");
+      }
       return List.of(Special.NAN);
     }
     return List.of(
