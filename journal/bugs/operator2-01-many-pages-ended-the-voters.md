@@ -15,3 +15,7 @@ A page that finds no turn is no longer computed instead. One gate around the who
 **Cost.** A heap of 512 MB encodes about four pages at once. A poll that finds its query running looks it up twice, in memory.
 
 **Test.** `ManyDownloadsTest`, with floods of first and of later pages.
+
+**The first fix was not enough.** Its test passed on three cores, and so did the finder's script. On 32 cores the same test ended a voter. We guessed at Ratis's cache of replies, and then at replies kept by idle connections; both were wrong.
+A heap dump showed 90 parked threads, each still holding the first page in a variable that it would never read again. We had assumed that the collector ignores those. The method that sees the page now returns before anything waits.
+The dump also showed Jetty's cache of headers, at 100 KB for each open connection, which is now off.

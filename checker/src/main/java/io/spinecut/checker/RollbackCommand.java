@@ -88,7 +88,8 @@ final class RollbackCommand extends RecordingCommand {
       boolean fired = machines.get(0).kill() && machines.get(1).kill();
       Saved lost = client(apart).ingest(DOCUMENT, Client.newId(), recipe(2)).orElseThrow();
       Ask late = ask();
-      fired &= client(apart).query(late).version() == lost.version();
+      Reply first = client(apart).query(late);
+      fired &= first.version() == lost.version();
       rollBack(rig, forgetful);
       history.add(
           new Event.Injection(
@@ -111,7 +112,9 @@ final class RollbackCommand extends RecordingCommand {
         machines.getLast().voter().start();
         Reply again = client(apart).query(late);
         history.observe(
-            Promise.DURABLE, again.version() == lost.version(), "with voter 5 back: " + again);
+            Promise.DURABLE,
+            again.version() == lost.version() && again.answer().equals(first.answer()),
+            "with voter 5 back: " + again);
         return;
       }
       Thread.sleep(STAYS_STOPPED);

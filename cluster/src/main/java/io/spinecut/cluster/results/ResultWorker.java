@@ -16,6 +16,7 @@ import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.WorkerStore;
+import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.query.physical.Wire;
 import io.spinecut.results.store.Merge;
 import io.spinecut.results.store.Run;
@@ -68,11 +69,12 @@ public final class ResultWorker implements Keeping, BindableService, AutoCloseab
 
   @Override
   public byte[] get(GetRequest request) {
-    return store.read(
-        Holdings.drafts(request.getUpload()),
-        FileName.parse(request.getFile()),
-        request.getOffset(),
-        request.getLength());
+    Holding holding = Holdings.drafts(request.getUpload());
+    FileName file = FileName.parse(request.getFile());
+    if (request.getDoubted()) {
+      var _ = store.check(holding, file, _ -> {});
+    }
+    return store.read(holding, file, request.getOffset(), request.getLength());
   }
 
   @Override

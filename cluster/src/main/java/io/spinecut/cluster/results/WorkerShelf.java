@@ -169,7 +169,7 @@ final class WorkerShelf implements Shelf {
                 try (var _ = shelves.turnToRead(keeper, extent.length())) {
                   // Another worker may have replied while this call waited.
                   if (first.get() == null) {
-                    first.set(checked(extent, worker.get(request)));
+                    first.set(checked(extent, worker, request));
                   }
                   return Objects.requireNonNull(first.get());
                 }
@@ -182,7 +182,13 @@ final class WorkerShelf implements Shelf {
     throw unreadable(file, replies);
   }
 
-  private static byte[] checked(Extent extent, byte[] bytes) {
+  /** Only the reader has the checksum, so it tells the holder, whose copy is then repaired. */
+  private static byte[] checked(Extent extent, Keeping worker, GetRequest request) {
+    byte[] bytes = worker.get(request);
+    if (extent.matches(bytes)) {
+      return bytes;
+    }
+    bytes = worker.get(request.toBuilder().setDoubted(true).build());
     if (!extent.matches(bytes)) {
       throw new SpinecutException(
           SpinecutException.Kind.CORRUPT, "CORRUPT_COPY", "the rows failed their checksum");

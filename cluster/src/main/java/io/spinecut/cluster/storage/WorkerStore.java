@@ -456,7 +456,7 @@ public final class WorkerStore implements AutoCloseable {
    *
    * @param progress told the size of each block read
    */
-  boolean check(Holding holding, FileName file, LongConsumer progress) {
+  public boolean check(Holding holding, FileName file, LongConsumer progress) {
     String path = path(holding, file);
     CRC32C checksum = new CRC32C();
     long length = 0;

@@ -3,11 +3,15 @@ package io.spinecut.cluster.node;
 import static io.spinecut.cluster.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A stored result whose version is gone can't be computed again, so its copies are kept whole. */
 class ClusterResultRepairTest {
   private static final String REPAIR_DELAY = "spinecut.storage.repairDelayMillis";
+  private static final String SCRUB_INTERVAL = "spinecut.storage.scrubIntervalMillis";
   private static final String ROWS = "/v1/queries/q/rows";
   private static final String RESULT = "/v1/queries/q/result";
 
@@ -26,15 +31,19 @@ class ClusterResultRepairTest {
           .map(words -> words.collect(Collectors.joining()))
           .toList();
 
+  private final Path dir;
   private final TestCluster cluster;
   private final ApiUser admin;
 
   ClusterResultRepairTest(@TempDir Path dir) {
+    this.dir = dir;
     System.setProperty(REPAIR_DELAY, "1000");
+    System.setProperty(SCRUB_INTERVAL, "3600000");
     try {
       cluster = new TestCluster(dir);
     } finally {
       System.clearProperty(REPAIR_DELAY);
+      System.clearProperty(SCRUB_INTERVAL);
     }
     admin = cluster.admin("c1");
     admin.ingest(
@@ -93,6 +102,36 @@ class ClusterResultRepairTest {
     admin.get(RESULT + "?wait=60000").expect(200);
     admin.delete("/v1/documents/d").expect(200);
     assertDownloads("q1");
+  }
+
+  @Test
+  void aCorruptCopyThatADownloadMeetsIsMadeAnew() throws IOException {
+    List<Path> before = heldFiles();
+    admin.get(RESULT + "?wait=60000").expect(200);
+    Path copy = heldFiles().stream().filter(it -> !before.contains(it)).findFirst().orElseThrow();
+    byte[] zeros = new byte[(int) Files.size(copy)];
+    Files.write(copy, zeros);
+
+    await(() -> {
+      assertDownloads("q1");
+      try {
+        return !Arrays.equals(Files.readAllBytes(copy), zeros);
+      } catch (IOException dropped) {
+        return true;
+      }
+    });
+    await(() -> !isResultAtRisk());
+  }
+
+  private List<Path> heldFiles() {
+    return TestCluster.WORKERS.stream()
+        .flatMap(worker -> children(dir.resolve(worker + "/data/holdings")))
+        .flatMap(ClusterResultRepairTest::children)
+        .toList();
+  }
+
+  private static Stream<Path> children(Path folder) {
+    return Stream.ofNullable(folder.toFile().list()).flatMap(Stream::of).map(folder::resolve);
   }
 
   private boolean isResultAtRisk() {

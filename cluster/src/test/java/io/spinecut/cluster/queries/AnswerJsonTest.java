@@ -47,7 +47,8 @@ class AnswerJsonTest {
 
   @Test
   void aRowFitsExactlyAndIsNeverCut() {
-    IntFunction<Answer> row = n -> new Answer.Table(List.of("s"), List.of(List.of(string(n))), 0, 1);
+    IntFunction<Answer> row =
+        n -> new Answer.Table(List.of("s"), List.of(List.of(string(n))), 0, 1);
     int frame = AnswerJson.write(row.apply(0)).size();
     assertThat(AnswerJson.encodeForLedger(row.apply((768 << 10) - frame)).size())
         .isEqualTo(768 << 10);
