@@ -15,6 +15,7 @@ import tempfile
 import time
 import uuid
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlsplit
 
 HERE = Path(__file__).resolve().parent
@@ -22,7 +23,7 @@ SPINECUT = str(HERE.parent / "spinecut")
 SHAPES = ("balanced", "chain")
 
 
-def wait_ms(cluster, document, query):
+def wait_ms(cluster: dict[str, Any], document: str, query: str) -> float:
     """From sending a query to having the first page of its answer."""
     url = urlsplit(cluster["urls"][0])
     path = f"/v1/queries/{uuid.uuid4().hex}?wait=60000"
@@ -40,7 +41,7 @@ def wait_ms(cluster, document, query):
             return waited
 
 
-def ingest(where, form, size):
+def ingest(where: list[str], form: str, size: str) -> None:
     for shape in SHAPES:
         generate = [SPINECUT, "generate", "--shape", shape, "--size", size, "--format", form]
         with subprocess.Popen(generate, stdout=subprocess.PIPE) as source:
@@ -48,17 +49,19 @@ def ingest(where, form, size):
             subprocess.run(store, stdin=source.stdout, stdout=subprocess.DEVNULL, check=True)
 
 
-def compare(cluster, form, query, seconds):
+def compare(cluster: dict[str, Any], form: str, query: str, seconds: float) -> float:
     """The shapes take turns. The first half of the rounds only warms up."""
-    rounds, end = [], time.monotonic() + seconds
+    rounds: list[list[float]] = []
+    end = time.monotonic() + seconds
     while len(rounds) < 2 or time.monotonic() < end:
         rounds.append([wait_ms(cluster, f"{shape}-{form}", query) for shape in SHAPES])
-    balanced, chain = map(statistics.median, zip(*rounds[len(rounds) // 2 :], strict=True))
+    warm = rounds[len(rounds) // 2 :]
+    balanced, chain = (statistics.median(each[at] for each in warm) for at in range(len(SHAPES)))
     print(f"{chain / balanced:5.1f} {balanced:6.0f} {chain:6.0f}  {form} {query}", flush=True)
     return chain / balanced
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("queries", nargs="?", type=Path, default=HERE / "chain.txt")
     parser.add_argument("--workers", default="64")

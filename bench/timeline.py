@@ -19,8 +19,9 @@ from pathlib import Path
 from statistics import median
 from typing import NamedTuple
 
-EVENT = re.compile(r"\s*(.*?)\s+(-?\d+)/(-?\d+)\s+([\d.]+):\s+sched:(\w+): .*?\b(?:next_)?pid=(\d+)")
-
+EVENT = re.compile(
+    r"\s*(.*?)\s+(-?\d+)/(-?\d+)\s+([\d.]+):\s+sched:(\w+): .*?\b(?:next_)?pid=(\d+)"
+)
 
 
 class Step(NamedTuple):
@@ -40,7 +41,9 @@ class Trace:
         self.wakes: dict[int, list[tuple[float, int]]] = defaultdict(list)
         self.runs: dict[int, list[float]] = defaultdict(list)
         command = ["perf", "script", "-i", recording, "-F", "comm,pid,tid,time,event,trace"]
-        for line in subprocess.check_output(command, text=True, stderr=subprocess.DEVNULL).splitlines():
+        for line in subprocess.check_output(
+            command, text=True, stderr=subprocess.DEVNULL
+        ).splitlines():
             if found := EVENT.match(line):
                 name, process, thread, seconds, event, other = found.groups()
                 self.process[int(thread)] = int(process)
