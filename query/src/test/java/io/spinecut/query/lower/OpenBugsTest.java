@@ -32,7 +32,8 @@ class OpenBugsTest {
   @ExpectedToFail("answers2/08: nested calls of replace that each lengthen a lot are refused")
   void eachOfTwoReplacementsMayBeLong() {
     String query =
-        "count(//p[replace(replace(@k, '#', '%1$s'), '&', '%1$s') = '#'])".formatted("x".repeat(40));
+        "count(//p[replace(replace(@k, '#', '%1$s'), '&', '%1$s') = '#'])"
+            .formatted("x".repeat(40));
     assertThat(Answers.of(query, ChosenValuesTest.LONG)).isEqualTo("0");
   }
 }
