@@ -1,5 +1,6 @@
 """The operations that a user calls."""
 
+import hashlib
 import os
 import secrets
 import ssl
@@ -89,6 +90,8 @@ class Client:
         if if_version is not None:
             identity["If-Match"] = str(if_version)
         upload = {"document": document, "format": format, "dtdCrc32c": crc32c(prefix)}
+        if prefix:
+            upload["dtdSha256"] = hashlib.sha256(prefix).hexdigest()
         begin = Request("POST", f"/v1/uploads?{urlencode(upload)}&size={content.size}", identity)
         activity = Activity(self._cluster, self._cluster.send(begin), content.size)
         length = str(len(prefix) + content.size)

@@ -1,5 +1,10 @@
 package io.spinecut.cli;
 
+import java.util.zip.CRC32C;
+import java.util.SplittableRandom;
+import java.util.HexFormat;
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -224,6 +229,57 @@ final class UploadTest {
         };
     assertChanged(() -> again(new Counted(source, rival), new Parts(0, 1, connections)));
     assertThat(rig.catalog.documents()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UTF-8", "UTF-16LE"})
+  void aSourceWithTheSameLengthAndChecksumIsAnother(Charset charset) {
+    List<byte[]> twins = twins("<r>" + ITEMS, "</r>", charset);
+    byte[] source = twins.getFirst();
+    byte[] other = twins.getLast();
+    String id = interrupt(source, MB);
+    JsonObject status = client.call(new Request("PUT", "uploads", id).bytes(source));
+    Request commit =
+        new Request("POST", "uploads", id, "commit")
+            .parameter("sourceCrc32c", status.number("sourceCrc32c"))
+            .parameter("sourceDigest", "0".repeat(64))
+            .bytes(new byte[0]);
+    List<Function<byte[], DocumentVersion>> ways =
+        List.of(
+            bytes -> again(new Counted(bytes, _ -> {}), Parts.WHOLE),
+            bytes -> again(new Counted(bytes, _ -> {}), new Parts(0, 1, 3)),
+            bytes -> again(Source.of(new ByteArrayInputStream(bytes)), Parts.WHOLE));
+
+    ways.forEach(way -> assertChanged(() -> way.apply(other)));
+    assertChanged(() -> new DocumentVersion(client.call(commit)));
+    assertThat(rig.catalog.documents()).isEmpty();
+
+    ways.forEach(way -> assertThat(way.apply(source).version()).isEqualTo(1));
+    ways.forEach(way -> assertChanged(() -> way.apply(other)));
+    assertChanged(() -> put(other));
+    assertChanged(() -> new DocumentVersion(client.call(commit)));
+  }
+
+  @Test
+  void soIsSuchADtd() {
+    List<byte[]> dtds = twins("<!ATTLIST r a CDATA '", "'>", UTF_8);
+    Source source = new Counted("<r/>".getBytes(UTF_8), _ -> {});
+    client.ingest(new Upload("key", "d", "xml", source, dtds.getFirst(), null));
+    assertChanged(() -> client.ingest(new Upload("key", "d", "xml", source, dtds.getLast(), null)));
+  }
+
+  /** Two texts with one CRC-32C, which differ in 16 digits. */
+  private static List<byte[]> twins(String before, String after, Charset charset) {
+    Map<Long, String> seen = new HashMap<>();
+    SplittableRandom random = new SplittableRandom(1);
+    while (true) {
+      String digits = HexFormat.of().toHexDigits(random.nextLong());
+      CRC32C checksum = new CRC32C();
+      checksum.update(digits.getBytes(charset));
+      if (seen.put(checksum.getValue(), digits) instanceof String twin) {
+        return Stream.of(digits, twin).map(it -> (before + it + after).getBytes(charset)).toList();
+      }
+    }
   }
 
   @Test

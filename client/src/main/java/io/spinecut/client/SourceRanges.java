@@ -1,5 +1,6 @@
 package io.spinecut.client;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.EOFException;
@@ -13,14 +14,15 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 
-/** Reads ranges of a source, and keeps a checksum of as much as has been read from its start. */
+/** Reads ranges of a source, and keeps sums of as much as has been read from its start. */
 final class SourceRanges {
   private static final int SAMPLES = 256;
   private static final int SAMPLE_BYTES = 4 << 10;
 
   private final Source source;
   private final CRC32C prefix = new CRC32C();
-  private long prefixBytes;
+  private final TreeHash prefixDigest = new TreeHash();
+  private volatile long prefixBytes;
   private volatile boolean sawEnd;
   private volatile boolean readingAhead;
 
@@ -36,7 +38,8 @@ final class SourceRanges {
       @Override
       public int read(byte[] buffer, int offset, int length) throws IOException {
         int count = at == end ? -1 : in.read(buffer, offset, (int) Math.min(length, end - at));
-        if (at < end) {
+        // Readers that add nothing don't wait for the one that does.
+        if (at < end && at <= prefixBytes && at + Math.max(1, count) > prefixBytes) {
           extendPrefix(at, buffer, offset, count);
         }
         at += Math.max(0, count);
@@ -53,17 +56,14 @@ final class SourceRanges {
     }
     if (known >= 0 && known < count) {
       prefix.update(buffer, offset + (int) known, count - (int) known);
+      prefixDigest.update(buffer, offset + (int) known, offset + count);
       prefixBytes = at + count;
     }
   }
 
-  private synchronized long prefixBytes() {
-    return prefixBytes;
-  }
-
-  /** Whether all of the source has this length and CRC-32C. It reads only what it hasn't yet. */
-  boolean isWhole(long length, OptionalLong checksum) {
-    if ((!sawEnd && source.size().orElse(length) != length) || prefixBytes() > length) {
+  /** Whether all of the source has this length, CRC-32C and digest. It reads only what it hasn't yet. */
+  boolean isWhole(long length, OptionalLong checksum, Optional<String> digest) {
+    if ((!sawEnd && source.size().orElse(length) != length) || prefixBytes > length) {
       return false;
     }
     stopReadingAhead();
@@ -73,7 +73,7 @@ final class SourceRanges {
       throw new UncheckedIOException(e);
     }
     synchronized (this) {
-      return prefixBytes == length && checksum.orElse(prefix.getValue()) == prefix.getValue();
+      return prefixBytes == length && checksum.orElse(prefix.getValue()) == prefix.getValue() && digest.stream().allMatch(prefixDigest.value()::equals);
     }
   }
 
@@ -99,7 +99,7 @@ final class SourceRanges {
   private void readUpTo(long end, BooleanSupplier wanted) throws IOException {
     // To open an unpacked source at its end would be to unpack it again.
     try (InputStream in =
-        sawEnd ? InputStream.nullInputStream() : open(prefixBytes(), end, _ -> {})) {
+        sawEnd ? InputStream.nullInputStream() : open(prefixBytes, end, _ -> {})) {
       byte[] buffer = new byte[1 << 18];
       while (wanted.getAsBoolean() && in.read(buffer, 0, buffer.length) >= 0) {}
     }

@@ -1,5 +1,6 @@
 package io.spinecut.client;
 
+import java.util.HexFormat;
 import static io.spinecut.client.SavedRanges.END;
 
 import io.spinecut.client.SavedRanges.Range;
@@ -112,6 +113,7 @@ final class Uploader {
       CRC32C checksum = new CRC32C();
       checksum.update(upload.dtd());
       begin.parameter("dtdCrc32c", checksum.getValue());
+      begin.parameter("dtdSha256", HexFormat.of().formatHex(TreeHash.sha256().digest(upload.dtd())));
     }
     if (parts.uploaders() > 1) {
       begin.parameter("fingerprint", source.fingerprint());
@@ -164,7 +166,7 @@ final class Uploader {
             : OptionalLong.empty();
     boolean same =
         (undisturbed && !parts.equals(Parts.WHOLE) && !mayDifferFromOthers())
-            || source.isWhole(length, checksum);
+            || source.isWhole(length, checksum, json.optionalText("sourceDigest"));
     if (!same) {
       throw sourceChanged(
           saved.committed()
@@ -379,6 +381,7 @@ final class Uploader {
           Request commit = new Request("POST", "uploads", saved.upload(), "commit");
           if (saved.json().has("sourceCrc32c")) {
             commit.parameter("sourceCrc32c", saved.json().number("sourceCrc32c"));
+            commit.parameter("sourceDigest", saved.json().optionalText("sourceDigest").orElse(null));
           }
           work(saved, commit.bytes(new byte[0]), saved.bytes());
         } catch (ApiException e) {

@@ -1,5 +1,6 @@
 package io.spinecut.formats;
 
+import io.spinecut.formats.source.SourceDigest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spinecut.formats.source.Block;
@@ -64,6 +65,7 @@ public final class Splitter {
   private long seamOffset = Long.MAX_VALUE;
   private boolean finished;
   private int transcodedChecksum;
+  private byte[] transcodedDigest = {};
 
   private Splitter(Window window, Prolog prolog, Boundary from, int sliceBytes) {
     if (sliceBytes < 1 || sliceBytes > MAX_SLICE_BYTES) {
@@ -146,6 +148,14 @@ public final class Splitter {
     return window.original == null
         ? crc32c(last.bytes(), last.start(), last.end())
         : transcodedChecksum;
+  }
+
+  /**
+   * The {@link SourceDigest} of the slice just given out, if it was transcoded. Otherwise this is
+   * empty: the slice has the source's bytes, so this stage need not spend the time.
+   */
+  public byte[] transcodedDigest() {
+    return transcodedDigest;
   }
 
   private static int crc32c(byte[] bytes, int from, int to) {
@@ -280,20 +290,23 @@ public final class Splitter {
                 window.source instanceof Transcoder decoded && decoded.isConfirmedBefore(offset));
     window.start = end;
     if (window.original != null) {
-      transcodedChecksum = window.original.take(offset - from.offset());
+      byte[] original = window.original.take(offset - from.offset());
+      transcodedChecksum = crc32c(original, 0, original.length);
+      transcodedDigest =
+          new SourceDigest(from.offset()).update(original, 0, original.length).toBytes();
     }
     return new SourceSlice(bytes, start, end, from, boundary, ending, overdrawnAt);
   }
 
   /** A window's bytes as they were before transcoding. */
   private static final class Original extends ByteArrayOutputStream {
-    /** Drops the first bytes, and returns their checksum. After an error there may be too few. */
-    synchronized int take(long wanted) {
+    /** Removes the first bytes. After an error there may be too few. */
+    synchronized byte[] take(long wanted) {
       int length = (int) Math.min(wanted, count);
-      int checksum = crc32c(buf, 0, length);
+      byte[] taken = Arrays.copyOf(buf, length);
       count -= length;
       System.arraycopy(buf, length, buf, 0, count);
-      return checksum;
+      return taken;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.spinecut.cluster.api;
 
+import java.util.Locale;
+import java.util.Optional;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.javalin.http.Context;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Stores documents: in one request, or in ranges that can be resumed and sent side by side. */
 public final class UploadRoutes {
   private static final Pattern VERSION = Pattern.compile("\"?([0-9]{1,18})\"?");
+  private static final Pattern DIGEST = Pattern.compile("[0-9a-fA-F]{64}");
   private static final long MAX_OFFSET = 1L << 56;
   private static final long MAX_CHECKSUM = 0xffff_ffffL;
 
@@ -60,7 +63,7 @@ public final class UploadRoutes {
     int dtdChecksum = (int) Requests.number(context, "dtdCrc32c", MAX_CHECKSUM).orElse(0);
     int fingerprint = (int) Requests.number(context, "fingerprint", MAX_CHECKSUM).orElse(0);
     UploadStatus status =
-        uploads.begin(request(context, caller, document, 0), dtdChecksum, fingerprint);
+        uploads.begin(request(context, caller, document, 0), dtdChecksum, digest(context, "dtdSha256", "dtdCrc32c"), fingerprint);
     Guard.audit(context, "document", document);
     Guard.audit(context, "upload", status.upload());
     Json.reply(context, 200, json(status));
@@ -97,7 +100,21 @@ public final class UploadRoutes {
 
   private void commit(Context context, Caller caller) {
     OptionalLong checksum = Requests.number(context, "sourceCrc32c", MAX_CHECKSUM);
-    replySaved(context, uploads.commit(caller.user(), id(context), checksum));
+    String digest = digest(context, "sourceDigest", "sourceCrc32c");
+    replySaved(context, uploads.commit(caller.user(), id(context), checksum, digest));
+  }
+
+  /** A digest comes beside its checksum, which is all that older data can be compared with. */
+  private static String digest(Context context, String name, String checksum) {
+    Optional<String> digest = Requests.parameter(context, name);
+    if (digest.isPresent()
+        && (!DIGEST.matcher(digest.get()).matches()
+            || Requests.parameter(context, checksum).isEmpty())) {
+      throw SpinecutException.invalid(
+          "BAD_REQUEST",
+          "'%s' takes 64 hexadecimal digits, and needs '%s' too".formatted(name, checksum));
+    }
+    return digest.orElse("").toLowerCase(Locale.ROOT);
   }
 
   private void abort(Context context, Caller caller) {
@@ -180,6 +197,12 @@ public final class UploadRoutes {
     Json.reply(context, 201, Json.of(version));
   }
 
+  private static void putDigest(ObjectNode json, String digest) {
+    if (!digest.isEmpty()) {
+      json.put("sourceDigest", digest);
+    }
+  }
+
   private ObjectNode json(UploadStatus status) {
     ObjectNode json =
         Json.object().put("upload", status.upload()).put("attempts", status.attempts());
@@ -187,6 +210,7 @@ public final class UploadRoutes {
       VersionInfo info = VersionInfo.of(status.version().get());
       json.put("state", "committed").put("sourceBytes", info.sourceBytes());
       info.sourceChecksum().ifPresent(crc -> json.put("sourceCrc32c", Integer.toUnsignedLong(crc)));
+      putDigest(json, info.sourceDigest());
       return json.set("version", Json.of(status.version().get()));
     }
     json.put("state", status.complete() ? "complete" : "open")
@@ -199,6 +223,7 @@ public final class UploadRoutes {
       UploadStatus.Check whole = status.whole().get();
       json.put("sourceBytes", whole.end())
           .put("sourceCrc32c", Integer.toUnsignedLong(whole.checksum()));
+      putDigest(json, status.digest());
     }
     ArrayNode saved = json.putArray("saved");
     for (UploadStatus.Range range : status.saved()) {

@@ -265,7 +265,8 @@ final class Conversion {
                     .concurrency()
                     .map(piles, CONFIRM_WIDTH, pile -> confirm(pile, files(pile, file, manifest))))
             .build();
-    VersionInfo info = VersionInfo.of(file, manifest, VersionInfo.of(version).sourceChecksum());
+    VersionInfo old = VersionInfo.of(version);
+    VersionInfo info = VersionInfo.of(file, manifest, old.sourceChecksum(), old.sourceDigest());
     Version switched = peers.catalog().convert(version.getUploadId(), placement, info.toBytes());
     LOG.info("Version {} of '{}' is converted", version.getNumber(), version.getDocument());
     return switched;

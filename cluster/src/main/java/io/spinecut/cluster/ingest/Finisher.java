@@ -58,6 +58,7 @@ final class Finisher {
   private final SliceChain chain;
   private final List<SavedSlice> slices;
   private final OptionalInt sourceChecksum;
+  private final String sourceDigest;
   private final Concurrency concurrency;
   private final AtomicLong heartbeatNanos;
   private final List<Pile> piles = new ArrayList<>();
@@ -70,6 +71,7 @@ final class Finisher {
     this.chain = work.chain();
     this.slices = work.proven();
     this.sourceChecksum = work.checksum();
+    this.sourceDigest = work.digest();
     this.concurrency = services.peers().concurrency();
     this.heartbeatNanos = new AtomicLong(concurrency.nanoTime());
   }
@@ -80,7 +82,7 @@ final class Finisher {
     byte[] content = manifest.toBytes();
     FileName file = FileName.of(FileName.Kind.MANIFEST, 0, content);
     add(0, file, services.replicator().store(draftDisks(0), holding(0), file, content));
-    Version version = commit(VersionInfo.of(file, manifest, sourceChecksum));
+    Version version = commit(VersionInfo.of(file, manifest, sourceChecksum, sourceDigest));
     manifests.remember(version, file, manifest);
     return version;
   }

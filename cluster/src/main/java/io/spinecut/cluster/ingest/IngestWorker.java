@@ -1,5 +1,7 @@
 package io.spinecut.cluster.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.spinecut.formats.source.SourceDigest;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.ingest.proto.ConvertRequest;
 import io.spinecut.cluster.ingest.proto.DraftCopies;
@@ -82,11 +84,23 @@ public final class IngestWorker {
   public Product tokenize(TokenizeRequest request, byte[] buffer, Runnable read) {
     SourceSlice slice =
         SourceSlice.of(request.getContext().toByteArray(), buffer, request.getPayloadBytes());
-    return produce(
-        content ->
-            store.write(request.getTarget(), FileName.Kind.DRAFT, slice.from().offset(), content),
-        out -> Heap.within(() -> prolog(request)).tokenize(slice, out, tiles).toBytes(),
-        read);
+    Product.Builder digested = Product.newBuilder();
+    Product draft =
+        produce(
+            content ->
+                store.write(
+                    request.getTarget(), FileName.Kind.DRAFT, slice.from().offset(), content),
+            out -> {
+              Prolog prolog = Heap.within(() -> prolog(request));
+              if (prolog.charset().equals(UTF_8)) {
+                var digest = new SourceDigest(slice.from().offset());
+                digest.update(slice.bytes(), slice.start(), slice.end());
+                digested.setDigest(ByteString.copyFrom(digest.toBytes()));
+              }
+              return prolog.tokenize(slice, out, tiles).toBytes();
+            },
+            read);
+    return digested.mergeFrom(draft).build();
   }
 
   private static Prolog prolog(TokenizeRequest request) {

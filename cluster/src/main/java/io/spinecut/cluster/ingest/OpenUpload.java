@@ -48,6 +48,10 @@ final class OpenUpload {
     return source.getDtdChecksum();
   }
 
+  String dtdDigest() {
+    return source.getDtdDigest();
+  }
+
   int fingerprint() {
     return source.getFingerprint();
   }

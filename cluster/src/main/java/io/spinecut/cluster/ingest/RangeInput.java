@@ -1,5 +1,7 @@
 package io.spinecut.cluster.ingest;
 
+import org.jspecify.annotations.Nullable;
+import io.spinecut.formats.source.SourceDigest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.CRC32C;
@@ -15,6 +17,7 @@ final class RangeInput extends InputStream {
   private final long start;
   private final boolean reachesEnd;
   private final CRC32C checksum = new CRC32C();
+  private @Nullable SourceDigest digest;
   private long position;
 
   RangeInput(InputStream body, long start, boolean reachesEnd) {
@@ -22,6 +25,18 @@ final class RangeInput extends InputStream {
     this.start = start;
     this.position = start;
     this.reachesEnd = reachesEnd;
+  }
+
+  /** A whole source, of which it keeps a digest too. That takes time on the reader's thread. */
+  static RangeInput digesting(InputStream body) {
+    RangeInput input = new RangeInput(body, 0, true);
+    input.digest = new SourceDigest(0);
+    return input;
+  }
+
+  /** Of what has been read so far; empty if it keeps none. */
+  String digest() {
+    return digest == null ? "" : digest.value();
   }
 
   /** What has been read so far. */
@@ -50,6 +65,9 @@ final class RangeInput extends InputStream {
     if (count > 0) {
       checksum.update(into, offset, count);
       position += count;
+      if (digest != null) {
+        digest.update(into, offset, offset + count);
+      }
     }
     return count;
   }

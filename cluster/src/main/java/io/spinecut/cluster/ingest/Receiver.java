@@ -102,8 +102,12 @@ final class Receiver {
         return;
       }
       offset = splitter.boundary().offset();
-      Pending<SavedSlice> pending =
-          start(slice, splitter.checksum(slice), prolog, dealer.turn(number));
+      SavedSlice sums =
+          SavedSlice.newBuilder()
+              .setChecksum(splitter.checksum(slice))
+              .setDigest(ByteString.copyFrom(splitter.transcodedDigest()))
+              .build();
+      Pending<SavedSlice> pending = start(slice, sums, prolog, dealer.turn(number));
       jobs.add(new Job(pending, input.check()));
       inFlight.add(pending);
       collect(MAX_WAITING, checkpointer);
@@ -116,7 +120,7 @@ final class Receiver {
     return inFlight.size() < maxInFlight;
   }
 
-  private Pending<SavedSlice> start(SourceSlice slice, int checksum, ByteString prolog, int turn) {
+  private Pending<SavedSlice> start(SourceSlice slice, SavedSlice sums, ByteString prolog, int turn) {
     List<Long> group = Roster.disks(dealer.group(turn));
     TokenizeRequest request =
         TokenizeRequest.newBuilder()
@@ -128,7 +132,7 @@ final class Receiver {
     Concurrency concurrency = services.peers().concurrency();
     return concurrency.fork(() -> {
       try (var _ = payload.held()) {
-        return save(request, payload, group, turn).setChecksum(checksum).build();
+        return save(request, payload, group, turn).mergeFrom(sums).build();
       }
     });
   }
@@ -150,6 +154,7 @@ final class Receiver {
         .setDraft(
             SavedFile.newBuilder().setFile(draft.product().getFile()).addAllDisks(draft.disks()))
         .setReport(draft.product().getReport())
+        .setDigest(draft.product().getDigest())
         .setTurn(turn);
   }
 

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.ingest;
 
+import io.spinecut.formats.source.SourceDigest;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.ingest.proto.SavedFile;
 import io.spinecut.formats.Prolog;
@@ -23,12 +24,8 @@ record SavedProlog(ByteString digest, boolean splittable, SavedFile checkpoint) 
   static SavedProlog of(ByteString prolog, SavedFile checkpoint) {
     boolean splittable =
         prolog.size() <= LARGE_BYTES && Prolog.fromBytes(prolog.toByteArray()).allowsGuessing();
-    try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      MessageDigest digest = SourceDigest.sha256();
       digest.update(prolog.asReadOnlyByteBuffer());
       return new SavedProlog(ByteString.copyFrom(digest.digest()), splittable, checkpoint);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.ingest;
 
+import io.spinecut.formats.source.SourceDigest;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.ingest.proto.SavedSlice;
 import io.spinecut.formats.SliceChain;
@@ -181,6 +182,17 @@ final class SavedWork {
     return OptionalInt.of(checksum);
   }
 
+  /** The {@link SourceDigest} of the same. It is empty unless every slice has one. */
+  String digest() {
+    var digest = new SourceDigest(0);
+    for (SavedSlice slice : proven) {
+      if (slice.getDigest().isEmpty() || !digest.join(slice.getDigest().toByteArray())) {
+        return "";
+      }
+    }
+    return digest.value();
+  }
+
   /** The length and checksum of the source, if the chain reaches its end. */
   Optional<UploadStatus.Check> whole() {
     boolean ends =
@@ -243,6 +255,7 @@ final class SavedWork {
           new UploadStatus.Range(
               link.report.from().offset(), link.farthest.to().offset(), ending(link.farthest)));
     }
+    Optional<UploadStatus.Check> whole = whole();
     return new UploadStatus(
         upload,
         Optional.empty(),
@@ -255,6 +268,7 @@ final class SavedWork {
         prolog().map(SavedProlog::splittable).orElse(true),
         activity,
         attempts,
-        whole());
+        whole,
+        whole.isPresent() ? digest() : "");
   }
 }

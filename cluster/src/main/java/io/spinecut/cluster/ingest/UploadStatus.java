@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param activity changes every few seconds while anybody is sending or committing
  * @param attempts how often it was begun
  * @param whole what a commit would make the version from, once the source is saved to its end
+ * @param digest the digest of that, or empty
  */
 public record UploadStatus(
     String upload,
@@ -27,7 +28,8 @@ public record UploadStatus(
     boolean splittable,
     int activity,
     int attempts,
-    Optional<Check> whole) {
+    Optional<Check> whole,
+    String digest) {
 
   /** Bytes of the source. */
   public record Range(long start, long end, Ending ending) {}
@@ -52,6 +54,7 @@ public record UploadStatus(
         false,
         0,
         record.getAttempt(),
-        Optional.empty());
+        Optional.empty(),
+        "");
   }
 }

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.ingest;
 
+import io.spinecut.formats.source.SourceDigest;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Placement;
@@ -109,10 +110,13 @@ public final class Uploads {
    * has a version, or gets one from another request meanwhile, this must be that version's source.
    */
   public Version put(Request request, byte @Nullable [] dtd, InputStream body) throws IOException {
-    Upload record = open(request, checksum(dtd), 0);
+    Upload record = open(request, checksum(dtd), digest(dtd), 0);
     try (var share = decoders.share();
         InputStream unpacked = Compression.unpack(body, share)) {
-      RangeInput input = new RangeInput(unpacked, 0, true);
+      RangeInput input =
+          request.key().isEmpty()
+              ? new RangeInput(unpacked, 0, true)
+              : RangeInput.digesting(unpacked);
       Version version =
           record.hasVersion() ? record.getVersion() : store(request, record, dtd, input);
       if (!isSource(request, dtd, input, version)) {
@@ -142,6 +146,15 @@ public final class Uploads {
     return dtd == null ? 0 : Envelope.checksum(dtd);
   }
 
+  private static String digest(byte @Nullable [] dtd) {
+    return dtd == null ? "" : HexFormat.of().formatHex(SourceDigest.sha256().digest(dtd));
+  }
+
+  /** Older clients and nodes give no digests, and then the checksums decide alone. */
+  private static boolean differ(String digest, String other) {
+    return !digest.isEmpty() && !other.isEmpty() && !digest.equals(other);
+  }
+
   private boolean isSource(
       Request request, byte @Nullable [] dtd, RangeInput input, Version version)
       throws IOException {
@@ -152,7 +165,8 @@ public final class Uploads {
     input.readPast(stored.sourceBytes());
     UploadStatus.Check sent = input.check();
     return sent.end() == stored.sourceBytes()
-        && sent.checksum() == stored.sourceChecksum().getAsInt();
+        && sent.checksum() == stored.sourceChecksum().getAsInt()
+        && !differ(input.digest(), stored.sourceDigest());
   }
 
   /**
@@ -166,7 +180,7 @@ public final class Uploads {
     var keyless =
         new Request(
             request.user(), request.document(), "", OptionalLong.empty(), request.format(), length);
-    Upload record = open(keyless, 0, 0);
+    Upload record = open(keyless, 0, "", 0);
     OpenUpload trial = new OpenUpload(catalog, record);
     try {
       SavedWork work = receiveWhole(trial, record.getAttempt(), dtd, input);
@@ -240,12 +254,17 @@ public final class Uploads {
    * @param dtdChecksum the CRC-32C of the external DTD, so that a resume can't bring another; or 0
    */
   public UploadStatus begin(Request request, int dtdChecksum) {
-    return begin(request, dtdChecksum, 0);
+    return begin(request, dtdChecksum, "", 0);
   }
 
-  /** The same for one of several uploaders, who must all give one fingerprint of their source. */
-  public UploadStatus begin(Request request, int dtdChecksum, int fingerprint) {
-    return status(open(request, dtdChecksum, fingerprint));
+  /**
+   * The same, with more to know the source by.
+   *
+   * @param dtdDigest the DTD's SHA-256 in hexadecimal, or empty
+   * @param fingerprint of the source, which several uploaders must all give alike; or 0
+   */
+  public UploadStatus begin(Request request, int dtdChecksum, String dtdDigest, int fingerprint) {
+    return status(open(request, dtdChecksum, dtdDigest, fingerprint));
   }
 
   /** How many uploads and exports are passing through this coordinator. */
@@ -253,12 +272,13 @@ public final class Uploads {
     return services.memory().transfers();
   }
 
-  private Upload open(Request request, int dtdChecksum, int fingerprint) {
+  private Upload open(Request request, int dtdChecksum, String dtdDigest, int fingerprint) {
     var source =
         SourceDescription.newBuilder()
             .setFormat(request.format().toString())
             .setSizeHint(request.sizeHint())
             .setDtdChecksum(dtdChecksum)
+            .setDtdDigest(dtdDigest)
             .setFingerprint(fingerprint);
     Upload record =
         catalog.beginUpload(
@@ -269,7 +289,7 @@ public final class Uploads {
             ByteString.copyFrom(Envelope.wrap(source.build())),
             request.key().isEmpty() ? KEYLESS_LEASE : services.peers().settings().uploadLease());
     OpenUpload first = new OpenUpload(catalog, record);
-    if (first.format() != request.format() || first.dtdChecksum() != dtdChecksum) {
+    if (first.format() != request.format() || first.dtdChecksum() != dtdChecksum || differ(first.dtdDigest(), dtdDigest)) {
       throw sourceChanged("this ID was begun with another format or DTD");
     }
     if (fingerprint != 0 && first.fingerprint() != 0 && first.fingerprint() != fingerprint) {
@@ -400,8 +420,8 @@ public final class Uploads {
   }
 
   private static void requireDtd(OpenUpload upload, byte @Nullable [] dtd) {
-    if (checksum(dtd) != upload.dtdChecksum()) {
-      throw sourceChanged("this range has another DTD than the 'dtdCrc32c' that began its upload");
+    if (checksum(dtd) != upload.dtdChecksum() || differ(digest(dtd), upload.dtdDigest())) {
+      throw sourceChanged("this range has another DTD than the 'dtdCrc32c' or 'dtdSha256' that began its upload");
     }
   }
 
@@ -457,28 +477,34 @@ public final class Uploads {
    * one given. Nothing else can show that several clients' ranges are of one source.
    */
   public Version commit(String user, String id, OptionalLong checksum) {
+    return commit(user, id, checksum, "");
+  }
+
+  /** The same for a {@link SourceDigest} too, unless that is empty. */
+  public Version commit(String user, String id, OptionalLong checksum, String digest) {
     Upload record = find(user, id);
-    Version version = record.hasVersion() ? record.getVersion() : commit(record, checksum);
-    OptionalInt stored = VersionInfo.of(version).sourceChecksum();
+    Version version = record.hasVersion() ? record.getVersion() : commit(record, checksum, digest);
+    VersionInfo info = VersionInfo.of(version);
+    OptionalInt stored = info.sourceChecksum();
     if (checksum.isPresent() && stored.isEmpty()) {
       throw new SpinecutException(
           Kind.CONFLICT,
           "SOURCE_CHANGED",
           "this ID's version has no checksum; send the source in one PUT to have it compared");
     }
-    if (checksum.isPresent() && stored.getAsInt() != (int) checksum.getAsLong()) {
+    if (checksum.isPresent() && stored.getAsInt() != (int) checksum.getAsLong() || differ(digest, info.sourceDigest())) {
       throw madeFromOtherBytes(version);
     }
     reaffirm(record);
     return version;
   }
 
-  private Version commit(Upload record, OptionalLong checksum) {
+  private Version commit(Upload record, OptionalLong checksum, String digest) {
     OpenUpload upload = new OpenUpload(catalog, record);
     try {
       SavedWork work = requireOpen(upload, checkpoints.loadComplete(upload));
       if (checksum.isPresent()
-          && work.whole().filter(it -> it.checksum() != (int) checksum.getAsLong()).isPresent()) {
+          && work.whole().filter(it -> it.checksum() != (int) checksum.getAsLong() || differ(digest, work.digest())).isPresent()) {
         throw sourceChanged("other bytes were saved under this ID");
       }
       if (checksum.isEmpty() && work.whole().isPresent() && work.mayMixSources()) {

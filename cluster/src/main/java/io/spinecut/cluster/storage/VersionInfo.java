@@ -6,7 +6,11 @@ import io.spinecut.cluster.storage.proto.VersionSummary;
 import io.spinecut.tree.spine.Manifest;
 import java.util.OptionalInt;
 
-/** What the catalog knows of a version, without its manifest. */
+/**
+ * What the catalog knows of a version, without its manifest.
+ *
+ * @param sourceDigest empty if it is unknown
+ */
 public record VersionInfo(
     FileName manifestFile,
     String format,
@@ -15,14 +19,15 @@ public record VersionInfo(
     int chunks,
     long sourceBytes,
     long storedBytes,
-    OptionalInt sourceChecksum) {
+    OptionalInt sourceChecksum,
+    String sourceDigest) {
 
   public static VersionInfo of(FileName manifestFile, Manifest manifest) {
-    return of(manifestFile, manifest, OptionalInt.empty());
+    return of(manifestFile, manifest, OptionalInt.empty(), "");
   }
 
   public static VersionInfo of(
-      FileName manifestFile, Manifest manifest, OptionalInt sourceChecksum) {
+      FileName manifestFile, Manifest manifest, OptionalInt sourceChecksum, String sourceDigest) {
     return new VersionInfo(
         manifestFile,
         manifest.format(),
@@ -31,7 +36,8 @@ public record VersionInfo(
         manifest.chunkCount(),
         manifest.sourceBytes(),
         manifest.storedBytes(),
-        sourceChecksum);
+        sourceChecksum,
+        sourceDigest);
   }
 
   public static VersionInfo of(Version version) {
@@ -47,7 +53,8 @@ public record VersionInfo(
         summary.getStoredBytes(),
         summary.hasSourceChecksum()
             ? OptionalInt.of(summary.getSourceChecksum())
-            : OptionalInt.empty());
+            : OptionalInt.empty(),
+        summary.getSourceDigest());
   }
 
   /** What {@code Catalog.commit} takes. */
@@ -60,7 +67,8 @@ public record VersionInfo(
             .setDepth(depth)
             .setChunks(chunks)
             .setSourceBytes(sourceBytes)
-            .setStoredBytes(storedBytes);
+            .setStoredBytes(storedBytes)
+            .setSourceDigest(sourceDigest);
     sourceChecksum.ifPresent(summary::setSourceChecksum);
     return ByteString.copyFrom(Envelope.wrap(summary.build()));
   }

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What happens between the status "complete" and the commit changes nothing of the version. */
 final class RivalRequestsTest {
@@ -151,7 +150,6 @@ final class RivalRequestsTest {
   }
 
   @Test
-  @ExpectedToFail("known/11: a source of the same length and CRC-32C is taken for the same")
   void aSourceWithTheSameChecksumIsStillAnother() {
     Map<Integer, String> seen = new HashMap<>();
     SplittableRandom random = new SplittableRandom(1);
