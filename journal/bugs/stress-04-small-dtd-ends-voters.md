@@ -9,7 +9,7 @@ Four plain DTDs of 16 MB at once also ended a node, and 100,000 attributes on on
 
 **Fix.**
 - `ParameterExpansion` adds up each entity's uses when it is declared, and refuses past 16 MiB. Counting in SAX's `startEntity`, as first suggested, would miss references inside a declaration, which aren't reported.
-- The parse announces its memory first, and `DtdMemory` admits it: a quarter of the heap for all uploads, or half for one alone. A supplied DTD is admitted before it is received.
+- The parse announces its memory first, and `MarkupMemory` admits it: a quarter of the heap for all uploads, or half for one alone. A supplied DTD is admitted before it is received.
 - The JDK expands a default attribute silently, up to a limit that must be set beforehand. That limit now starts at the DTD's size, and is raised fourfold as often as needed, each time with its memory.
 - One element may have 10,000 declared attributes, since the parser's time is quadratic in them. All declarations together may take 24 MiB: an element's name is stored with each attribute, so 200 KB of DTD could become 144 MB.
 - The parse has a thread of its own.
@@ -23,4 +23,4 @@ A flat 32 times the size was the first try. It asked too little for the last two
 and their number times the most for one element is limited to 200 million, about ten seconds. And the parser follows a reference that starts in one entity and ends outside it, which nothing counted.
 That isn't well-formed, and is refused. The first pattern for it took the end of `width CDATA "100%"` for such a start.
 
-**Tests.** `LargeDtdClusterTest`, `DtdMemoryTest`, and in `SourceLimitsTest` the three limits, `repeatedDeclarationsOfAttributesCount`, `aReferenceMayNotBeSpliced`, `parameterEntitiesCountInsideDeclarationsAndOtherEntities` and `aSmallDtdThatExpandsAsksForItsMemoryFirst`.
+**Tests.** `LargeDtdClusterTest`, `MarkupMemoryTest`, and in `SourceLimitsTest` the three limits, `repeatedDeclarationsOfAttributesCount`, `aReferenceMayNotBeSpliced`, `parameterEntitiesCountInsideDeclarationsAndOtherEntities` and `aSmallDtdThatExpandsAsksForItsMemoryFirst`.

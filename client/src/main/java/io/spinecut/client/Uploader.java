@@ -41,7 +41,7 @@ final class Uploader {
   /** Beyond this a slice may be longer than a pipe can go back, so its upload stays where it is. */
   private static final long STEERED_BYTES = 128L << 30;
 
-  /** How far past its stop a range is sent, to reach a cut. The last exceeds the longest token. */
+  /** How far past its stop a range is sent, to reach a cut. The last exceeds any usual token. */
   private static final long[] OVERRUNS = {2 << 20, 10 << 20, 50 << 20};
 
   /** If nothing of a longer range is saved, it lies inside one value, and no overrun will help. */

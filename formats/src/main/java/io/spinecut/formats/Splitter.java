@@ -63,6 +63,7 @@ public final class Splitter {
   private Boundary boundary;
   private long stopOffset = Long.MAX_VALUE;
   private long seamOffset = Long.MAX_VALUE;
+  private LongConsumer heap = _ -> {};
   private boolean finished;
   private int transcodedChecksum;
   private byte[] transcodedDigest = {};
@@ -132,6 +133,11 @@ public final class Splitter {
    */
   public void stopNear(long offset) {
     seamOffset = offset;
+  }
+
+  /** {@code heap} hears what a long token takes beyond its slice before it is read, and may throw. */
+  public void askBeforeGrowing(LongConsumer heap) {
+    this.heap = heap;
   }
 
   public Prolog prolog() {
@@ -207,7 +213,8 @@ public final class Splitter {
   private SourceSlice sliceAfter(int skipped, int size) throws IOException {
     // Failing to find a cut means skimming again, so a large slice looks further at once.
     int firstLook = Math.clamp(size / 8, FIRST_READ_BYTES, 2 * Limits.UNCUT_VALUE_BYTES);
-    for (int beyond = firstLook; ; beyond = Math.min(4 * beyond, OVERFLOW_BYTES)) {
+    for (int beyond = firstLook; ; beyond = further(beyond)) {
+      heap.accept(2L * beyond); // The window is copied as it grows.
       window.fill(size + beyond + MARGIN);
       int start = window.start;
       int limit = window.ended ? window.limit : window.limit - MARGIN;
@@ -228,11 +235,21 @@ public final class Splitter {
         }
         return slice(skipped, limit, Ending.END_OF_INPUT);
       }
-      if (beyond == OVERFLOW_BYTES) {
+      if (beyond >= OVERFLOW_BYTES && counted(target, limit) >= OVERFLOW_BYTES) {
         Arrays.fill(window.bytes, limit, limit + Bytes.PADDING, (byte) 0);
         return slice(skipped, limit, Ending.OVERFLOW);
       }
     }
+  }
+
+  private static int further(int beyond) {
+    return beyond < OVERFLOW_BYTES
+        ? Math.min(4 * beyond, OVERFLOW_BYTES)
+        : beyond + OVERFLOW_BYTES;
+  }
+
+  private int counted(int from, int to) {
+    return prolog.format() == Format.XML ? Limits.countedBytes(window.bytes, from, to) : to - from;
   }
 
   /** Ends a slice early once its entities expand to as much again, to keep workers' memory flat. */

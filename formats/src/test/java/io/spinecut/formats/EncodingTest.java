@@ -73,7 +73,11 @@ class EncodingTest {
     "x-mac-greek, a1 9c, Γ€",
     "x-mac-turkish, bd da, ΩĞ",
     "ISO-8859-8-I, e0, א",
-    "cp932, 87 40, ①"
+    "cp932, 87 40, ①",
+    "cp949, 8c 63 b0 a1 81 41, 똠가갂",
+    "windows-949, 8c 63, 똠",
+    "cp950, a3 e1 a4 40 b3 5c f9 d6, €一許碁",
+    "ms950, a3 e1, €"
   })
   void knowsEncodingsByTheirUsualNames(String declared, String hex, String text) {
     String saved = new String(HexFormat.ofDelimiter(" ").parseHex(hex), ISO_8859_1);

@@ -34,6 +34,7 @@ import org.tukaani.xz.XZOutputStream;
 class SourceLimitsTest {
   private static final int KIB = 1 << 10;
   private static final int MIB = 1 << 20;
+  private static final IngestOptions IN_SLICES = Outcome.whole(XML).withChunkBytes(64 * KIB);
   private static final String READ = "read";
   private static final String TOO_LONG = "TOO_LONG";
   private static final String EXPANSION = "ENTITY_EXPANSION";
@@ -204,13 +205,44 @@ class SourceLimitsTest {
         .isEqualTo(TOO_LONG);
   }
 
-  @Test
-  @ExpectedToFail("files/08: an exported tag that entities filled past 16 MiB doesn't read back")
-  void aTagThatEntitiesFilledReadsBack() {
+  @ParameterizedTest
+  @ValueSource(ints = {14, 63})
+  void aTagThatEntitiesFilledReadsBack(int quarterMebibytes) {
     String source =
-        "<!DOCTYPE r [<!ENTITY e '%s'>]><r a='%s'/>"
-            .formatted("&amp;".repeat(MIB / 4), "&e;".repeat(14));
+        "<!DOCTYPE r [<!ENTITY e '%s'>]><r><b/><c a='%s'/><b/></r>"
+            .formatted("&amp;".repeat(MIB / 4), "&e;".repeat(quarterMebibytes));
     anExportKeepsTheLimitsThatItsSourceKept(XML, source);
+    byte[] exported = Outcome.exported(source.getBytes(UTF_8), Outcome.whole(XML));
+    assertThat(Arrays.mismatch(Outcome.exported(exported, IN_SLICES), exported)).isNegative();
+  }
+
+  /** The references come last, so a splitter that stops before them must be right to. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, false", "2000000, false"})
+  void aShortReferenceInATagCountsAsOneByte(int excess, boolean fits) {
+    String source =
+        "<r><c" + " ".repeat(15 * MIB - 9 + excess) + " a='" + "&#10;".repeat(MIB) + "'/></r>";
+    assertThat(outcome(source, Outcome.whole(XML))).isEqualTo(fits ? READ : TOO_LONG);
+    assertThat(outcome(source, IN_SLICES)).isEqualTo(fits ? READ : TOO_LONG);
+  }
+
+  @Test
+  @ExpectedToFail("files/08: an exported tag that defaults filled past its limits doesn't read back")
+  void aTagThatDefaultsOverfilledReadsBack() {
+    String source = "<!DOCTYPE r [<!ATTLIST r b CDATA ''>]><r" + each(60_000, " a%d=''") + "/>";
+    anExportKeepsTheLimitsThatItsSourceKept(XML, source);
+  }
+
+  @Test
+  void aLongTagAsksForItsMemoryFirst() throws IOException {
+    byte[] source = ("<r a='" + "x".repeat(4 * MIB) + "'><b/></r>").getBytes(UTF_8);
+    Splitter splitter = Splitter.open(new ByteArrayInputStream(source), XML, null, 64 * KIB);
+    splitter.askBeforeGrowing(bytes -> {
+      if (bytes > 4 * MIB) {
+        throw SpinecutException.invalid(TOO_LONG, "no memory");
+      }
+    });
+    assertThatThrownBy(splitter::next).hasMessage("no memory");
   }
 
   @Test

@@ -70,9 +70,9 @@ public final class Uploads {
   private final Manifests manifests;
   private final RandomGenerator random;
   private final DecoderMemory decoders = DecoderMemory.forThisProcess();
-  private final DtdMemory prologs = new DtdMemory(Runtime.getRuntime().maxMemory() / 4);
-  private final DtdMemory dtdFiles =
-      new DtdMemory(Math.max(Limits.MARKUP_BYTES, Runtime.getRuntime().maxMemory() / 16));
+  private final MarkupMemory prologs = new MarkupMemory(Runtime.getRuntime().maxMemory() / 4);
+  private final MarkupMemory dtdFiles =
+      new MarkupMemory(Math.max(Limits.MARKUP_BYTES, Runtime.getRuntime().maxMemory() / 16));
 
   /** The uploads and exports of this coordinator together hold about {@code memoryBytes}. */
   public Uploads(
@@ -100,7 +100,7 @@ public final class Uploads {
 
   /** Sets aside the memory for a DTD that is about to be received, until the result is run. */
   public Runnable admitDtd(long bytes) {
-    DtdMemory.Share share = dtdFiles.share();
+    MarkupMemory.Share share = dtdFiles.share();
     share.grow(bytes);
     return share::close;
   }
@@ -236,6 +236,7 @@ public final class Uploads {
     try (var _ = admit(receiver);
         var heap = prologs.share()) {
       Splitter splitter = open(upload, input, dtd, receiver.sizes().most(), heap);
+      splitter.askBeforeGrowing(heap.besides());
       Checkpointer checkpointer = checkpointer(upload, series, splitter).startingSeries();
       try {
         receiver.receive(splitter, input, checkpointer);
@@ -388,6 +389,7 @@ public final class Uploads {
               ? start(upload, input, dtd, most, heap)
               : resume(work, prolog(upload, work, heap), input, stop, most);
       if (splitter != null) {
+        splitter.askBeforeGrowing(heap.besides());
         splitter.stopNear(stop);
         splitter.stopAt(work.firstStartFrom(stop));
         Checkpointer checkpointer = checkpointer(upload, work.series(), splitter);
@@ -402,7 +404,7 @@ public final class Uploads {
 
   /** A body too short to be saved may leave out the DTD, to learn whether it is compressed. */
   private static Splitter start(
-      OpenUpload upload, RangeInput input, byte @Nullable [] dtd, int most, DtdMemory.Share heap)
+      OpenUpload upload, RangeInput input, byte @Nullable [] dtd, int most, MarkupMemory.Share heap)
       throws IOException {
     Splitter splitter = open(upload, uncompressed(input), dtd, most, heap);
     requireDtd(upload, dtd);
@@ -410,7 +412,7 @@ public final class Uploads {
   }
 
   private static Splitter open(
-      OpenUpload upload, InputStream input, byte @Nullable [] dtd, int most, DtdMemory.Share heap)
+      OpenUpload upload, InputStream input, byte @Nullable [] dtd, int most, MarkupMemory.Share heap)
       throws IOException {
     Splitter splitter = Splitter.open(input, upload.format(), dtd, most, heap::grow);
     // The splitter's window still has the prolog as it was written.
@@ -425,7 +427,7 @@ public final class Uploads {
     }
   }
 
-  private Prolog prolog(OpenUpload upload, SavedWork work, DtdMemory.Share heap) {
+  private Prolog prolog(OpenUpload upload, SavedWork work, MarkupMemory.Share heap) {
     SavedProlog saved =
         work.prolog()
             .orElseThrow(

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Encodings {
   /** These keep no shift state, so decoding can start at any character. */
   private static final Set<String> MULTI_BYTE =
-      Set.of("Shift_JIS", "windows-31j", "EUC-JP", "EUC-KR", "GB2312", "GBK", "GB18030", "Big5");
+      Set.of("Shift_JIS", "windows-31j", "EUC-JP", "EUC-KR", "GB2312", "GBK", "GB18030", "Big5", "x-windows-949", "x-windows-950", "x-mswin-936");
 
   private Encodings() {}
 
@@ -65,6 +65,8 @@ public final class Encodings {
       case "iso-8859-6-e", "iso-8859-6-i" -> Charset.forName("ISO-8859-6");
       case "iso-8859-8-e", "iso-8859-8-i" -> Charset.forName("ISO-8859-8");
       case "cp932" -> Charset.forName("windows-31j");
+      case "cp949", "uhc" -> Charset.forName("x-windows-949");
+      case "cp950" -> Charset.forName("x-windows-950");
       case "macintosh", "mac", "csmacintosh", "x-mac-roman" -> Charset.forName("x-MacRoman");
       case "x-mac-ce" -> Charset.forName("x-MacCentralEurope");
       case "x-mac-cyrillic", "x-mac-ukrainian" -> TableCharset.MAC_CYRILLIC;

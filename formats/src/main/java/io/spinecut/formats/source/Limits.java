@@ -37,5 +37,24 @@ public final class Limits {
   /** The most that a DTD's entities and attributes take as they are sent with each slice. */
   public static final int DECLARED_BYTES = 24 << 20;
 
+  /** The longest reference that counts as one byte of a tag. An export needs no longer one. */
+  public static final int SHORT_REFERENCE_BYTES = 5;
+
   private Limits() {}
+
+  /** How many bytes of a tag count toward {@link #MARKUP_BYTES}. */
+  public static int countedBytes(byte[] bytes, int from, int to) {
+    int counted = 0;
+    for (int at = from; at < to; at++, counted++) {
+      if (bytes[at] == '&') {
+        int limit = Math.min(to, at + SHORT_REFERENCE_BYTES);
+        int end = at + 1;
+        while (end < limit && bytes[end] != ';') {
+          end++;
+        }
+        at = end < limit ? end : at;
+      }
+    }
+    return counted;
+  }
 }

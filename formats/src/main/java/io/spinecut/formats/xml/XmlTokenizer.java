@@ -297,12 +297,17 @@ public final class XmlTokenizer extends Tokenizer {
               ? restOfTag(in, from)
               : in[open + 1] == '/' ? endTag(in, open) : startTag(in, open);
     } catch (Malformed failure) {
-      throw failure.place() - open > Limits.MARKUP_BYTES ? tagTooLong(open) : failure;
+      throw isTooLong(in, open, failure.place()) ? tagTooLong(open) : failure;
     }
-    if (end - open > Limits.MARKUP_BYTES) {
+    if (isTooLong(in, open, end)) {
       throw tagTooLong(open);
     }
     return end;
+  }
+
+  private static boolean isTooLong(byte[] in, int open, int end) {
+    return end - open > Limits.MARKUP_BYTES
+        && Limits.countedBytes(in, open, end) > Limits.MARKUP_BYTES;
   }
 
   private static Malformed tagTooLong(int open) {

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 
-class DtdMemoryTest {
+class MarkupMemoryTest {
   private static final long MB = 1 << 20;
 
-  private final DtdMemory memory = new DtdMemory(10 * MB);
+  private final MarkupMemory memory = new MarkupMemory(10 * MB);
 
   @Test
   void aLargeDtdWaitsForOthersAndASmallOneNeverDoes() {

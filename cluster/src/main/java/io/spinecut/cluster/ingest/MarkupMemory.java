@@ -1,19 +1,20 @@
 package io.spinecut.cluster.ingest;
 
+import java.util.function.LongConsumer;
 import io.spinecut.tree.error.SpinecutException;
 
 /**
- * The heap in which a coordinator's uploads read and hold their DTDs. Reading one can take forty
+ * The heap in which a coordinator's uploads hold their DTDs and long tags. Reading a DTD can take forty
  * times its size. An upload that is alone may take twice what several share.
  */
-final class DtdMemory {
+final class MarkupMemory {
   /** An upload's own buffers cover this much, so a usual DTD never waits for a large one. */
   private static final long FREE_BYTES = 1 << 20;
 
   private final long sharedBytes;
   private long used;
 
-  DtdMemory(long sharedBytes) {
+  MarkupMemory(long sharedBytes) {
     this.sharedBytes = sharedBytes;
   }
 
@@ -28,24 +29,30 @@ final class DtdMemory {
       }
     }
 
+    /** For memory on top of what it holds now. */
+    LongConsumer besides() {
+      long base = held;
+      return bytes -> grow(base + bytes);
+    }
+
     /** Holds this much, or throws. */
     void resize(long bytes) {
       long wanted = bytes > FREE_BYTES ? bytes : 0;
       if (wanted > 2 * sharedBytes) {
         throw SpinecutException.invalid(
             "TOO_LONG",
-            "the DTD takes over "
+            "the DTD or a long tag takes over "
                 + (2 * sharedBytes >> 20)
                 + " MiB of memory, which is more than this coordinator can spare; leave out the"
                 + " declarations that the document doesn't use, or give coordinators more heap");
       }
-      synchronized (DtdMemory.this) {
+      synchronized (MarkupMemory.this) {
         long others = used - held;
         if (wanted > held && others > 0 && others + wanted > sharedBytes) {
           throw new SpinecutException(
               SpinecutException.Kind.OVERLOADED,
               "TOO_MANY_TRANSFERS",
-              "this coordinator has no memory for another large DTD");
+              "this coordinator has no memory for another large DTD or tag");
         }
         used = others + wanted;
         held = wanted;
