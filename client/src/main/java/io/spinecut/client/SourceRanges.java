@@ -1,6 +1,5 @@
 package io.spinecut.client;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.EOFException;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -61,7 +61,10 @@ final class SourceRanges {
     }
   }
 
-  /** Whether all of the source has this length, CRC-32C and digest. It reads only what it hasn't yet. */
+  /**
+   * Whether all of the source has this length, CRC-32C and digest. It reads only what it hasn't
+   * yet.
+   */
   boolean isWhole(long length, OptionalLong checksum, Optional<String> digest) {
     if ((!sawEnd && source.size().orElse(length) != length) || prefixBytes > length) {
       return false;
@@ -73,7 +76,9 @@ final class SourceRanges {
       throw new UncheckedIOException(e);
     }
     synchronized (this) {
-      return prefixBytes == length && checksum.orElse(prefix.getValue()) == prefix.getValue() && digest.stream().allMatch(prefixDigest.value()::equals);
+      return prefixBytes == length
+          && checksum.orElse(prefix.getValue()) == prefix.getValue()
+          && digest.stream().allMatch(prefixDigest.value()::equals);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.spinecut.client;
 
-import java.util.HexFormat;
 import static io.spinecut.client.SavedRanges.END;
 
 import io.spinecut.client.SavedRanges.Range;
@@ -11,6 +10,7 @@ import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
@@ -113,7 +113,8 @@ final class Uploader {
       CRC32C checksum = new CRC32C();
       checksum.update(upload.dtd());
       begin.parameter("dtdCrc32c", checksum.getValue());
-      begin.parameter("dtdSha256", HexFormat.of().formatHex(TreeHash.sha256().digest(upload.dtd())));
+      begin.parameter(
+          "dtdSha256", HexFormat.of().formatHex(TreeHash.sha256().digest(upload.dtd())));
     }
     if (parts.uploaders() > 1) {
       begin.parameter("fingerprint", source.fingerprint());
@@ -381,7 +382,8 @@ final class Uploader {
           Request commit = new Request("POST", "uploads", saved.upload(), "commit");
           if (saved.json().has("sourceCrc32c")) {
             commit.parameter("sourceCrc32c", saved.json().number("sourceCrc32c"));
-            commit.parameter("sourceDigest", saved.json().optionalText("sourceDigest").orElse(null));
+            commit.parameter(
+                "sourceDigest", saved.json().optionalText("sourceDigest").orElse(null));
           }
           work(saved, commit.bytes(new byte[0]), saved.bytes());
         } catch (ApiException e) {

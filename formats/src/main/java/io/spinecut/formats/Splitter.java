@@ -1,6 +1,5 @@
 package io.spinecut.formats;
 
-import io.spinecut.formats.source.SourceDigest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spinecut.formats.source.Block;
@@ -9,6 +8,7 @@ import io.spinecut.formats.source.Bytes;
 import io.spinecut.formats.source.Encodings;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.Skimmer;
+import io.spinecut.formats.source.SourceDigest;
 import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.formats.source.SourceSlice.Ending;
 import io.spinecut.formats.source.Transcoder;
@@ -135,7 +135,9 @@ public final class Splitter {
     seamOffset = offset;
   }
 
-  /** {@code heap} hears what a long token takes beyond its slice before it is read, and may throw. */
+  /**
+   * {@code heap} hears what a long token takes beyond its slice before it is read, and may throw.
+   */
   public void askBeforeGrowing(LongConsumer heap) {
     this.heap = heap;
   }
@@ -243,9 +245,7 @@ public final class Splitter {
   }
 
   private static int further(int beyond) {
-    return beyond < OVERFLOW_BYTES
-        ? Math.min(4 * beyond, OVERFLOW_BYTES)
-        : beyond + OVERFLOW_BYTES;
+    return beyond < OVERFLOW_BYTES ? Math.min(4 * beyond, OVERFLOW_BYTES) : beyond + OVERFLOW_BYTES;
   }
 
   private int counted(int from, int to) {

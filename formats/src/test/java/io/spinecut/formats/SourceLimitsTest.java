@@ -227,7 +227,8 @@ class SourceLimitsTest {
   }
 
   @Test
-  @ExpectedToFail("files/08: an exported tag that defaults filled past its limits doesn't read back")
+  @ExpectedToFail(
+      "files/08: an exported tag that defaults filled past its limits doesn't read back")
   void aTagThatDefaultsOverfilledReadsBack() {
     String source = "<!DOCTYPE r [<!ATTLIST r b CDATA ''>]><r" + each(60_000, " a%d=''") + "/>";
     anExportKeepsTheLimitsThatItsSourceKept(XML, source);

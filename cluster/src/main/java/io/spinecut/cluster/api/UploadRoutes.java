@@ -1,7 +1,5 @@
 package io.spinecut.cluster.api;
 
-import java.util.Locale;
-import java.util.Optional;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.javalin.http.Context;
@@ -18,6 +16,8 @@ import io.spinecut.tree.error.SpinecutException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -63,7 +63,11 @@ public final class UploadRoutes {
     int dtdChecksum = (int) Requests.number(context, "dtdCrc32c", MAX_CHECKSUM).orElse(0);
     int fingerprint = (int) Requests.number(context, "fingerprint", MAX_CHECKSUM).orElse(0);
     UploadStatus status =
-        uploads.begin(request(context, caller, document, 0), dtdChecksum, digest(context, "dtdSha256", "dtdCrc32c"), fingerprint);
+        uploads.begin(
+            request(context, caller, document, 0),
+            dtdChecksum,
+            digest(context, "dtdSha256", "dtdCrc32c"),
+            fingerprint);
     Guard.audit(context, "document", document);
     Guard.audit(context, "upload", status.upload());
     Json.reply(context, 200, json(status));

@@ -140,6 +140,12 @@ public interface Catalog extends AutoCloseable {
    */
   List<Upload.State> uploadStates(List<String> uploadIds);
 
+  /**
+   * The open uploads of documents, and those with a {@link Conventions#FILES_PART}. This bypasses
+   * the log too.
+   */
+  List<String> uploadsWithFiles();
+
   /** The placement of an upload that has committed and is not yet deleted. */
   Optional<Placement> placement(String uploadId);
 

@@ -187,6 +187,12 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
+  public List<String> uploadsWithFiles() {
+    var ids = Command.UploadIds.newBuilder().setListThoseWithFiles(true);
+    return send(command().setGetUploadStates(ids)).getUploadIdsList();
+  }
+
+  @Override
   public Optional<Placement> placement(String uploadId) {
     Result result = send(command().setGetPlacement(uploadId));
     return Optional.of(result).filter(Result::hasPlacement).map(Result::getPlacement);

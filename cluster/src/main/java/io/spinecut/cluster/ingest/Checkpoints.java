@@ -3,6 +3,7 @@ package io.spinecut.cluster.ingest;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.ingest.proto.Checkpoint;
 import io.spinecut.cluster.ingest.proto.SavedFile;
@@ -29,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads back what the {@link Checkpointer}s of an upload have recorded. */
 final class Checkpoints {
-  static final String SEGMENT_PREFIX = "segment-";
-
   private static final int WIDTH = 16;
 
   /**
@@ -99,7 +98,7 @@ final class Checkpoints {
       OpenUpload upload, Map<String, ByteString> parts, Predicate<SavedWork> wanted) {
     Map<Integer, List<Segment>> newestFirst = new TreeMap<>(Comparator.reverseOrder());
     parts.forEach((name, record) -> {
-      if (name.startsWith(SEGMENT_PREFIX)) {
+      if (name.startsWith(Conventions.SEGMENT_PREFIX)) {
         Segment segment = Envelope.unwrap(record.toByteArray(), Segment.parser());
         newestFirst.computeIfAbsent(segment.getSeries(), _ -> new ArrayList<>()).add(segment);
       }

@@ -1,7 +1,7 @@
 package io.spinecut.cluster.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.spinecut.formats.source.SourceDigest;
+
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.ingest.proto.ConvertRequest;
 import io.spinecut.cluster.ingest.proto.DraftCopies;
@@ -20,6 +20,7 @@ import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.formats.Prolog;
+import io.spinecut.formats.source.SourceDigest;
 import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.error.SpinecutException;

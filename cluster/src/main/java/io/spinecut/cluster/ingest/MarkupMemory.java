@@ -1,11 +1,11 @@
 package io.spinecut.cluster.ingest;
 
-import java.util.function.LongConsumer;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.function.LongConsumer;
 
 /**
- * The heap in which a coordinator's uploads hold their DTDs and long tags. Reading a DTD can take forty
- * times its size. An upload that is alone may take twice what several share.
+ * The heap in which a coordinator's uploads hold their DTDs and long tags. Reading a DTD can take
+ * forty times its size. An upload that is alone may take twice what several share.
  */
 final class MarkupMemory {
   /** An upload's own buffers cover this much, so a usual DTD never waits for a large one. */

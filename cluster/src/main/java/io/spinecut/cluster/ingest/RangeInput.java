@@ -1,10 +1,10 @@
 package io.spinecut.cluster.ingest;
 
-import org.jspecify.annotations.Nullable;
 import io.spinecut.formats.source.SourceDigest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A request's stretch of a source. It keeps a checksum by which a client can know it again. */
 final class RangeInput extends InputStream {

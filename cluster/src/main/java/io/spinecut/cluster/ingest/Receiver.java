@@ -120,7 +120,8 @@ final class Receiver {
     return inFlight.size() < maxInFlight;
   }
 
-  private Pending<SavedSlice> start(SourceSlice slice, SavedSlice sums, ByteString prolog, int turn) {
+  private Pending<SavedSlice> start(
+      SourceSlice slice, SavedSlice sums, ByteString prolog, int turn) {
     List<Long> group = Roster.disks(dealer.group(turn));
     TokenizeRequest request =
         TokenizeRequest.newBuilder()

@@ -1,11 +1,10 @@
 package io.spinecut.cluster.ingest;
 
-import io.spinecut.formats.source.SourceDigest;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.ingest.proto.SavedFile;
 import io.spinecut.formats.Prolog;
+import io.spinecut.formats.source.SourceDigest;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
 /**
  * Stands for the prolog that a request's slices were read with. The prolog itself may be large.
@@ -24,8 +23,8 @@ record SavedProlog(ByteString digest, boolean splittable, SavedFile checkpoint) 
   static SavedProlog of(ByteString prolog, SavedFile checkpoint) {
     boolean splittable =
         prolog.size() <= LARGE_BYTES && Prolog.fromBytes(prolog.toByteArray()).allowsGuessing();
-      MessageDigest digest = SourceDigest.sha256();
-      digest.update(prolog.asReadOnlyByteBuffer());
-      return new SavedProlog(ByteString.copyFrom(digest.digest()), splittable, checkpoint);
+    MessageDigest digest = SourceDigest.sha256();
+    digest.update(prolog.asReadOnlyByteBuffer());
+    return new SavedProlog(ByteString.copyFrom(digest.digest()), splittable, checkpoint);
   }
 }

@@ -1,11 +1,11 @@
 package io.spinecut.cluster.ingest;
 
-import io.spinecut.formats.source.SourceDigest;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.ingest.proto.SavedSlice;
 import io.spinecut.formats.SliceChain;
 import io.spinecut.formats.SliceReport;
 import io.spinecut.formats.source.Boundary;
+import io.spinecut.formats.source.SourceDigest;
 import io.spinecut.tree.bits.Checksums;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.spinecut.cluster.ingest;
 
-import io.spinecut.formats.source.SourceDigest;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Placement;
@@ -19,6 +18,7 @@ import io.spinecut.formats.Splitter;
 import io.spinecut.formats.source.Boundary;
 import io.spinecut.formats.source.Compression;
 import io.spinecut.formats.source.Limits;
+import io.spinecut.formats.source.SourceDigest;
 import io.spinecut.formats.xml.XmlHeader;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
@@ -290,7 +290,9 @@ public final class Uploads {
             ByteString.copyFrom(Envelope.wrap(source.build())),
             request.key().isEmpty() ? KEYLESS_LEASE : services.peers().settings().uploadLease());
     OpenUpload first = new OpenUpload(catalog, record);
-    if (first.format() != request.format() || first.dtdChecksum() != dtdChecksum || differ(first.dtdDigest(), dtdDigest)) {
+    if (first.format() != request.format()
+        || first.dtdChecksum() != dtdChecksum
+        || differ(first.dtdDigest(), dtdDigest)) {
       throw sourceChanged("this ID was begun with another format or DTD");
     }
     if (fingerprint != 0 && first.fingerprint() != 0 && first.fingerprint() != fingerprint) {
@@ -412,7 +414,11 @@ public final class Uploads {
   }
 
   private static Splitter open(
-      OpenUpload upload, InputStream input, byte @Nullable [] dtd, int most, MarkupMemory.Share heap)
+      OpenUpload upload,
+      InputStream input,
+      byte @Nullable [] dtd,
+      int most,
+      MarkupMemory.Share heap)
       throws IOException {
     Splitter splitter = Splitter.open(input, upload.format(), dtd, most, heap::grow);
     // The splitter's window still has the prolog as it was written.
@@ -423,7 +429,8 @@ public final class Uploads {
 
   private static void requireDtd(OpenUpload upload, byte @Nullable [] dtd) {
     if (checksum(dtd) != upload.dtdChecksum() || differ(digest(dtd), upload.dtdDigest())) {
-      throw sourceChanged("this range has another DTD than the 'dtdCrc32c' or 'dtdSha256' that began its upload");
+      throw sourceChanged(
+          "this range has another DTD than the 'dtdCrc32c' or 'dtdSha256' that began its upload");
     }
   }
 
@@ -494,7 +501,8 @@ public final class Uploads {
           "SOURCE_CHANGED",
           "this ID's version has no checksum; send the source in one PUT to have it compared");
     }
-    if (checksum.isPresent() && stored.getAsInt() != (int) checksum.getAsLong() || differ(digest, info.sourceDigest())) {
+    if (checksum.isPresent() && stored.getAsInt() != (int) checksum.getAsLong()
+        || differ(digest, info.sourceDigest())) {
       throw madeFromOtherBytes(version);
     }
     reaffirm(record);
@@ -506,7 +514,10 @@ public final class Uploads {
     try {
       SavedWork work = requireOpen(upload, checkpoints.loadComplete(upload));
       if (checksum.isPresent()
-          && work.whole().filter(it -> it.checksum() != (int) checksum.getAsLong() || differ(digest, work.digest())).isPresent()) {
+          && work.whole()
+              .filter(it ->
+                  it.checksum() != (int) checksum.getAsLong() || differ(digest, work.digest()))
+              .isPresent()) {
         throw sourceChanged("other bytes were saved under this ID");
       }
       if (checksum.isEmpty() && work.whole().isPresent() && work.mayMixSources()) {
@@ -591,7 +602,7 @@ public final class Uploads {
   }
 
   private Checkpointer checkpointer(OpenUpload upload, int series, Splitter splitter) {
-    String part = Checkpoints.SEGMENT_PREFIX + HexFormat.of().toHexDigits(random.nextLong());
+    String part = Conventions.SEGMENT_PREFIX + HexFormat.of().toHexDigits(random.nextLong());
     return new Checkpointer(services, upload, part, series, splitter.prolog());
   }
 }

@@ -1,9 +1,11 @@
 package io.spinecut.cluster.results;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.storage.Chore;
+import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 
@@ -37,6 +39,10 @@ final class Lease implements AutoCloseable {
     return upload;
   }
 
+  void save(String part, MessageLite record) {
+    save(part, ByteString.copyFrom(Envelope.wrap(record)));
+  }
+
   void save(String part, ByteString record) {
     try {
       catalog.saveProgress(upload, 1, part, record);
@@ -48,6 +54,11 @@ final class Lease implements AutoCloseable {
   /** Has the files deleted, without waiting. If that fails, they go when the lease runs out. */
   void end() {
     close();
+    end(catalog, upload);
+  }
+
+  /** The same for any upload of a result. */
+  static void end(Catalog catalog, String upload) {
     Thread.ofVirtual()
         .name("result-end")
         .uncaughtExceptionHandler((_, _) -> {})

@@ -3,11 +3,13 @@ package io.spinecut.cluster.results;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.results.proto.ResultRecord;
 import io.spinecut.cluster.storage.Envelope;
+import io.spinecut.cluster.storage.proto.FileNames;
 import io.spinecut.query.physical.Wire;
 import io.spinecut.results.store.Run;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A table's index as the catalog keeps it. */
 final class Records {
@@ -16,9 +18,12 @@ final class Records {
   /** A larger index goes on the shelf. This one holds about 4 GB of rows. */
   private static final int MOST_INDEX_BYTES = 768 << 10;
 
+  /** Their names fit in an upload's progress, and they hold some hundreds of GB. */
+  private static final int MOST_LISTED_FILES = 60_000;
+
   private Records() {}
 
-  static ByteString write(StoredTable table, String files, Shelf shelf) {
+  static ResultRecord write(StoredTable table, String files, Shelf shelf) {
     byte[] index = Wire.encode(table::write);
     var record = ResultRecord.newBuilder().setFormat(FORMAT).setFiles(files);
     if (index.length <= MOST_INDEX_BYTES) {
@@ -26,7 +31,26 @@ final class Records {
     } else {
       record.setIndexBlocks(ByteString.copyFrom(Wire.encode(Run.holding(index, shelf)::write)));
     }
-    return ByteString.copyFrom(Envelope.wrap(record.build()));
+    return record.build();
+  }
+
+  /** What the census is to miss if no worker has it. */
+  static FileNames files(ResultRecord record, StoredTable table) {
+    Stream<String> ofIndex =
+        record.getIndexBlocks().isEmpty() ? Stream.empty() : indexBlocks(record).files();
+    return FileNames.newBuilder()
+        .addAllFiles(
+            Stream.concat(ofIndex, table.files())
+                .map(ShelvedFile::parse)
+                .filter(ShelvedFile::lasting)
+                .map(ShelvedFile::name)
+                .limit(MOST_LISTED_FILES)
+                .toList())
+        .build();
+  }
+
+  private static Run indexBlocks(ResultRecord record) {
+    return Wire.decode(record.getIndexBlocks().toByteArray(), Run::read);
   }
 
   /** Empty if another release wrote it in another way. */
@@ -39,7 +63,7 @@ final class Records {
     byte[] index =
         record.getIndexBlocks().isEmpty()
             ? record.getIndex().toByteArray()
-            : Wire.decode(record.getIndexBlocks().toByteArray(), Run::read).content(shelf);
+            : indexBlocks(record).content(shelf);
     return Wire.decode(index, StoredTable::read);
   }
 }

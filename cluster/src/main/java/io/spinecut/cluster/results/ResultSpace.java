@@ -26,6 +26,7 @@ final class ResultSpace {
     this.store = store;
     this.userBytes = userBytes;
     bytesByUpload = new HashMap<>(store.rowBytesByUpload());
+    store.afterWritingRows(this::written);
   }
 
   /** A new ID for an upload that is to own files of this user's. */
@@ -60,7 +61,8 @@ final class ResultSpace {
     return all + bytes > space / 2 ? "all users'" : null;
   }
 
-  synchronized void written(String upload, long bytes) {
+  /** The healer's copies count too, though no share refuses them. */
+  private synchronized void written(String upload, long bytes) {
     bytesByUpload.merge(upload, bytes, Long::sum);
   }
 }

@@ -64,7 +64,6 @@ public final class ResultWorker implements Keeping, BindableService, AutoCloseab
         Holdings.target(request.getDisk(), Holdings.drafts(request.getUpload())),
         file,
         request.getContent()::writeTo);
-    space.written(request.getUpload(), file.length());
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.spinecut.cluster.results;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Ticker;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Channel;
 import io.spinecut.cluster.results.proto.ShelfAddress;
@@ -36,6 +37,14 @@ final class Shelves implements Shelf.Opener {
   /** What one node may have asked a worker for, and not yet received. */
   private static final long READING_BYTES = 8 << 20;
 
+  /** By then a worker that is down has been marked dead, and is no longer asked to take files. */
+  private static final Duration LONG_FAILURE = Duration.ofSeconds(20);
+
+  private final Ticker clock;
+
+  /** Since when each worker has been out of reach, for as long as it keeps being called. */
+  private final Cache<Long, Long> unreachedSinceNanos;
+
   private final Map<Long, Room> readingByDisk = new ConcurrentHashMap<>();
   private final Function<String, Channel> channels;
   private final long ownDisk;
@@ -54,6 +63,17 @@ final class Shelves implements Shelf.Opener {
   }
 
   Shelves(Function<String, Channel> channels, long ownDisk, @Nullable Keeping own) {
+    this(channels, ownDisk, own, Ticker.systemTicker());
+  }
+
+  Shelves(Function<String, Channel> channels, long ownDisk, @Nullable Keeping own, Ticker clock) {
+    this.clock = clock;
+    this.unreachedSinceNanos =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .ticker(clock)
+            .expireAfterAccess(LONG_FAILURE.multipliedBy(3))
+            .build();
     this.channels = channels;
     this.ownDisk = ownDisk;
     this.own = own;
@@ -73,6 +93,11 @@ final class Shelves implements Shelf.Opener {
     return readingByDisk
         .computeIfAbsent(keeper.getDisk(), _ -> new Room(READING_BYTES))
         .enter(bytes);
+  }
+
+  boolean hasLongFailed(Keeper keeper) {
+    return unreachedSinceNanos.getIfPresent(keeper.getDisk()) instanceof Long since
+        && clock.read() - since >= LONG_FAILURE.toNanos();
   }
 
   /** The same workers: this one first, and those in doubt or thought dead last. */
@@ -128,11 +153,16 @@ final class Shelves implements Shelf.Opener {
           own != null && keeper.getDisk() == ownDisk
               ? own
               : new RemoteKeeping(channels.apply(keeper.getAddress()));
-      return new Reply<>(keeper, call.apply(keeper, worker), null);
+      T value = call.apply(keeper, worker);
+      unreachedSinceNanos.invalidate(keeper.getDisk());
+      return new Reply<>(keeper, value, null);
     } catch (RuntimeException | Error e) {
       SpinecutException failure = RpcErrors.fromStatus(e);
       if (!failure.code().equals("NO_COPY")) {
         doubted.put(keeper.getDisk(), true);
+      }
+      if (failure.code().equals("NODE_UNREACHABLE")) {
+        var _ = unreachedSinceNanos.get(keeper.getDisk(), _ -> clock.read());
       }
       return new Reply<>(keeper, null, failure);
     }

@@ -58,7 +58,8 @@ public final class StoredResults {
           .build();
 
   /**
-   * The attempts of which a read lately found no copy. They may come back, so nothing is deleted.
+   * The attempts of which a read lately found no copy. They may come back, so they are deleted only
+   * once the rows have been stored again.
    */
   private final Cache<ResultName, String> lost =
       Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(Duration.ofMinutes(1)).build();
@@ -145,6 +146,8 @@ public final class StoredResults {
     String attempt = ResultSpace.newUpload(name.user());
     try (var entry = new Lease(catalog, present(name), name.user(), KEPT)) {
       entry.save(ATTEMPT + attempt, ByteString.EMPTY);
+      Optional<String> unreadable = Optional.ofNullable(lost.getIfPresent(name));
+      Optional<String> earlier = recordIn(entry.upload()).map(ResultRecord::getFiles);
       // If this coordinator dies, the files go with the runs. An older catalog lengthens no lease.
       Duration unrecorded = view.isGuarded() ? scratchKept : KEPT;
       try (var files = new Lease(catalog, attempt, name.user(), unrecorded);
@@ -154,12 +157,21 @@ public final class StoredResults {
         try {
           Query.Result result = query.apply(shelf);
           StoredTable table = Objects.requireNonNull(result.table());
-          ByteString record = Records.write(table, attempt, shelf);
+          if (table.hasFiles() && hasGainedRecord(name, entry.upload(), earlier)) {
+            return result;
+          }
+          ResultRecord record = Records.write(table, attempt, shelf);
           requireExcuse(table.hasFiles() ? shelf.excusedCopies() : 0);
           files.keepFor(KEPT);
+          if (table.hasFiles()) {
+            files.save(Conventions.FILES_PART, Records.files(record, table));
+          }
           mayBeRecorded = true;
           entry.save(PART, record);
           var _ = remember(name, entry.upload(), attempt, table);
+          if (unreadable.isPresent() && unreadable.equals(earlier)) {
+            Lease.end(catalog, unreadable.get());
+          }
           return result;
         } catch (SpinecutException e) {
           mayBeRecorded &= !e.code().equals(WorkerShelf.LOST);
@@ -172,6 +184,12 @@ public final class StoredResults {
         }
       }
     }
+  }
+
+  /** Whether another coordinator has stored the same rows meanwhile. Then one set is enough. */
+  private boolean hasGainedRecord(ResultName name, String upload, Optional<String> earlier) {
+    Optional<String> files = recordIn(upload).map(ResultRecord::getFiles);
+    return files.isPresent() && !files.equals(earlier) && load(name).isPresent();
   }
 
   /** A task that finds no room fails like any other, so the want of machines is named here. */
@@ -301,10 +319,14 @@ public final class StoredResults {
 
   /** For reading. */
   Shelf shelfOf(String upload) {
-    return shelf(upload, "", () -> false);
+    return new WorkerShelf(shelves, () -> address(upload, ""), () -> false);
   }
 
   private WorkerShelf shelf(String lasting, String scratch, BooleanSupplier stopped) {
+    return new WorkerShelf(shelves, address(lasting, scratch), stopped);
+  }
+
+  private ShelfAddress address(String lasting, String scratch) {
     var address = ShelfAddress.newBuilder().setLastingUpload(lasting).setScratchUpload(scratch);
     List<Member> members = view.members();
     address.setExcusedCopies(excusedCopies(members));
@@ -320,6 +342,6 @@ public final class StoredResults {
             .setTakesFiles(Spread.takesCopies(member));
       }
     }
-    return new WorkerShelf(shelves, address.build(), stopped);
+    return address.build();
   }
 }

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -56,12 +57,19 @@ final class WorkerShelf implements Shelf {
   private static final int MOST_MERGE_ATTEMPTS = 4;
 
   private final Shelves shelves;
-  private final ShelfAddress address;
+  private final Supplier<ShelfAddress> latest;
   private final BooleanSupplier stopped;
+  private volatile ShelfAddress address;
 
   WorkerShelf(Shelves shelves, ShelfAddress address, BooleanSupplier stopped) {
+    this(shelves, () -> address, stopped);
+  }
+
+  /** A read that fails asks for the {@code latest} address, since copies may have moved. */
+  WorkerShelf(Shelves shelves, Supplier<ShelfAddress> latest, BooleanSupplier stopped) {
     this.shelves = shelves;
-    this.address = address;
+    this.latest = latest;
+    this.address = latest.get();
     this.stopped = stopped;
   }
 
@@ -108,7 +116,7 @@ final class WorkerShelf implements Shelf {
     int missing =
         (isTemporary ? 1 : Conventions.COPIES - address.getExcusedCopies()) - disks.size();
     if (missing > 0) {
-      throw replies.stream().filter(WorkerShelf::failedInPassing).count() < missing
+      throw replies.stream().filter(this::failedInPassing).count() < missing
           ? noRoom(disks.size(), causes(replies))
           : SpinecutException.unavailable(
               "RESULT_UNAVAILABLE", "too few workers took the rows" + causes(replies));
@@ -118,13 +126,15 @@ final class WorkerShelf implements Shelf {
 
   /**
    * The worker is down or draining, so a later attempt will know better. One that was only late may
-   * have a hung disk, which is as good as full.
+   * have a hung disk, which is as good as full. So is one that has long refused this node, and yet
+   * answers its coordinator.
    */
-  private static boolean failedInPassing(Reply<Long> reply) {
+  private boolean failedInPassing(Reply<Long> reply) {
     return reply.failure() instanceof SpinecutException failure
         && (failure.code().equals(WorkerStore.DRAINING)
             || failure.code().equals("NODE_UNREACHABLE")
-                && Status.fromThrowable(failure).getCode() != Status.Code.DEADLINE_EXCEEDED);
+                && Status.fromThrowable(failure).getCode() != Status.Code.DEADLINE_EXCEEDED
+                && !shelves.hasLongFailed(reply.keeper()));
   }
 
   static SpinecutException noRoom(long machines, String causes) {
@@ -136,6 +146,20 @@ final class WorkerShelf implements Shelf {
 
   @Override
   public byte[] read(Extent extent) {
+    ShelfAddress known = address;
+    try {
+      return read(extent, known.getKeepersList());
+    } catch (SpinecutException e) {
+      ShelfAddress now = latest.get();
+      if (now.equals(known)) {
+        throw e;
+      }
+      address = now;
+      return read(extent, now.getKeepersList());
+    }
+  }
+
+  private byte[] read(Extent extent, List<Keeper> workers) {
     Heap.expect(extent.length());
     ShelvedFile file = ShelvedFile.parse(extent.file());
     GetRequest request =
@@ -146,7 +170,7 @@ final class WorkerShelf implements Shelf {
             .setLength(extent.length())
             .build();
     Map<Boolean, List<Keeper>> byLikelihood =
-        shuffled(address.getKeepersList()).stream()
+        shuffled(workers).stream()
             .collect(
                 Collectors.partitioningBy(
                     keeper -> file.disks().contains(keeper.getDisk()) && !keeper.getThoughtDead()));

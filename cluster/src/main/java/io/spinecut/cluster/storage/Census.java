@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,10 +32,34 @@ public final class Census {
 
   private record Listing(List<FileName> files, long digest) {}
 
+  /** What one survey's workers have of the uploads that are open. */
+  private record Sight(
+      Survey survey,
+      Set<String> open,
+      Map<Target, Listing> listed,
+      Map<OpenFiles.File, List<Member>> holders,
+      Set<Long> answered) {
+    void add(Member worker, Map<Target, Listing> folders) {
+      answered.add(worker.getDiskId());
+      listed.putAll(folders);
+      folders.forEach((folder, listing) -> {
+        for (FileName name : listing.files) {
+          var file = new OpenFiles.File(folder.getHolding().getUpload(), name);
+          holders.computeIfAbsent(file, _ -> new ArrayList<>()).add(worker);
+        }
+      });
+    }
+
+    boolean lacks(OpenFiles.File file) {
+      return open.contains(file.upload()) && !holders.containsKey(file);
+    }
+  }
+
+  private final NamedFiles namedFiles = new NamedFiles();
   private volatile OpenFiles latest = OpenFiles.UNKNOWN;
   private volatile Map<Target, Listing> listings = Map.of();
   private volatile boolean lacksCopies;
-  private @Nullable Long surveyedNanos;
+  private volatile @Nullable Long surveyedNanos;
   private long seenRevision = -1;
   private @Nullable Long takenNanos;
 
@@ -70,59 +95,53 @@ public final class Census {
 
   /** Completes a survey of these members with the names of their files. */
   OpenFiles take(List<Member> members, Survey survey, Peers peers) {
-    List<Survey.Report> reports = List.copyOf(survey.reports());
     OpenFiles before = latest;
-    Set<String> open = openUploads(reports, before, peers);
+    Set<OpenFiles.File> named = before.unseen();
+    Sight sight = look(survey, before.files().keySet(), peers);
+    if (isNews(survey.startNanos) && mayHaveMissedFiles(before, sight)) {
+      named = namedFiles.read(sight.holders, peers);
+      if (!sight.holders.keySet().containsAll(named)) {
+        // Some may have been written since the survey.
+        Set<OpenFiles.File> expected = new LinkedHashSet<>(before.files().keySet());
+        expected.addAll(named);
+        sight = look(Survey.ofDrafts(members, peers), expected, peers);
+      }
+    }
+    OpenFiles found = sightings(members, sight, before, named, peers);
+    publish(found, sight.listed, sight.survey.startNanos);
+    return found;
+  }
+
+  /** Asking the catalog is dear, and needless while the same disks answer and no file vanishes. */
+  private boolean mayHaveMissedFiles(OpenFiles before, Sight sight) {
+    return surveyedNanos == null
+        || !sight.answered.equals(before.answered())
+        || before.files().entrySet().stream()
+            .anyMatch(last -> !last.getValue().holders().isEmpty() && sight.lacks(last.getKey()));
+  }
+
+  private Sight look(Survey survey, Set<OpenFiles.File> expected, Peers peers) {
+    List<Survey.Report> reports = List.copyOf(survey.reports());
+    Set<String> open = openUploads(reports, expected, peers);
     List<Optional<Map<Target, Listing>>> answers =
         open.isEmpty()
             ? reports.stream().map(_ -> Optional.of(Map.<Target, Listing>of())).toList()
             : peers.concurrency().map(reports, Survey.WIDTH, report -> list(report, open, peers));
-    Map<Target, Listing> listed = new HashMap<>();
-    Map<OpenFiles.File, List<Member>> holders = new LinkedHashMap<>();
-    Set<Long> answered = new HashSet<>();
+    var sight = new Sight(survey, open, new HashMap<>(), new LinkedHashMap<>(), new HashSet<>());
     for (int at = 0; at < reports.size(); at++) {
       Member worker = reports.get(at).member();
-      answers
-          .get(at)
-          .ifPresent(folders -> {
-            answered.add(worker.getDiskId());
-            listed.putAll(folders);
-            folders.forEach((folder, listing) -> {
-              for (FileName name : listing.files) {
-                var file = new OpenFiles.File(folder.getHolding().getUpload(), name);
-                holders.computeIfAbsent(file, _ -> new ArrayList<>()).add(worker);
-              }
-            });
-          });
+      answers.get(at).ifPresent(folders -> sight.add(worker, folders));
     }
-    boolean calm =
-        answered.equals(before.answered())
-            && Spread.machines(survey.receivers()) >= Conventions.COPIES;
-    Set<Long> draining =
-        members.stream()
-            .filter(MemberStates::isDraining)
-            .map(Member::getDiskId)
-            .collect(Collectors.toSet());
-    Set<Long> silent =
-        members.stream()
-            .map(Member::getDiskId)
-            .filter(disk -> !answered.contains(disk))
-            .collect(Collectors.toSet());
-    before
-        .files()
-        .forEach((file, last) -> {
-          if (last.settled() && open.contains(file.upload()) && !absent(last, silent).isEmpty()) {
-            holders.putIfAbsent(file, List.of());
-          }
-        });
-    var found = new OpenFiles(sightings(holders, before, silent, calm, peers), draining, answered);
-    publish(found, listed, survey.startNanos);
-    return found;
+    return sight;
+  }
+
+  private boolean isNews(long nanos) {
+    return !(surveyedNanos instanceof Long last) || nanos - last >= 0;
   }
 
   /** Several threads take surveys, and a slow one must not replace a later one. */
   private synchronized void publish(OpenFiles found, Map<Target, Listing> listed, long nanos) {
-    if (surveyedNanos == null || nanos - surveyedNanos >= 0) {
+    if (isNews(nanos)) {
       surveyedNanos = nanos;
       listings = listed;
       lacksCopies = found.lackCopies();
@@ -137,14 +156,14 @@ public final class Census {
   }
 
   private static Set<String> openUploads(
-      List<Survey.Report> reports, OpenFiles before, Peers peers) {
+      List<Survey.Report> reports, Set<OpenFiles.File> expected, Peers peers) {
     Stream<String> reported =
         reports.stream()
             .flatMap(report -> report.entries().keySet().stream())
             .filter(Holdings::isDrafts)
             .map(Holding::getUpload);
     List<String> uploads =
-        Stream.concat(reported, before.files().keySet().stream().map(OpenFiles.File::upload))
+        Stream.concat(reported, expected.stream().map(OpenFiles.File::upload))
             .filter(upload -> !Holdings.isScratch(upload))
             .distinct()
             .toList();
@@ -183,13 +202,30 @@ public final class Census {
    * answered as last time, and there is room for three copies. Otherwise it may be old, or stay
    * short.
    */
-  private static Map<OpenFiles.File, OpenFiles.Sighting> sightings(
-      Map<OpenFiles.File, List<Member>> holders,
-      OpenFiles before,
-      Set<Long> silent,
-      boolean calm,
-      Peers peers) {
+  private static OpenFiles sightings(
+      List<Member> members, Sight sight, OpenFiles before, Set<OpenFiles.File> named, Peers peers) {
+    List<Member> silent =
+        members.stream()
+            .filter(it -> it.getRole() == Member.Role.WORKER)
+            .filter(it -> !sight.answered.contains(it.getDiskId()))
+            .toList();
+    Set<Long> silentDisks = disks(silent.stream());
+    Set<OpenFiles.File> unseen =
+        named.stream().filter(sight::lacks).collect(Collectors.toCollection(LinkedHashSet::new));
+    Map<OpenFiles.File, List<Member>> holders = new LinkedHashMap<>(sight.holders);
+    unseen.forEach(file -> holders.put(file, List.of()));
+    before
+        .files()
+        .forEach((file, last) -> {
+          if (last.settled() && sight.lacks(file) && !absent(last, silentDisks).isEmpty()) {
+            holders.put(file, List.of());
+          }
+        });
+
     long now = peers.concurrency().nanoTime();
+    boolean calm =
+        sight.answered.equals(before.answered())
+            && Spread.machines(sight.survey.receivers()) >= Conventions.COPIES;
     Duration grace = calm ? peers.settings().healInterval() : Duration.ZERO;
     Map<OpenFiles.File, OpenFiles.Sighting> sightings = new LinkedHashMap<>();
     holders.forEach((file, workers) -> {
@@ -197,10 +233,19 @@ public final class Census {
       OpenFiles.Sighting last = before.files().get(file);
       long since = last != null && last.isShort() == isShort ? last.sinceNanos() : now;
       boolean settled =
-          !isShort || last != null && last.settled() || now - since >= grace.toNanos();
-      List<Member> absent = last == null ? List.of() : absent(last, silent);
+          !isShort
+              || unseen.contains(file)
+              || last != null && last.settled()
+              || now - since >= grace.toNanos();
+      List<Member> absent =
+          last != null ? absent(last, silentDisks) : workers.isEmpty() ? silent : List.of();
       sightings.put(file, new OpenFiles.Sighting(workers, absent, since, settled));
     });
-    return sightings;
+    Set<Long> draining = disks(members.stream().filter(MemberStates::isDraining));
+    return new OpenFiles(sightings, draining, sight.answered, unseen);
+  }
+
+  private static Set<Long> disks(Stream<Member> workers) {
+    return workers.map(Member::getDiskId).collect(Collectors.toSet());
   }
 }

@@ -15,9 +15,11 @@ import java.util.function.Predicate;
  *
  * @param draining the disks that were known to be draining before they were asked
  * @param answered the disks whose files are all here
+ * @param unseen those files that the catalog names, and that none of these disks has
  */
-public record OpenFiles(Map<File, Sighting> files, Set<Long> draining, Set<Long> answered) {
-  static final OpenFiles UNKNOWN = new OpenFiles(Map.of(), Set.of(), Set.of());
+public record OpenFiles(
+    Map<File, Sighting> files, Set<Long> draining, Set<Long> answered, Set<File> unseen) {
+  static final OpenFiles UNKNOWN = new OpenFiles(Map.of(), Set.of(), Set.of(), Set.of());
 
   /** A file of an upload. */
   public record File(String upload, FileName name) {}
@@ -25,7 +27,7 @@ public record OpenFiles(Map<File, Sighting> files, Set<Long> draining, Set<Long>
   /**
    * The workers that have a file.
    *
-   * @param absent those that had it when they last answered
+   * @param absent the silent ones that had it when they last answered, or may have it
    * @param sinceNanos since when it has had three copies that stay, or since when it has not
    * @param settled false while its first copies may still be on their way
    */

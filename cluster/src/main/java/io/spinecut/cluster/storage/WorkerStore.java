@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -81,6 +82,7 @@ public final class WorkerStore implements AutoCloseable {
   /** Counts the renames in each holding that no sync is known to have covered. */
   private final Map<Holding, Integer> unsyncedRenames = new ConcurrentHashMap<>();
 
+  private volatile ObjLongConsumer<String> rowsWritten = (_, _) -> {};
   private volatile boolean failing;
   private volatile boolean draining;
   private final AtomicBoolean probing = new AtomicBoolean();
@@ -280,6 +282,9 @@ public final class WorkerStore implements AutoCloseable {
       deleteQuietly(path(holding, name) + CORRUPT_SUFFIX);
       sync(holding);
       unsyncedRenames.computeIfPresent(holding, (_, count) -> count == 1 ? null : count - 1);
+      if (kind == FileName.Kind.ROWS) {
+        rowsWritten.accept(holding.getUpload(), name.length());
+      }
       // An inventory that began meanwhile may have missed the file.
       requireStaying(holding);
       return name;
@@ -547,6 +552,11 @@ public final class WorkerStore implements AutoCloseable {
           .forEach(file -> bytes.merge(upload, file.length(), Long::sum));
     }
     return bytes;
+  }
+
+  /** Has the listener told the upload and the length of each new file of a result. */
+  public void afterWritingRows(ObjLongConsumer<String> listener) {
+    rowsWritten = listener;
   }
 
   /** The files of a holding that count as copies. */

@@ -26,12 +26,15 @@ class ResultSpaceTest {
   private String put(String user, int bytes) {
     String upload = ResultSpace.newUpload(user);
     space.requireRoom(upload, bytes);
+    return write(upload, bytes);
+  }
+
+  private String write(String upload, int bytes) {
     store.write(
         Holdings.target(store.diskId(), Holdings.drafts(upload)),
         FileName.Kind.ROWS,
         0,
         out -> out.write(new byte[bytes]));
-    space.written(upload, bytes);
     disk.freeBytes -= bytes;
     return "holdings/" + upload + "-drafts";
   }
@@ -54,6 +57,12 @@ class ResultSpaceTest {
     put("cy", 1);
     assertRefused("cy", "all users'");
     assertThat(store.acceptsData()).isTrue();
+  }
+
+  @Test
+  void whatTheHealerCopiesInCountsToo() {
+    write(ResultSpace.newUpload("ann"), 1_000);
+    assertRefused("ann", "your");
   }
 
   @Test

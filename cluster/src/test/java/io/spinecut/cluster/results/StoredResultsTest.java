@@ -3,6 +3,7 @@ package io.spinecut.cluster.results;
 import static io.spinecut.cluster.catalog.Samples.USER;
 import static io.spinecut.cluster.catalog.Samples.assertRefused;
 import static io.spinecut.cluster.catalog.Samples.worker;
+import static io.spinecut.cluster.catalog.state.Conventions.FILES_PART;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -20,6 +21,8 @@ import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.security.TestIdentity;
+import io.spinecut.cluster.storage.Envelope;
+import io.spinecut.cluster.storage.proto.FileNames;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Reading;
@@ -41,6 +44,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -213,6 +217,82 @@ class StoredResultsTest {
     view.refresh();
     storeLarge(name, () -> {});
     assertThat(results.find(name)).isPresent();
+  }
+
+  @Test
+  void aResultTellsTheCatalogItsFiles() {
+    ResultName name = new ResultName(USER, "large", "pin", 1, true);
+    keeper.files.clear();
+    storeLarge(name, () -> {});
+    String upload = results.find(name).orElseThrow().files();
+    assertThat(catalog.uploadsWithFiles()).containsExactly(upload);
+    ByteString list = catalog.progress(upload).getOrDefault(FILES_PART, ByteString.EMPTY);
+    assertThat(Envelope.unwrap(list.toByteArray(), FileNames.parser()).getFilesList())
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(keeper.files.keySet());
+  }
+
+  @Test
+  void ofTwoAttemptsSideBySideOnlyOneKeepsItsFiles() {
+    ResultName name = new ResultName(USER, "twice", "pin", 1, true);
+    storeLarge(name, () -> storeLarge(name, () -> {}));
+    assertThat(catalog.uploadsWithFiles())
+        .containsExactly(results.confirm(name).orElseThrow().files());
+  }
+
+  @Test
+  @Timeout(60)
+  void filesThatWereLostGoOnceTheRowsAreStoredAgain() throws InterruptedException {
+    keeper.failure = "NO_COPY";
+    assertRefused("RESULT_LOST", () -> read(results));
+    assertThat(catalog.uploadStates(List.of(files))).containsExactly(Upload.State.OPEN);
+    keeper.failure = "";
+    store();
+    while (catalog.uploadStates(List.of(files)).contains(Upload.State.OPEN)) {
+      Thread.sleep(5);
+    }
+    assertThat(results.confirm(NAME)).isPresent();
+  }
+
+  @Test
+  void aDownloadFindsCopiesOnAWorkerThatCameAfterItBegan() {
+    Shelf shelf = results.shelfOf(files);
+    Keeper added = new Keeper();
+    added.files.putAll(keeper.files);
+    try (var other = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(added))) {
+      catalog.register(worker(4).toBuilder().setAddress(other.address()).build());
+      view.refresh();
+      keeper.failure = "NO_COPY";
+      assertThat(run.content(shelf)).isEqualTo(ROWS);
+    }
+  }
+
+  @Test
+  void workersThatGoOnRefusingAndAreNotMarkedDeadCountAsFull() {
+    var shelves = new Shelves(channels::get, 0, null, () -> millis.get() * 1_000_000);
+    Shelf shelf = shelves.open(results.shelfOf(files).address());
+    for (int outage = 0; outage < 2; outage++) {
+      keeper.failure = "NODE_UNREACHABLE";
+      assertRefused("RESULT_UNAVAILABLE", () -> shelf.put(ROWS, true));
+      millis.addAndGet(25_000);
+      assertRefused("NO_ROOM_FOR_RESULT", () -> shelf.put(ROWS, true));
+      keeper.failure = "";
+      var _ = shelf.put(ROWS, true);
+    }
+  }
+
+  @Test
+  void aResultLastsAnHourFromItsLastUseAndCanThenBeStoredAgain() {
+    for (int use = 0; use < 3; use++) {
+      millis.addAndGet(Duration.ofMinutes(59).toMillis());
+      assertThat(new StoredResults(catalog, view, channels::get).confirm(NAME)).isPresent();
+    }
+    millis.addAndGet(Duration.ofMinutes(61).toMillis());
+    assertThat(results.confirm(NAME)).as("on the coordinator that has it cached").isEmpty();
+    assertThat(catalog.uploadStates(List.of(files, NAME.upload(0))))
+        .containsOnly(Upload.State.ABORTED);
+    store();
+    assertThat(results.confirm(NAME).orElseThrow().files()).isNotEqualTo(files);
   }
 
   private void setStateOfTwo(Member.State state) {

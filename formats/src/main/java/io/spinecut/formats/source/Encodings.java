@@ -16,7 +16,18 @@ import org.jspecify.annotations.Nullable;
 public final class Encodings {
   /** These keep no shift state, so decoding can start at any character. */
   private static final Set<String> MULTI_BYTE =
-      Set.of("Shift_JIS", "windows-31j", "EUC-JP", "EUC-KR", "GB2312", "GBK", "GB18030", "Big5", "x-windows-949", "x-windows-950", "x-mswin-936");
+      Set.of(
+          "Shift_JIS",
+          "windows-31j",
+          "EUC-JP",
+          "EUC-KR",
+          "GB2312",
+          "GBK",
+          "GB18030",
+          "Big5",
+          "x-windows-949",
+          "x-windows-950",
+          "x-mswin-936");
 
   private Encodings() {}
 

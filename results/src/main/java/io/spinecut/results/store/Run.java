@@ -6,6 +6,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Blocks whose rows are in order from the first to the last. */
 public record Run(List<Block> blocks) {
@@ -42,6 +43,11 @@ public record Run(List<Block> blocks) {
   /** Of its rows, unpacked. */
   long bytes() {
     return blocks.stream().mapToLong(Block::size).sum();
+  }
+
+  /** The files that its blocks are in. */
+  public Stream<String> files() {
+    return blocks.stream().filter(block -> !block.isCarried()).map(Block::file).distinct();
   }
 
   boolean isCarried() {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The index of a whole table: its columns, and its blocks in order with their checksums. */
 public final class StoredTable {
@@ -113,6 +114,11 @@ public final class StoredTable {
    */
   public long bytesToReadABlock() {
     return bytesToReadABlock;
+  }
+
+  /** Its files, as the shelf names them. */
+  public Stream<String> files() {
+    return new Run(blocks).files();
   }
 
   public boolean hasFiles() {

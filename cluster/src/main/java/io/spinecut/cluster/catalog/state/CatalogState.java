@@ -246,11 +246,7 @@ public final class CatalogState {
       case COMMIT -> result.addVersions(uploads.commit(command.getCommit()));
       case ABORT_UPLOAD -> result.setUpload(uploads.abort(command.getAbortUpload()));
       case GET_UPLOAD -> uploads.get(command.getGetUpload()).ifPresent(result::setUpload);
-      case GET_UPLOAD_STATES ->
-          command
-              .getGetUploadStates()
-              .getIdsList()
-              .forEach(id -> result.addUploadStates(uploads.state(id)));
+      case GET_UPLOAD_STATES -> addUploadStates(command.getGetUploadStates(), result);
       case CONVERT -> result.addVersions(documents.convert(command.getConvert()));
       case GET_PLACEMENT ->
           placements.get(command.getGetPlacement()).ifPresent(result::setPlacement);
@@ -272,6 +268,13 @@ public final class CatalogState {
       case GET_CHANGES -> result.setChanges(changes(command.getGetChanges()));
       // Skipping a command that a newer release wrote would make this voter differ from the rest.
       case ACTION_NOT_SET -> throw new IllegalStateException("The log holds an unknown command");
+    }
+  }
+
+  private void addUploadStates(Command.UploadIds wanted, Result.Builder result) {
+    wanted.getIdsList().forEach(id -> result.addUploadStates(uploads.state(id)));
+    if (wanted.getListThoseWithFiles()) {
+      result.addAllUploadIds(uploads.withFiles());
     }
   }
 

@@ -18,6 +18,12 @@ public final class Conventions {
   /** The document of the uploads that own the files of results. No user can give this name. */
   public static final String RESULTS = "(results)";
 
+  /** The part of such an upload's progress that lists the files of a complete result. */
+  public static final String FILES_PART = "files";
+
+  /** Starts the name of each part that says what one request has saved of a document. */
+  public static final String SEGMENT_PREFIX = "segment-";
+
   /** The catalog's format from which it checks mandates, and a draining worker can be dead. */
   public static final int GUARDED_FORMAT = 3;
 

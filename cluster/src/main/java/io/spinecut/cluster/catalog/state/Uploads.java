@@ -56,6 +56,16 @@ final class Uploads {
         .orElse(Upload.State.UNKNOWN);
   }
 
+  /** The open uploads of documents, and those of results that have listed their files. */
+  List<String> withFiles() {
+    return open.values().stream()
+        .map(StringValue::getValue)
+        .filter(id ->
+            !existing(id).getDocument().equals(Conventions.RESULTS)
+                || parts.get(id, Conventions.FILES_PART).isPresent())
+        .toList();
+  }
+
   Upload begin(Command.BeginUpload request) {
     Upload wanted = request.getUpload();
     Limits.checkPresent("document's name", wanted.getDocument());

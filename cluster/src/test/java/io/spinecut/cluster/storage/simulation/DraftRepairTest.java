@@ -13,13 +13,13 @@ import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an open upload has saved outlives the three workers that it was saved on. */
 final class DraftRepairTest {
@@ -138,13 +138,39 @@ final class DraftRepairTest {
   }
 
   @Test
-  @ExpectedToFail("storage/12: a restarted coordinator doesn't know of files with no copy in reach")
   void aCoordinatorThatStartsLaterKnowsThatToo() {
     Member last = takeDownEveryCopy();
     stage.coordinator.kill();
     stage.coordinator.start();
     stage.healPatiently();
     assertThat(stage.coordinator.openFiles().canSpare(last)).isFalse();
+    assertThat(stage.coordinator.openFiles().dependsOn(last)).isTrue();
+    assertThat(stage.coordinator.openFiles().underReplicated(_ -> true)).isPositive();
+
+    workers.get(1).start();
+    stage.healPatiently();
+    assertThat(stage.coordinator.openFiles().canSpare(last)).isTrue();
+    assertThat(stage.coordinator.openFiles().underReplicated(_ -> true)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDraftWithNoCopyAnywhereIsARiskUntilTheUploadEnds(boolean restarts) throws IOException {
+    stage.heal();
+    String draft = Stage.paths(workers.getFirst(), "/draft-").getFirst();
+    for (Worker worker : workers) {
+      worker.disk.delete(draft);
+    }
+    if (restarts) {
+      stage.coordinator.kill();
+      stage.coordinator.start();
+    }
+    stage.healPatiently();
+    assertThat(stage.coordinator.openFiles().underReplicated(_ -> true)).isOne();
+
+    stage.cluster.catalog.abortUpload(upload.upload(), 1, ByteString.EMPTY);
+    stage.heal();
+    assertThat(stage.coordinator.openFiles().underReplicated(_ -> true)).isZero();
   }
 
   private Member takeDownEveryCopy() {
