@@ -1,5 +1,7 @@
 package io.spinecut.cli;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+import java.nio.file.attribute.FileTime;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -260,8 +262,45 @@ final class UploadTest {
     assertChanged(() -> new DocumentVersion(client.call(commit)));
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void aFileThatIsRewrittenLeavesNoVersionAndNoDrafts(boolean renamed, boolean sameBytes)
+      throws IOException {
+    String text = "<r>" + ITEMS.repeat(3) + "</r>";
+    Path file = Files.writeString(dir.resolve("feed.xml"), text);
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    AtomicBoolean fired = new AtomicBoolean();
+    LongConsumer rewriter =
+        sent -> {
+          if (sent > 6 * MB && !fired.getAndSet(true)) {
+            try {
+              Path now = renamed ? Files.move(file, dir.resolve("feed.old")) : file;
+              Files.writeString(now, sameBytes ? text : text.replace('x', 'y'), WRITE);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          }
+        };
+    Upload upload = Upload.of("d", "xml", Source.of(file));
+    if (sameBytes) {
+      assertThat(client.ingest(upload, rewriter).version()).isEqualTo(1);
+    } else {
+      assertChanged(() -> client.ingest(upload, rewriter));
+      assertThat(rig.catalog.documents()).isEmpty();
+    }
+    assertThat(rig.catalog.uploadsWithFiles()).isEmpty();
+  }
+
   @Test
-  void soIsSuchADtd() {
+  void norDoesAFileThatCannotBeUnpacked() throws IOException {
+    byte[] packed = gzip(("<r>" + ITEMS + "</r>").getBytes(UTF_8));
+    Path file = Files.write(dir.resolve("cut.xml.gz"), Arrays.copyOf(packed, packed.length - 99));
+    assertThat(rig.shell().error(1, "ingest", "d", file.toString())).contains("BAD_COMPRESSION");
+    assertThat(rig.catalog.uploadsWithFiles()).isEmpty();
+  }
+
+  @Test
+  void aDtdWithTheSameChecksumIsAnother() {
     List<byte[]> dtds = twins("<!ATTLIST r a CDATA '", "'>", UTF_8);
     Source source = new Counted("<r/>".getBytes(UTF_8), _ -> {});
     client.ingest(new Upload("key", "d", "xml", source, dtds.getFirst(), null));

@@ -30,6 +30,7 @@ final class OpenFile implements Source, Closeable {
   private final Path file;
   private final Stamp stamp;
   private final FileChannel channel;
+  private volatile boolean unwatched;
 
   OpenFile(Path file, Stamp stamp) throws IOException {
     this.file = file;
@@ -62,13 +63,22 @@ final class OpenFile implements Source, Closeable {
   private boolean wasWritten() throws IOException {
     try {
       Stamp now = Stamp.of(file);
-      return Objects.equals(now.key, stamp.key) && !now.equals(stamp);
+      if (Objects.equals(now.key, stamp.key)) {
+        return !now.equals(stamp);
+      }
     } catch (NoSuchFileException removed) {
-      return false;
+      // It is as if another file had the path.
     }
+    unwatched = true;
+    return false;
   }
 
-  private ApiException changed() {
+  /** Whether it has been read after it lost its path, when a write would have gone unnoticed. */
+  boolean wasReadUnwatched() {
+    return unwatched;
+  }
+
+  ApiException changed() {
     String message = file + " changed while it was being read; use another ID once it is complete";
     return new ApiException(409, "SOURCE_CHANGED", message, false, null);
   }

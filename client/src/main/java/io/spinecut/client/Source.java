@@ -30,6 +30,14 @@ public interface Source {
   }
 
   /**
+   * Whether a failure to read it shows that it can never be stored. Its upload is then given up,
+   * and not kept to be resumed.
+   */
+  default boolean isHopeless(RuntimeException failure) {
+    return failure instanceof ApiException refusal && refusal.code().equals("SOURCE_CHANGED");
+  }
+
+  /**
    * A file, or a named pipe. An upload sends the file that has this path when it begins, and fails
    * with {@code SOURCE_CHANGED} if that file is written to meanwhile.
    */

@@ -120,6 +120,29 @@ final class Uploader {
       begin.parameter("fingerprint", source.fingerprint());
     }
     SavedRanges begun = new SavedRanges(transport.call(describe(begin).bytes(new byte[0])));
+    try {
+      return sendAndCommit(begun);
+    } catch (RuntimeException e) {
+      if (upload.source().isHopeless(e)) {
+        giveUp(begun);
+      }
+      throw e;
+    }
+  }
+
+  /** Frees the drafts, unless another beginning may have saved some, or want them. */
+  private void giveUp(SavedRanges begun) {
+    try {
+      Request status = new Request("GET", "uploads", begun.upload()).once();
+      if (parts.uploaders() == 1 && transport.call(status).count("attempts") == 1) {
+        transport.call(new Request("DELETE", "uploads", begun.upload()).once());
+      }
+    } catch (ApiException e) {
+      // They go when the lease ends.
+    }
+  }
+
+  private DocumentVersion sendAndCommit(SavedRanges begun) {
     if (begun.committed() && !begun.json().has("sourceCrc32c")) {
       // The first release made the version, so only the cluster can compare.
       return sendWhole(begun);
@@ -159,15 +182,10 @@ final class Uploader {
     if (!json.has("sourceBytes")) {
       return; // The source has an error, or the coordinator is of the first release.
     }
-    long length = json.number("sourceBytes");
     boolean undisturbed = sentOwnPart && json.number("attempts") <= parts.uploaders();
-    OptionalLong checksum =
-        json.has("sourceCrc32c")
-            ? OptionalLong.of(json.number("sourceCrc32c"))
-            : OptionalLong.empty();
     boolean same =
         (undisturbed && !parts.equals(Parts.WHOLE) && !mayDifferFromOthers())
-            || source.isWhole(length, checksum, json.optionalText("sourceDigest"));
+            || isSaved(source, json);
     if (!same) {
       throw sourceChanged(
           saved.committed()
@@ -176,6 +194,24 @@ final class Uploader {
                   + " from other bytes"
               : "other bytes were saved under this ID");
     }
+  }
+
+  /** A file that has lost its name shows a write only in its bytes, so they are read once more. */
+  private void verifyUnwatched(JsonObject saved) {
+    if (upload.source() instanceof OpenFile file
+        && file.wasReadUnwatched()
+        && saved.has("sourceCrc32c")
+        && !isSaved(new SourceRanges(file), saved)) {
+      throw file.changed();
+    }
+  }
+
+  private static boolean isSaved(SourceRanges bytes, JsonObject saved) {
+    OptionalLong checksum =
+        saved.has("sourceCrc32c")
+            ? OptionalLong.of(saved.number("sourceCrc32c"))
+            : OptionalLong.empty();
+    return bytes.isWhole(saved.number("sourceBytes"), checksum, saved.optionalText("sourceDigest"));
   }
 
   private static ApiException sourceChanged(String cause) {
@@ -378,6 +414,7 @@ final class Uploader {
       List<Range> gaps = saved.gaps();
       if (gaps.isEmpty()) {
         verifyWhole(saved, true);
+        verifyUnwatched(saved.json());
         try {
           Request commit = new Request("POST", "uploads", saved.upload(), "commit");
           if (saved.json().has("sourceCrc32c")) {

@@ -1,5 +1,6 @@
 package io.spinecut.cli.command;
 
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.client.Source;
 import io.spinecut.formats.source.Compression;
 import java.io.FilterInputStream;
@@ -43,6 +44,12 @@ record UnpackedSource(Source packed, LongConsumer position) implements Source {
       throw e;
     }
     return unpacked;
+  }
+
+  @Override
+  public boolean isHopeless(RuntimeException failure) {
+    return packed.isHopeless(failure)
+        || failure instanceof SpinecutException refusal && refusal.code().equals("BAD_COMPRESSION");
   }
 
   @Override

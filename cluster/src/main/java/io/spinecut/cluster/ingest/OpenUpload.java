@@ -1,5 +1,8 @@
 package io.spinecut.cluster.ingest;
 
+import io.spinecut.cluster.storage.Concurrency;
+import java.util.concurrent.atomic.AtomicLong;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.spinecut.cluster.catalog.Catalog;
@@ -22,9 +25,12 @@ import java.util.function.IntFunction;
  * work side by side, so a write is as a rule made under the latest number.
  */
 final class OpenUpload {
+  private static final int RENEWALS_PER_LEASE = 5;
+
   private final Catalog catalog;
   private final String id;
   private final SourceDescription source;
+  private final long leaseNanos;
   private final int ownAttempt;
   private volatile int attempt;
 
@@ -32,6 +38,7 @@ final class OpenUpload {
     this.catalog = catalog;
     this.id = upload.getId();
     this.source = Envelope.unwrap(upload.getSource().toByteArray(), SourceDescription.parser());
+    this.leaseNanos = MILLISECONDS.toNanos(upload.getLeaseMillis());
     this.ownAttempt = upload.getAttempt();
     this.attempt = ownAttempt;
   }
@@ -92,6 +99,21 @@ final class OpenUpload {
 
   void renew() {
     asLatest(latest -> catalog.renewUpload(id, latest));
+  }
+
+  /** Renews the lease now and then, if it is run often: a slow source may save nothing for long. */
+  Runnable keeper(Concurrency clock) {
+    var renewedNanos = new AtomicLong(clock.nanoTime());
+    return () -> {
+      if (clock.nanoTime() - renewedNanos.get() >= leaseNanos / RENEWALS_PER_LEASE) {
+        renewedNanos.set(clock.nanoTime());
+        try {
+          renew();
+        } catch (SpinecutException e) {
+          // If the upload has closed, its next checkpoint says so.
+        }
+      }
+    };
   }
 
   Version commit(Placement placement, ByteString info) {

@@ -18,6 +18,7 @@ final class RangeInput extends InputStream {
   private final boolean reachesEnd;
   private final CRC32C checksum = new CRC32C();
   private @Nullable SourceDigest digest;
+  private Runnable afterRead = () -> {};
   private long position;
 
   RangeInput(InputStream body, long start, boolean reachesEnd) {
@@ -37,6 +38,10 @@ final class RangeInput extends InputStream {
   /** Of what has been read so far; empty if it keeps none. */
   String digest() {
     return digest == null ? "" : digest.value();
+  }
+
+  void afterEachRead(Runnable action) {
+    afterRead = action;
   }
 
   /** What has been read so far. */
@@ -59,6 +64,7 @@ final class RangeInput extends InputStream {
   @Override
   public int read(byte[] into, int offset, int length) throws IOException {
     int count = body.read(into, offset, length);
+    afterRead.run();
     if (count < 0 && !reachesEnd) {
       throw new Exhausted();
     }

@@ -232,6 +232,7 @@ public final class Uploads {
    */
   private SavedWork receiveWhole(
       OpenUpload upload, int series, byte @Nullable [] dtd, RangeInput input) throws IOException {
+    input.afterEachRead(upload.keeper(services.peers().concurrency()));
     Receiver receiver = new Receiver(services, upload);
     try (var _ = admit(receiver);
         var heap = prologs.share()) {
@@ -382,6 +383,7 @@ public final class Uploads {
       throws IOException {
     SavedWork work =
         requireOpen(upload, checkpoints.loadForRange(upload, stop - input.check().start()));
+    input.afterEachRead(upload.keeper(services.peers().concurrency()));
     Receiver receiver = new Receiver(services, upload);
     try (var _ = admit(receiver);
         var heap = prologs.share()) {

@@ -29,6 +29,7 @@ public final class Healer {
   private final String node;
   private final Peers peers;
   private final Manifests manifests;
+  private final Fills fills;
   private Setbacks setbacks;
   private Map<String, Assignment> assignments = Map.of();
   private volatile boolean leads;
@@ -41,6 +42,7 @@ public final class Healer {
     this.node = node;
     this.peers = peers;
     this.manifests = manifests;
+    this.fills = new Fills(peers.concurrency());
     this.setbacks = new Setbacks(peers);
     this.passedNanos = peers.concurrency().nanoTime() - peers.settings().healInterval().toNanos();
   }
@@ -77,7 +79,7 @@ public final class Healer {
   }
 
   private boolean isDue(long sinceLastNanos) {
-    boolean wanted = busy || peers.view().revision() != seenRevision;
+    boolean wanted = busy || fills.hasNews() || peers.view().revision() != seenRevision;
     return sinceLastNanos >= peers.settings().healInterval().toNanos()
         || wanted && sinceLastNanos >= Survey.REST_NANOS_PER_MEMBER * peers.view().members().size();
   }
@@ -105,9 +107,9 @@ public final class Healer {
       repairs.consider(after, plan, survey);
     }
     new Sweeper(peers, survey, placements).run();
-    changed |= repairs.run();
+    changed |= repairs.run(fills);
     OpenFiles open = peers.census().take(members, survey, peers);
-    return new OpenFileRepairs(peers, survey, setbacks, receivers).run(open) || changed;
+    return new OpenFileRepairs(peers, survey, setbacks, receivers).run(open, fills) || changed;
   }
 
   private void readAssignments() {

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.storage;
 
+import java.util.function.Supplier;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.proto.FillRequest;
@@ -53,7 +54,7 @@ final class OpenFileRepairs {
   }
 
   /** Returns whether anything was copied. */
-  boolean run(OpenFiles open) {
+  boolean run(OpenFiles open, Fills fills) {
     Map<Origin, Batch> unfinished = new LinkedHashMap<>();
     open.files()
         .forEach((file, seen) -> {
@@ -69,10 +70,9 @@ final class OpenFileRepairs {
           }
         });
     unfinished.values().forEach(this::assign);
-    return peers
-        .concurrency()
-        .map(List.copyOf(queues.entrySet()), Repairs.WIDTH, it -> run(it.getKey(), it.getValue()))
-        .contains(true);
+    Map<Long, Supplier<Boolean>> jobs = new LinkedHashMap<>();
+    queues.forEach((worker, queue) -> jobs.put(worker.getDiskId(), () -> run(worker, queue)));
+    return fills.run(jobs);
   }
 
   /** A drain waits for nothing. A missing copy may be on its way, or on a worker that restarts. */
@@ -102,7 +102,7 @@ final class OpenFileRepairs {
     long start = peers.concurrency().nanoTime();
     boolean filled = false;
     for (Batch batch : queue) {
-      if (peers.concurrency().nanoTime() - start > Repairs.PASS_NANOS) {
+      if (peers.concurrency().nanoTime() - start > Fills.PASS_NANOS) {
         break;
       }
       try {

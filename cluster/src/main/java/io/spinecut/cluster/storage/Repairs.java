@@ -1,5 +1,6 @@
 package io.spinecut.cluster.storage;
 
+import java.util.function.Supplier;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -27,10 +28,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Repairs {
   private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
-  static final int WIDTH = 256;
-
-  /** A worker starts no more groups after this long, so that a new failure is soon seen. */
-  static final long PASS_NANOS = 10_000_000_000L;
 
   /** A small group's time goes to calls and syncs, so a worker takes up to this many at once. */
   private static final int GROUPS_AT_ONCE = 8;
@@ -116,9 +113,11 @@ final class Repairs {
   }
 
   /** Returns whether any holding was filled. */
-  boolean run() {
+  boolean run(Fills fills) {
     setbacks.retain(incomplete);
-    return peers.concurrency().map(List.copyOf(queues.values()), WIDTH, this::run).contains(true);
+    Map<Long, Supplier<Boolean>> jobs = new LinkedHashMap<>();
+    queues.forEach((disk, queue) -> jobs.put(disk, () -> run(queue)));
+    return fills.run(jobs);
   }
 
   private boolean run(List<Repair> queue) {
@@ -131,7 +130,7 @@ final class Repairs {
     int next = 0;
     while (next < queue.size()
         && !workerFailed
-        && peers.concurrency().nanoTime() - start <= PASS_NANOS) {
+        && peers.concurrency().nanoTime() - start <= Fills.PASS_NANOS) {
       List<Repair> batch = firstBatch(queue.subList(next, queue.size()));
       next += batch.size();
       double bytes = batch.stream().mapToLong(Repair::bytes).sum();

@@ -145,21 +145,31 @@ public final class WorkerStore implements AutoCloseable {
     try {
       boolean failed = !label.probe(failedBytes);
       if (failed) {
-        faults.incrementAndGet();
+        var _ = startsFailing();
       } else {
         failedBytes = 0;
+        failing = false;
       }
-      failing = failed;
     } finally {
       probing.set(false);
     }
+  }
+
+  /** Returns whether that is news. A disk that goes on failing gives no new reason to scrub. */
+  private boolean startsFailing() {
+    boolean news = !failing;
+    failing = true;
+    if (news) {
+      faults.incrementAndGet();
+    }
+    return news;
   }
 
   void setDraining(boolean draining) {
     this.draining = draining;
   }
 
-  /** Rises with each sign that the disk is in trouble. */
+  /** Rises with each new sign that the disk is in trouble. */
   long faults() {
     return faults.get();
   }
@@ -698,11 +708,9 @@ public final class WorkerStore implements AutoCloseable {
     if (Thread.currentThread().isInterrupted()) {
       return Concurrency.interrupted();
     }
-    if (!failing) {
+    if (startsFailing()) {
       LOG.warn("the disk failed, and takes no new data until it passes a test write", cause);
     }
-    failing = true;
-    faults.incrementAndGet();
     return diskFailed(cause);
   }
 

@@ -1,5 +1,13 @@
 package io.spinecut.cluster.storage.simulation;
 
+import io.spinecut.cluster.storage.Scrubs;
+import io.spinecut.cluster.storage.StorageWorker;
+import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.Healer;
+import io.spinecut.cluster.storage.StorageService;
+import io.spinecut.cluster.storage.Peers;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -153,6 +161,60 @@ final class DiskFaultsTest {
     stage.healPatiently();
     assertThat(stage.health().underReplicated()).isZero();
     assertThat(stage.health().disksInUse()).doesNotContain(workers.getFirst().store().diskId());
+  }
+
+  @Test
+  void aFillThatHangsHoldsUpNoOtherRepair() {
+    stage.addWorkers(3);
+    stage.ingest(SAMPLE);
+    stage.heal();
+    Peers usual = stage.coordinator.peers();
+    AtomicInteger hung = new AtomicInteger();
+    StorageService.Network network =
+        address ->
+            SimulatedCluster.intercepting(
+                StorageService.class,
+                usual.network().storage(address),
+                method -> {
+                  if (method.equals("fill") && address.equals(workers.getFirst().id)) {
+                    hung.incrementAndGet();
+                    usual.concurrency().sleep(Duration.ofMinutes(9));
+                  }
+                });
+    var peers =
+        new Peers(usual.catalog(), usual.view(), network, usual.concurrency(), usual.settings());
+    var healer = new Healer("c", peers, new Manifests(peers.view(), network, peers.concurrency()));
+    long start = stage.cluster.scheduler.nanos();
+    for (Worker victim : workers.subList(0, 2)) {
+      victim.disk.flipBit(Stage.paths(victim, "/chunk").getFirst(), stage.cluster.scheduler.random);
+      victim.scrub();
+      stage.coordinator.run(healer::pass);
+    }
+    assertThat(Duration.ofNanos(stage.cluster.scheduler.nanos() - start).toSeconds()).isLessThan(15);
+    assertThat(Stage.paths(workers.get(1), ".corrupt")).isEmpty();
+    assertThat(hung).hasValue(1);
+  }
+
+  @Test
+  void aDiskThatTakesNoWritesIsScrubbedOnceAndThenRests() {
+    stage.addWorkers(3);
+    stage.ingest(SAMPLE);
+    stage.heal();
+    Worker victim = workers.getFirst();
+    AtomicInteger reads = new AtomicInteger();
+    String chunk = Stage.paths(victim, "/chunk").getFirst();
+    victim.disk.broken = path -> path.equals(chunk) && reads.incrementAndGet() < 0;
+    var files = new StorageWorker(victim.store(), stage.coordinator.peers().network(), victim.process);
+    var scrubs = new Scrubs(victim.store(), files, SimulatedCluster.SETTINGS, victim.process);
+    victim.disk.failing = true;
+    scrubs.tick();
+    assertThat(victim.store().acceptsData()).isFalse();
+    assertThat(reads.getAndSet(0)).isPositive();
+    for (int round = 0; round < 3; round++) {
+      stage.pass();
+      scrubs.tick();
+    }
+    assertThat(reads).hasValue(0);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.storage.simulation;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -183,12 +184,31 @@ final class RivalRequestsTest {
     invariants.exact(commit(), FIRST);
   }
 
+  /** Its first slice takes longer to arrive than either kind of lease lasts. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "slow"})
+  void aSourceThatTricklesInKeepsItsUploadOpen(String key) {
+    Sample sample = Sample.xml("<r>" + "<a/>".repeat(60) + "</r>");
+    var request = new Uploads.Request("ada", "d", key, OptionalLong.empty(), Format.XML, 0);
+    var body =
+        new ByteArrayInputStream(sample.source()) {
+          @Override
+          public synchronized int read(byte[] into, int at, int length) {
+            coordinator.process.sleep(Duration.ofSeconds(key.isEmpty() ? 100 : 10));
+            return super.read(into, at, Math.min(length, 30));
+          }
+        };
+    invariants.exact(put(request, body), sample);
+  }
+
   private void put(String source) {
-    var body = new ByteArrayInputStream(source.getBytes(UTF_8));
-    var _ =
-        coordinator.run(() -> {
+    var _ = put(REQUEST, new ByteArrayInputStream(source.getBytes(UTF_8)));
+  }
+
+  private Version put(Uploads.Request request, InputStream body) {
+    return coordinator.run(() -> {
           try {
-            return coordinator.uploads().put(REQUEST, null, body);
+            return coordinator.uploads().put(request, null, body);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

@@ -75,6 +75,12 @@ final class Schedule {
     }
   }
 
+  /** Makes a power loss leave parts of what the first workers hadn't synced. */
+  Schedule tearingWrites() {
+    cluster.workers.forEach(worker -> worker.disk.afterTear = () -> cluster.count("torn file"));
+    return this;
+  }
+
   /** Makes it a cluster that an earlier release has left two versions on. */
   Schedule upgraded() {
     for (int i = 0; i < 2; i++) {

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.storage.simulation;
 
+import java.util.function.Consumer;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.InProcessCatalog;
@@ -383,6 +384,16 @@ public final class SimulatedCluster implements AutoCloseable {
       copy[i] = copy[i] instanceof List<?> list ? List.copyOf(list) : copy[i];
     }
     return copy;
+  }
+
+  /** A service that first tells the name of each method that is called. */
+  static <S> S intercepting(Class<S> type, S service, Consumer<String> before) {
+    return proxy(
+        type,
+        (method, arguments) -> {
+          before.accept(method.getName());
+          return invoke(service, method, arguments);
+        });
   }
 
   private static <S> S proxy(

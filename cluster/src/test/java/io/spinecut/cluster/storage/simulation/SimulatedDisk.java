@@ -49,6 +49,9 @@ public final class SimulatedDisk implements Disk {
   /** What its files may take in all, or 0 for {@link #freeBytes} however many there are. */
   long capacity;
 
+  /** If set, a power loss cuts or zero-fills what wasn't synced, and runs this for each file. */
+  @Nullable Runnable afterTear;
+
   @Override
   public List<String> list(String folder) {
     return find(folder) instanceof Folder found ? List.copyOf(found.entries.keySet()) : List.of();
@@ -156,8 +159,8 @@ public final class SimulatedDisk implements Disk {
     losePower(root, random);
   }
 
-  private static void losePower(Folder folder, RandomGenerator random) {
-    if (random.nextInt(4) == 0) {
+  private void losePower(Folder folder, RandomGenerator random) {
+    if (afterTear != null ? random.nextInt(4) > 0 : random.nextInt(4) == 0) {
       folder.synced.putAll(folder.entries);
     }
     folder.entries.clear();
@@ -165,9 +168,24 @@ public final class SimulatedDisk implements Disk {
     for (Entry entry : folder.entries.values()) {
       switch (entry) {
         case Folder inner -> losePower(inner, random);
-        case File file -> file.bytes = file.synced;
+        case File file -> {
+          if (afterTear != null && file.bytes.length > file.synced.length) {
+            file.synced = torn(file, random);
+            afterTear.run();
+          }
+          file.bytes = file.synced;
+        }
       }
     }
+  }
+
+  private static byte[] torn(File file, RandomGenerator random) {
+    int whole = file.bytes.length;
+    int length = random.nextBoolean() ? whole : random.nextInt(file.synced.length, whole + 1);
+    byte[] left = Arrays.copyOf(file.bytes, length);
+    int hole = random.nextInt(file.synced.length, length + 1);
+    Arrays.fill(left, hole, random.nextBoolean() ? length : random.nextInt(hole, length + 1), (byte) 0);
+    return left;
   }
 
   /** What is sure to survive a power loss, by path. */

@@ -47,6 +47,14 @@ final class StorageSimulationTest {
         .isGreaterThanOrEqualTo(schedules / 2);
   }
 
+  @Test
+  void andEveryOneWhosePowerCutsTearFiles() {
+    int schedules = Math.ceilDiv(SCHEDULES, 5);
+    Map<String, Integer> counts =
+        run(schedules, seed -> new Schedule(seed, SAMPLES).tearingWrites());
+    assertThat(counts.getOrDefault("torn file", 0)).isGreaterThanOrEqualTo(schedules / 20);
+  }
+
   private static Map<String, Integer> run(int schedules, LongFunction<Schedule> schedule) {
     Map<String, Integer> counts = new ConcurrentSkipListMap<>();
     Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
