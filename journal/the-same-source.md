@@ -17,6 +17,7 @@ None was measured; the choice went by what each can and can't tell.
 | each request's own CRC, which resuming already uses | the ranges overlap and differ from run to run. A pipe that learns of a rival's commit midway can't go back to check them |
 | the chunks' checksums | they depend on the cuts, and so on the cluster's size |
 | **one CRC-32C of the source, joined from its slices'** | 32 bits: other bytes of the same length pass once in 4 billion. It stops accidents, not a writer who deceives himself on purpose |
+| **beside it, a tree of SHA-256s** | added later: [known/11](bugs/known-11-two-sources-without-a-checksum.md) has how, and the cost |
 
 I began with the third, since it needed no new checksum, and dropped it over the pipe. CRCs can be joined: the first is
 multiplied by x^(8n) and added to the second. Proven slices tile the source exactly, so each carries the CRC of its own bytes and

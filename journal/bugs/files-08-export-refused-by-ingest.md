@@ -11,8 +11,11 @@ Choosing the quote isn't enough by itself, since `&quot;` is a byte longer than 
 
 **Cost.** One more pass over long attribute values, and other bytes for the same nodes in the cases above.
 
-**Left.** A tag that entities or defaults have filled can have no spelling within 16 MiB that does without a DTD. One within 5 KiB of the limit can still pass it.
-That can't be mended within the other limits. An export starts before it has seen its longest tag, so it can't declare entities for it. A tag may hold 16 MiB of values, each byte of which may need five,
-so ingest would have to take tags of 80 MiB, whole, on a worker of 256. Refusing the source would turn away a document that can be stored and queried.
+**Tags that entities filled** can have no spelling within 16 MiB that does without a DTD, and an export starts before it has seen its longest tag, so it can't declare entities.
+So ingest now counts a reference of up to five bytes as one (`Limits.countedBytes`). Taking four bytes off for each `&` would be simpler, but the count could then fall, and the verdict would depend on the cut.
+A tag may so take 80 MiB on a coordinator and a worker. The coordinator asks for that memory first, and only a source that is dense with references makes it read past 17 MiB.
 
-**Test.** `SourceLimitsTest.anExportKeepsTheLimitsThatItsSourceKept`. `aTagThatEntitiesFilledReadsBack` shows the rest, and is expected to fail.
+**Left.** Defaults and `--path` add attributes past the limits on a source, and up to 300 KiB of quotes and spaces count in a tag. An element that is so close to 16 MiB or 60,000 attributes may not read back.
+The room beyond those limits is what the stored format keeps for the next DTD's defaults, so raising them only moves the edge.
+
+**Tests.** `SourceLimitsTest`: `anExportKeepsTheLimitsThatItsSourceKept`, `aTagThatEntitiesFilledReadsBack` and `aShortReferenceInATagCountsAsOneByte`. `aTagThatDefaultsOverfilledReadsBack` is expected to fail.

@@ -19,8 +19,24 @@ If an upload was begun more than once and its chain comes from several requests,
 **Cost.** A client that resumes or shares an upload has to send the parameter. The command and the Java client do so since the last release; those of 0.1.0 don't.
 The simulation's and the fault checker's clients were of that kind, and now name their checksum.
 
-**Left.** The checksum has 32 bits, so other bytes of the same length pass once in 4 billion, or if they are made to. So does a single client that mixes two files after one beginning and names no checksum.
-No server can catch the second: its requests are those of an honest client with a third file. The first needs a stronger sum that can still be joined from slices, which are cut anywhere and read out of order.
-A cryptographic digest can't be joined. A second CRC would make an accident rarer, but is as easily aimed at, and only by the user who owns the ID.
+## The checksum's 32 bits
 
-**Tests.** `RivalRequestsTest.rangesOfTwoClientsCommitOnlyWithTheChecksumOfWhatTheyMake`, and `Twins` in the fault checker. `aSourceWithTheSameChecksumIsStillAnother` is expected to fail.
+Other bytes of the same length passed once in 4 billion, or if they were made to. So did a DTD. This file used to say that a cryptographic digest can't be joined from slices. A tree of them can.
+
+**Fix.** A source is also known by its Merkle tree hash (RFC 6962, SHA-256, leaves of 1 KiB), and a DTD by its SHA-256. A slice keeps the subtrees within it and the loose bytes at its ends, so it may be cut anywhere (`SourceDigest`).
+The digest is compared wherever the checksum is. The Java client depends on no other module, so it has a sequential `TreeHash` of its own.
+
+| Weighed, none measured | Against it |
+|---|---|
+| A second CRC | as easily aimed at |
+| GMAC, keyed by the upload's ID | faster, but the JDK's can't be streamed or joined without arithmetic of our own, and whoever knows the ID can aim at it |
+| A SHA-256 for each slice | it depends on the cuts, and a pipe can't go back to check them |
+
+**Cost.** One SHA-256 pass on the worker that tokenizes, one in the client over what it reads from the start, and one on the coordinator's reading thread for a `PUT` with a key or a transcoded source. None was timed.
+A saved slice grows by about 1.5 KiB. Versions and clients of earlier releases have no digest, so the checksum still decides for them.
+
+**What has no fix.** One client that sends parts of two files after one beginning, and names no sum. Its requests are, byte for byte, those of an honest client with a third file, which the manual promises to store.
+The version is exactly the bytes that were sent. To refuse it is to refuse every released client of that kind.
+
+**Tests.** `RivalRequestsTest.rangesOfTwoClientsCommitOnlyWithTheChecksumOfWhatTheyMake` and `aSourceWithTheSameChecksumIsStillAnother`, `SourceDigestTest`,
+`UploadTest.aSourceWithTheSameLengthAndChecksumIsAnother` and `aDtdWithTheSameChecksumIsAnother`, and `Twins` in the fault checker.

@@ -8,9 +8,13 @@
 
 **Fix.** The census remembers who had each file, for as long as those are silent members and its upload is open. A file that was still being spread when last seen is dropped, or one that was never confirmed would block a drain for a day.
 
-**Still open:** a coordinator that starts after the last copy went out of reach doesn't know of the file. That takes three machines out, so it is past the fault budget. The catalog has the names, in checkpoints and
-results' indexes, but can't list open uploads, and a large index is itself on the workers.
+That left a coordinator that starts after the last copy went out of reach, and files of which every copy is gone, for which `status` was clean.
+So the census now asks the catalog which files there should be (`NamedFiles`): a result lists its files there, and an upload's checkpoints name its drafts.
+It asks when it starts, when other disks answer than before, and when a file vanishes. It then surveys again before it misses a file, which may be new. Any silent worker may hold one that it has never seen.
+A result that was lost and is stored again drops its old files, so the warning ends.
 
-**Cost.** A dead worker with such a file can't be forgotten until it returns, or the result or upload ends.
+**Cost.** A dead worker can't be forgotten while it may have such a file: until a copy returns, or the result or upload ends. Each asking costs a log entry for each open upload and each result with files, and storing a result two or three more.
+Results of an earlier release have no list, and a list ends at 60,000 files.
 
-**Test.** `DraftRepairTest.aWorkerThatIsDownWithTheLastCopyIsNeededUntilTheUploadEnds`. `aCoordinatorThatStartsLaterKnowsThatToo` is expected to fail.
+**Tests.** `DraftRepairTest`: `aWorkerThatIsDownWithTheLastCopyIsNeededUntilTheUploadEnds`, `aCoordinatorThatStartsLaterKnowsThatToo` and `aDraftWithNoCopyAnywhereIsARiskUntilTheUploadEnds`.
+`StoredResultsTest`: `aResultTellsTheCatalogItsFiles` and `filesThatWereLostGoOnceTheRowsAreStoredAgain`.

@@ -133,8 +133,7 @@ final class Uploader {
   /** Frees the drafts, unless another beginning may have saved some, or want them. */
   private void giveUp(SavedRanges begun) {
     try {
-      Request status = new Request("GET", "uploads", begun.upload()).once();
-      if (parts.uploaders() == 1 && transport.call(status).count("attempts") == 1) {
+      if (parts.uploaders() == 1 && status(begun).json().count("attempts") == 1) {
         transport.call(new Request("DELETE", "uploads", begun.upload()).once());
       }
     } catch (ApiException e) {

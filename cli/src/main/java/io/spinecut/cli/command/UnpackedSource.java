@@ -1,8 +1,8 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.client.Source;
 import io.spinecut.formats.source.Compression;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;

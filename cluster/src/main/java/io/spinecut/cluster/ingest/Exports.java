@@ -2,6 +2,7 @@ package io.spinecut.cluster.ingest;
 
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Concurrency.Pending;
 import io.spinecut.cluster.storage.Copies;
 import io.spinecut.cluster.storage.FileName;
@@ -20,6 +21,7 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.PrimitiveIterator;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -30,7 +32,7 @@ public final class Exports {
   /** Short, because a removed version's space isn't freed until its last hold has ended. */
   private static final Duration HOLD = Duration.ofMinutes(1);
 
-  private static final long RENEW_NANOS = Duration.ofSeconds(15).toNanos();
+  private static final Duration RENEWAL = Duration.ofSeconds(10);
 
   /** The walk goes back to a chunk for the closes of its pieces, as a rule to a recent one. */
   private static final int KEPT_CHUNKS = 4;
@@ -58,7 +60,8 @@ public final class Exports {
    */
   public void export(Version version, Format format, OutputStream out) throws IOException {
     Manifest manifest = manifests.load(version);
-    try (var _ = services.memory().admit(readerBytes(manifest))) {
+    try (var _ = services.memory().admit(readerBytes(manifest));
+        var _ = hold(version)) {
       Exporter.export(manifest, reader(version, manifest)::chunk, format, out);
     }
   }
@@ -67,7 +70,8 @@ public final class Exports {
   public void export(Version version, PrimitiveIterator.OfLong roots, OutputStream out)
       throws IOException {
     Manifest manifest = manifests.load(version);
-    try (var _ = services.memory().admit(readerBytes(manifest))) {
+    try (var _ = services.memory().admit(readerBytes(manifest));
+        var _ = hold(version)) {
       Exporter.exportSubtrees(manifest, reader(version, manifest)::chunk, roots, out);
     }
   }
@@ -76,8 +80,33 @@ public final class Exports {
   boolean hasSameNodes(Version version, Manifest sealed, Placement placement, OpenUpload upload)
       throws IOException {
     Version held = resolve(version.getDocument(), version.getNumber());
-    return checksumOfExport(reader(held, manifests.load(held)))
-        == checksumOfExport(new Reader(sealed, () -> placement, upload::renew));
+    try (var _ = hold(held);
+        var _ = renewing(upload::renew)) {
+      return checksumOfExport(reader(held, manifests.load(held)))
+          == checksumOfExport(new Reader(sealed, () -> placement));
+    }
+  }
+
+  private SliceMemory.Held hold(Version version) {
+    return renewing(() -> peers.catalog().hold(version, HOLD));
+  }
+
+  /** It renews on a thread of its own, since a client may take minutes over one chunk's text. */
+  private SliceMemory.Held renewing(Runnable renewal) {
+    AtomicBoolean closed = new AtomicBoolean();
+    Concurrency concurrency = peers.concurrency();
+    var _ =
+        concurrency.fork(() -> {
+          for (concurrency.sleep(RENEWAL); !closed.get(); concurrency.sleep(RENEWAL)) {
+            try {
+              renewal.run();
+            } catch (SpinecutException removedOrUnreachable) {
+              // The last hold lasts a while yet. If the files go first, reading them fails.
+            }
+          }
+          return true;
+        });
+    return () -> closed.set(true);
   }
 
   private long checksumOfExport(Reader reader) throws IOException {
@@ -89,8 +118,7 @@ public final class Exports {
   }
 
   private Reader reader(Version version, Manifest manifest) {
-    return new Reader(
-        manifest, () -> peers.view().placement(version), () -> peers.catalog().hold(version, HOLD));
+    return new Reader(manifest, () -> peers.view().placement(version));
   }
 
   private static long readerBytes(Manifest manifest) {
@@ -105,20 +133,16 @@ public final class Exports {
   private final class Reader {
     private final Manifest manifest;
     private final Supplier<Placement> placements;
-    private final Runnable hold;
     private final LinkedHashMap<Integer, Pending<Chunk>> recent = new LinkedHashMap<>();
-    private long renewedNanos = peers.concurrency().nanoTime();
     private int last = -1;
 
-    Reader(Manifest manifest, Supplier<Placement> placements, Runnable hold) {
+    Reader(Manifest manifest, Supplier<Placement> placements) {
       this.manifest = manifest;
       this.placements = placements;
-      this.hold = hold;
     }
 
     /** Reads one ahead, in the direction that the walk is going: down a chain, then back up it. */
     Chunk chunk(int chunk) {
-      renew();
       int next = chunk + Integer.signum(chunk - last);
       last = chunk;
       Pending<Chunk> wanted = request(chunk);
@@ -150,18 +174,6 @@ public final class Exports {
       FileName file = Manifests.chunkFile(manifest, chunk);
       var sources = Groups.sources(peers.view(), placement, placement.getChunkGroups(chunk));
       return Chunks.open(MemorySegment.ofArray(new Copies(peers.network()).read(file, sources)));
-    }
-
-    private void renew() {
-      long now = peers.concurrency().nanoTime();
-      if (now - renewedNanos > RENEW_NANOS) {
-        renewedNanos = now;
-        try {
-          hold.run();
-        } catch (SpinecutException removedOrUnreachable) {
-          // The last hold lasts a while yet. If the files go first, reading them fails.
-        }
-      }
     }
   }
 }

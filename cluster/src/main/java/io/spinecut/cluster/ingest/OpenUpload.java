@@ -1,8 +1,7 @@
 package io.spinecut.cluster.ingest;
 
-import io.spinecut.cluster.storage.Concurrency;
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.spinecut.cluster.catalog.Catalog;
@@ -12,12 +11,14 @@ import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.proto.SourceDescription;
 import io.spinecut.cluster.scheduler.Failures;
 import io.spinecut.cluster.scheduler.proto.Failure;
+import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.formats.Format;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 
 /**

@@ -1,6 +1,5 @@
 package io.spinecut.cluster.storage;
 
-import java.util.function.Supplier;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.proto.FillRequest;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -373,7 +373,9 @@ public final class WorkerStore implements AutoCloseable {
       }
     } catch (IOException e) {
       setAside(holding, file, e);
+      throw corrupt(file);
     }
+    setAside(holding, file, null);
     throw corrupt(file);
   }
 

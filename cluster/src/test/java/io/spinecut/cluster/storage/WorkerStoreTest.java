@@ -97,6 +97,14 @@ final class WorkerStoreTest {
   }
 
   @Test
+  void soIsOneThatAReadFindsShort() throws IOException {
+    Files.write(dir.resolve("holdings/ab-2-0/" + name), new byte[1]);
+    assertRefused("CORRUPT_COPY", () -> store.read(target.getHolding(), name, 0, 100));
+    assertThat(store.corruptCopies()).isOne();
+    assertThat(store.files(target.getHolding())).isEmpty();
+  }
+
+  @Test
   void anotherAttemptsChunkIsNotMistakenForThisOne() {
     assertRefused("NO_COPY", () -> store.open("ab", 0, name.checksum() + 1));
   }

@@ -1,25 +1,25 @@
 package io.spinecut.cluster.storage.simulation;
 
-import io.spinecut.cluster.storage.Scrubs;
-import io.spinecut.cluster.storage.StorageWorker;
-import io.spinecut.cluster.storage.Manifests;
-import io.spinecut.cluster.storage.Healer;
-import io.spinecut.cluster.storage.StorageService;
-import io.spinecut.cluster.storage.Peers;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.UploadStatus;
+import io.spinecut.cluster.storage.Healer;
+import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.Peers;
+import io.spinecut.cluster.storage.Scrubs;
+import io.spinecut.cluster.storage.StorageService;
+import io.spinecut.cluster.storage.StorageWorker;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -190,7 +190,8 @@ final class DiskFaultsTest {
       victim.scrub();
       stage.coordinator.run(healer::pass);
     }
-    assertThat(Duration.ofNanos(stage.cluster.scheduler.nanos() - start).toSeconds()).isLessThan(15);
+    assertThat(Duration.ofNanos(stage.cluster.scheduler.nanos() - start).toSeconds())
+        .isLessThan(15);
     assertThat(Stage.paths(workers.get(1), ".corrupt")).isEmpty();
     assertThat(hung).hasValue(1);
   }
@@ -204,7 +205,8 @@ final class DiskFaultsTest {
     AtomicInteger reads = new AtomicInteger();
     String chunk = Stage.paths(victim, "/chunk").getFirst();
     victim.disk.broken = path -> path.equals(chunk) && reads.incrementAndGet() < 0;
-    var files = new StorageWorker(victim.store(), stage.coordinator.peers().network(), victim.process);
+    var files =
+        new StorageWorker(victim.store(), stage.coordinator.peers().network(), victim.process);
     var scrubs = new Scrubs(victim.store(), files, SimulatedCluster.SETTINGS, victim.process);
     victim.disk.failing = true;
     scrubs.tick();

@@ -1,6 +1,5 @@
 package io.spinecut.cluster.storage.simulation;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -207,12 +207,12 @@ final class RivalRequestsTest {
 
   private Version put(Uploads.Request request, InputStream body) {
     return coordinator.run(() -> {
-          try {
-            return coordinator.uploads().put(request, null, body);
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+      try {
+        return coordinator.uploads().put(request, null, body);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    });
   }
 
   private static Sample withCurrency(String currency) {

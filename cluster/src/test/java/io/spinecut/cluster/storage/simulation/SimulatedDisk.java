@@ -184,7 +184,8 @@ public final class SimulatedDisk implements Disk {
     int length = random.nextBoolean() ? whole : random.nextInt(file.synced.length, whole + 1);
     byte[] left = Arrays.copyOf(file.bytes, length);
     int hole = random.nextInt(file.synced.length, length + 1);
-    Arrays.fill(left, hole, random.nextBoolean() ? length : random.nextInt(hole, length + 1), (byte) 0);
+    Arrays.fill(
+        left, hole, random.nextBoolean() ? length : random.nextInt(hole, length + 1), (byte) 0);
     return left;
   }
 

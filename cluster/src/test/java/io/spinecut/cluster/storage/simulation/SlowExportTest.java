@@ -1,0 +1,61 @@
+package io.spinecut.cluster.storage.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.Exports;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+final class SlowExportTest {
+  private static final String TEXT = "<r>" + "<p>some words</p>".repeat(20_000) + "</r>\n";
+
+  private final Stage stage = new Stage();
+
+  @AfterEach
+  void stop() {
+    stage.cluster.close();
+  }
+
+  @Test
+  void aClientThatStallsKeepsItsRemovedVersionUntilItHasAllOfIt() {
+    stage.addWorkers(3);
+    Sample sample = Sample.xml(TEXT);
+    stage.ingest(sample);
+    var client =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int offset, int length) {
+            if (size() == 0) {
+              stage.cluster.catalog.removeDocument("d");
+              waitAndHeal();
+            }
+            super.write(bytes, offset, length);
+          }
+        };
+    Exports exports = stage.coordinator.uploads().exports();
+    stage.coordinator.run(() -> {
+      Version version = exports.resolve("d", 1);
+      try {
+        exports.export(version, sample.format(), client);
+        return version;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    });
+    assertThat(client.size()).isEqualTo(TEXT.length());
+
+    waitAndHeal();
+    assertThat(Stage.paths(stage.cluster.workers.getFirst(), "holdings/")).isEmpty();
+  }
+
+  private void waitAndHeal() {
+    stage.cluster.sleep(Duration.ofSeconds(100));
+    stage.cluster.catalog.members(); // An entry makes the catalog look at its timers.
+    stage.heal();
+  }
+}
