@@ -30,13 +30,14 @@ import org.slf4j.LoggerFactory;
  * each command and whenever a leader asks, and a catalog that lacks the entry stops. It also keeps
  * the times in the IDs that the catalog has taken, which a restored one then refuses.
  *
- * <p>The {@link WitnessFile} fits one sector and is overwritten in place, so a full disk can't stop
- * it.
+ * <p>The {@link WitnessFile} is overwritten in place while it fits one sector, so a full disk can't
+ * stop it.
  */
 public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
   /** How often a node should {@link #save}. */
   public static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
 
+  private static final int SECTOR_BYTES = 512;
   private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
 
   private final String node;
@@ -153,7 +154,10 @@ public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
     }
     try {
       byte[] bytes = WitnessFile.encode(known);
-      if (saved.getMark().getLineage() == 0 || failing) {
+      if (saved.getMark().getLineage() == 0
+          || failing
+          || bytes.length > SECTOR_BYTES
+          || bytes.length < Files.size(file)) {
         DurableFiles.replace(file, out -> out.write(bytes));
       } else {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {

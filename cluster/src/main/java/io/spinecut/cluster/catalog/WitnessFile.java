@@ -9,12 +9,13 @@ import io.spinecut.tree.bits.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * What a {@link Witness} keeps on disk: the line {@code spinecut witness 1}, a {@link Mark}'s three
  * numbers, and their CRC-32C. With the line {@code spinecut witness 2}, the mark is followed by the
- * three numbers of each {@link IdSpan}, and zeros for the rest of sixteen. So the file never
- * shrinks.
+ * three numbers of the first sixteen {@link IdSpan}s, or zeros, and then by a {@link Testimony}
+ * with whatever else is known.
  */
 final class WitnessFile {
   private static final byte[] PLAIN = "spinecut witness 1\n".getBytes(US_ASCII);
@@ -25,15 +26,26 @@ final class WitnessFile {
   private WitnessFile() {}
 
   static byte[] encode(Testimony known) {
-    boolean plain = known.getUsedCount() == 0;
-    ByteBuffer bytes = ByteBuffer.allocate(length(plain ? 0 : SPANS));
+    List<IdSpan> spans = known.getUsedList();
+    int slots = Math.min(SPANS, spans.size());
+    byte[] rest =
+        known.toBuilder()
+            .clearWitness()
+            .clearMark()
+            .clearUsed()
+            .addAllUsed(spans.subList(slots, spans.size()))
+            .build()
+            .toByteArray();
+    boolean plain = slots == 0 && rest.length == 0;
+    ByteBuffer bytes = ByteBuffer.allocate(length(plain ? 0 : SPANS) + rest.length);
     Mark mark = known.getMark();
     bytes.put(plain ? PLAIN : WITH_SPANS);
     bytes.putLong(mark.getEpoch()).putLong(mark.getIndex()).putLong(mark.getLineage());
-    for (IdSpan span : known.getUsedList()) {
+    for (IdSpan span : spans.subList(0, slots)) {
       bytes.putLong(span.getEpoch()).putLong(span.getFirst()).putLong(span.getLast());
     }
     int end = bytes.capacity() - Integer.BYTES;
+    bytes.put(end - rest.length, rest);
     return bytes.putInt(end, Bytes.checksum(bytes.array(), 0, end)).array();
   }
 
@@ -50,6 +62,9 @@ final class WitnessFile {
       if (span.setFirst(bytes.getLong()).setLast(bytes.getLong()).getLast() != 0) {
         known.addUsed(span);
       }
+    }
+    if (file.length > length(SPANS)) {
+      known.mergeFrom(file, bytes.position(), file.length - length(SPANS));
     }
     if (!Arrays.equals(file, encode(known.build()))) {
       throw new IOException("it is damaged, or from a later release");

@@ -3,6 +3,8 @@ package io.spinecut.cluster.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.catalog.proto.Mark;
+import io.spinecut.cluster.catalog.proto.Testimony;
+import io.spinecut.cluster.catalog.state.IdSpans;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +47,15 @@ class WitnessTest {
     Files.write(dir.resolve("witness"), bytes);
 
     assertThat(open().testimony().getMark()).isEqualTo(NONE);
+  }
+
+  @Test
+  void keepsMoreSpansThanFitASector() throws IOException {
+    Testimony.Builder known = Testimony.newBuilder().setMark(mark(0, 1, 7));
+    for (int span = 1; span <= 40; span++) {
+      known.addUsed(IdSpans.of(0, span * 600_000L));
+      assertThat(WitnessFile.decode(WitnessFile.encode(known.build()))).isEqualTo(known.build());
+    }
   }
 
   private Witness open() {

@@ -96,16 +96,21 @@ final class Witnesses {
     return time == 0
         ? result
         : result.whenComplete((done, _) -> {
-          if (done != null && done.isPresent() && !done.get().hasRefusal()) {
+          if (done != null && done.filter(it -> it.hasQuery() || it.hasUpload()).isPresent()) {
             List<IdSpan> span = List.of(IdSpans.of(done.get().getMark().getEpoch(), time));
             used.updateAndGet(known -> IdSpans.union(known, span, System.currentTimeMillis()));
           }
         });
   }
 
+  /** Whoever shows an answer notes its ID, since the leader that took it may have died at once. */
   private static long timeInId(Command command) {
     return IdSpans.timeIn(
-        command.hasPin() ? command.getPin().getQuery().getId() : command.getBeginUpload().getKey());
+        switch (command.getActionCase()) {
+          case PIN -> command.getPin().getQuery().getId();
+          case GET_QUERY -> command.getGetQuery().getId();
+          default -> command.getBeginUpload().getKey();
+        });
   }
 
   /** On the leader, from one thread. It waits for the calls that it makes. */

@@ -9,16 +9,18 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * The times in the IDs that a catalog has taken, as a few spans. Where there are too many, short
- * gaps are closed. Failing that, the oldest span is dropped if it is past, since a restore's own
- * time bars it, and else the one that is furthest ahead, which is least likely to be from a clock.
+ * The times in the IDs that a catalog has taken, as spans. No time is ever dropped: where there are
+ * too many spans, gaps are closed, and only those that are unlikely to bar a new ID.
  */
 public final class IdSpans {
   private static final Pattern UUID_VERSION_7 =
       Pattern.compile("(?i)[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}");
 
   /** So many for the latest epoch, and so many for all before it, fit in a witness's sector. */
-  private static final int MOST = 8;
+  private static final int FEW = 8;
+
+  /** Only IDs that are no clock's, such as hashes, make so many. Most lie centuries ahead. */
+  private static final int MOST = 1024;
 
   /** A gap that is closed bars new IDs for as long, once a restored catalog's time reaches it. */
   private static final long LONGEST_GAP_MILLIS = 60_000;
@@ -67,26 +69,39 @@ public final class IdSpans {
         apart.add(span);
       }
     }
-    while (apart.size() > MOST) {
-      int best = 1;
-      for (int next = 2; next < apart.size(); next++) {
-        if (gapBefore(apart, next) < gapBefore(apart, best)) {
-          best = next;
-        }
+    while (apart.size() > FEW) {
+      int next = cheapestGap(apart, wallMillis);
+      if (next == 0) {
+        break;
       }
-      if (gapBefore(apart, best) <= LONGEST_GAP_MILLIS) {
-        apart.set(best - 1, join(apart.get(best - 1), apart.remove(best)));
-      } else if (apart.getFirst().getLast() < wallMillis) {
-        apart.removeFirst();
-      } else {
-        apart.removeLast();
-      }
+      apart.set(next - 1, join(apart.get(next - 1), apart.remove(next)));
     }
     return apart;
   }
 
-  private static long gapBefore(List<IdSpan> apart, int next) {
-    return apart.get(next).getFirst() - apart.get(next - 1).getLast();
+  /**
+   * The span after the gap that is shortest beside its distance from the present, of those that may
+   * be closed, or 0. So the time that a wrong clock has just skipped stays free.
+   */
+  private static int cheapestGap(List<IdSpan> apart, long wallMillis) {
+    boolean manyArePast = apart.get(FEW).getFirst() <= wallMillis;
+    int best = 0;
+    double least = Double.POSITIVE_INFINITY;
+    for (int next = 1; next < apart.size(); next++) {
+      long start = apart.get(next - 1).getLast();
+      long end = apart.get(next).getFirst();
+      long distance = Math.max(1, Math.max(start - wallMillis, wallMillis - end));
+      double cost = (double) (end - start) / distance;
+      boolean mayClose =
+          end - start <= LONGEST_GAP_MILLIS
+              || (manyArePast && end <= wallMillis)
+              || apart.size() > MOST;
+      if (mayClose && cost < least) {
+        best = next;
+        least = cost;
+      }
+    }
+    return best;
   }
 
   private static IdSpan join(IdSpan first, IdSpan second) {

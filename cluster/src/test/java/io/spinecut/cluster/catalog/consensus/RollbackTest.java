@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.Samples;
 import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -211,6 +212,28 @@ class RollbackTest {
         for (Duration ahead : List.of(Duration.ofSeconds(1), Duration.ofHours(1))) {
           assertThat(catalog.pin(query(idFromAhead(ahead), "doc"), LEASE).getPins()).isOne();
         }
+      }
+    }
+  }
+
+  @Test
+  void anIdThatNoWitnessHasHeardOfIsNotedBeforeItsAnswerIsShown() {
+    try (Voters voters = Voters.found(dir)) {
+      Catalog catalog = voters.catalog();
+      voters.awaitFormat();
+      registerWorkers(catalog, 3);
+      ingest(catalog, "doc");
+      String id = idFromAhead(Duration.ofHours(1));
+      catalog.pin(query(id, "doc"), LEASE);
+      voters.stopAll();
+      voters.start(ALL);
+      try (RpcServer server = startWorker()) {
+        catalog.register(worker(4).toBuilder().setAddress(server.address()).build());
+        Voters.await(
+            "the witness's file",
+            () ->
+                catalog.query(Samples.USER, id).isPresent()
+                    && witness().testimony().getUsedCount() == 1);
       }
     }
   }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IdSpansTest {
   private static final long NOW = 1_000_000;
@@ -51,11 +50,40 @@ class IdSpansTest {
   }
 
   @Test
-  @ExpectedToFail("known/12: of IDs from a fast clock that lie minutes apart, only eight are kept")
   void everyIdFromAFastClockIsRemembered() {
     List<IdSpan> taken =
         LongStream.rangeClosed(1, 9).mapToObj(id -> IdSpans.of(0, NOW + id * 600_000)).toList();
     assertThat(IdSpans.union(List.of(), taken, NOW)).containsAll(taken);
+  }
+
+  @Test
+  void noTimeIsEverForgottenAndEvenManyHashesLeaveTheNextYearsFree() {
+    Random random = new Random(1);
+    List<IdSpan> taken = new ArrayList<>();
+    List<IdSpan> spans = List.of();
+    for (int batch = 0; batch < 200; batch++) {
+      List<IdSpan> more =
+          random.longs(25, 1, 1L << 48).mapToObj(time -> IdSpans.of(0, time)).toList();
+      taken.addAll(more);
+      spans = IdSpans.union(spans, more, NOW);
+    }
+    List<IdSpan> kept = spans;
+    assertThat(taken).allMatch(id -> IdSpans.covers(kept, id));
+    assertThat(kept)
+        .hasSizeLessThanOrEqualTo(1024)
+        .filteredOn(span -> span.getFirst() < NOW + 30 * 365 * 86_400_000L)
+        .isNotEmpty()
+        .allMatch(span -> span.getFirst() == span.getLast());
+  }
+
+  /** A backup that was tried out long ago may be put to use, with that time as its epoch. */
+  @Test
+  void pastTimesAreKeptTooButTakeFewSpans() {
+    List<IdSpan> taken =
+        LongStream.rangeClosed(1, 50).mapToObj(id -> IdSpans.of(0, id * 600_000)).toList();
+    List<IdSpan> spans = IdSpans.union(List.of(), taken, 51 * 600_000);
+    assertThat(spans).hasSize(8);
+    assertThat(taken).allMatch(id -> IdSpans.covers(spans, id));
   }
 
   @Test
