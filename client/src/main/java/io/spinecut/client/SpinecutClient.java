@@ -98,7 +98,7 @@ public final class SpinecutClient {
 
   /** Frees the disks that a query's rows take, which otherwise happens an hour after their use. */
   public void release(String id) {
-    var _ = transport.call(new Request("DELETE", "queries", id, "result"));
+    change(new Request("DELETE", "queries", id, "result"));
   }
 
   /** Another page of a finished query's table, from the same version. */
@@ -190,8 +190,9 @@ public final class SpinecutClient {
   }
 
   /**
-   * Sends a request that takes a ticket: a removal, a retention, a drain or a revocation. It takes
-   * effect once however often it is sent, and a late copy undoes nothing that came after it.
+   * Sends a request that takes a ticket: a removal, an abort, a retention, a drain or a revocation.
+   * It takes effect once however often it is sent, and a late copy undoes nothing that came after
+   * it.
    */
   public JsonObject change(Request request) {
     return new TicketedCall(transport, request, patience).run();

@@ -35,8 +35,10 @@ public final class ResultRoutes {
 
   private final ResultService results;
   private final Catalog catalog;
+  private final Tickets tickets;
 
-  public ResultRoutes(ResultService results, Catalog catalog) {
+  public ResultRoutes(ResultService results, Catalog catalog, Tickets tickets) {
+    this.tickets = tickets;
     this.results = results;
     this.catalog = catalog;
   }
@@ -130,7 +132,7 @@ public final class ResultRoutes {
     String id = QueryRoutes.id(context);
     QueryEntry entry =
         catalog.query(caller.user(), id).orElseThrow(() -> QueryService.noSuchQuery(id));
-    results.release(entry);
+    tickets.run(context, it -> results.release(entry, it));
     Json.reply(context, 200, QueryJson.heading(entry));
   }
 }

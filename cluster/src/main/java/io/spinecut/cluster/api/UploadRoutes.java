@@ -34,10 +34,12 @@ public final class UploadRoutes {
   private static final long DRAIN_BYTES = 64 << 20;
 
   private final Uploads uploads;
+  private final Tickets tickets;
   private final Runnable giveWay;
 
   /** {@code giveWay} may hold back each read of a source. */
-  public UploadRoutes(Uploads uploads, Runnable giveWay) {
+  public UploadRoutes(Uploads uploads, Tickets tickets, Runnable giveWay) {
+    this.tickets = tickets;
     this.giveWay = giveWay;
     this.uploads = uploads;
   }
@@ -122,7 +124,7 @@ public final class UploadRoutes {
   }
 
   private void abort(Context context, Caller caller) {
-    uploads.abort(caller.user(), id(context));
+    tickets.run(context, it -> uploads.abort(caller.user(), id(context), it));
     Json.reply(context, 200, Json.object().put("upload", id(context)).put("state", "aborted"));
   }
 

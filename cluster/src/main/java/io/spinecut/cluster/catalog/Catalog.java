@@ -30,11 +30,12 @@ import java.util.OptionalLong;
  */
 public interface Catalog extends AutoCloseable {
   /**
-   * This catalog for the changes that one request of a user asks for: removals, retention, drains
-   * and tokens. From format 3 each is refused if the token is revoked by then ({@code
-   * TOKEN_INVALID}), or if its document, version or member has changed since the mandate's revision
-   * ({@code REQUEST_OVERTAKEN}). Only a retired worker is forgotten ({@code WORKER_IN_USE}). The
-   * same change under the same ticket gets the first one's result, on any coordinator.
+   * This catalog for the changes that one request of a user asks for: removals, aborts, retention,
+   * drains and tokens. From format 3 each is refused if the token is revoked by then ({@code
+   * TOKEN_INVALID}), or if its document, version, upload or member has changed since the mandate's
+   * revision ({@code REQUEST_OVERTAKEN}). Only a retired worker is forgotten ({@code
+   * WORKER_IN_USE}). The same change under the same ticket gets the first one's result, on any
+   * coordinator.
    */
   Catalog under(Mandate mandate);
 
@@ -123,6 +124,13 @@ public interface Catalog extends AutoCloseable {
   Upload abortUpload(String uploadId, int attempt, ByteString reason);
 
   Optional<Upload> upload(String uploadId);
+
+  /**
+   * The same, for a reply to this user. From format 3, if the upload is theirs, that overtakes each
+   * removal of its version and each abort that was asked for earlier. It is refused if a user has
+   * removed the version ({@code UPLOAD_CLOSED}).
+   */
+  Optional<Upload> showUpload(String uploadId, String user);
 
   /**
    * Switches a version to its {@linkplain Conventions#converted converted} files, if it still has

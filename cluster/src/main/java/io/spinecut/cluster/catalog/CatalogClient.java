@@ -163,7 +163,12 @@ final class CatalogClient implements Catalog {
 
   @Override
   public Optional<Upload> upload(String uploadId) {
-    Result result = send(command().setGetUpload(uploadId));
+    return showUpload(uploadId, "");
+  }
+
+  @Override
+  public Optional<Upload> showUpload(String uploadId, String user) {
+    Result result = send(command().setGetUpload(uploadId).setShownTo(user));
     return Optional.of(result).filter(Result::hasUpload).map(Result::getUpload);
   }
 

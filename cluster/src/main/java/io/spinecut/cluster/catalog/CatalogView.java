@@ -30,15 +30,28 @@ public final class CatalogView {
   private record Copy(
       long epoch,
       long revision,
+      long changedRevision,
       Map<String, Member> members,
       Map<String, Placement> placements,
       Map<String, Token> tokens,
       Map<Long, Member> disks,
       List<Member> memberList) {
 
-    static final Copy EMPTY = new Copy(0, 0, Map.of(), Map.of(), Map.of(), Map.of(), List.of());
+    static final Copy EMPTY = new Copy(0, 0, 0, Map.of(), Map.of(), Map.of(), Map.of(), List.of());
 
     Copy with(Changes changes) {
+      // Most revisions only overtake tickets.
+      if (changes.getEpoch() == epoch && isEmpty(changes)) {
+        return new Copy(
+            epoch,
+            changes.getRevision(),
+            changedRevision,
+            members,
+            placements,
+            tokens,
+            disks,
+            memberList);
+      }
       Map<String, Member> newMembers = new HashMap<>(members);
       changes.getMembersList().forEach(member -> newMembers.put(member.getId(), member));
       changes.getRemovedMembersList().forEach(newMembers::remove);
@@ -56,11 +69,22 @@ public final class CatalogView {
       return new Copy(
           changes.getEpoch(),
           changes.getRevision(),
+          changes.getRevision(),
           newMembers,
           newPlacements,
           newTokens,
           newDisks,
           newMembers.values().stream().sorted(Comparator.comparing(Member::getId)).toList());
+    }
+
+    private static boolean isEmpty(Changes changes) {
+      return changes.toBuilder()
+              .clearEpoch()
+              .clearRevision()
+              .clearFormat()
+              .build()
+              .getSerializedSize()
+          == 0;
     }
   }
 
@@ -95,7 +119,7 @@ public final class CatalogView {
       } while (changes.getMore());
       copy = next;
       format = changes.getFormat();
-      return next.epoch != before.epoch || next.revision != before.revision;
+      return next.epoch != before.epoch || next.changedRevision != before.changedRevision;
     } finally {
       refreshing.unlock();
     }
@@ -130,7 +154,7 @@ public final class CatalogView {
 
   /** Rises whenever anything in the view changes. */
   public long revision() {
-    return copy.revision;
+    return copy.changedRevision;
   }
 
   /** False until a new or restored catalog has been given its first token. */

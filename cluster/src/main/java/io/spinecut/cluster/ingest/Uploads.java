@@ -2,7 +2,6 @@ package io.spinecut.cluster.ingest;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
-import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
@@ -117,28 +116,13 @@ public final class Uploads {
           request.key().isEmpty()
               ? new RangeInput(unpacked, 0, true)
               : RangeInput.digesting(unpacked);
-      Version version =
-          record.hasVersion() ? record.getVersion() : store(request, record, dtd, input);
+      Optional<Version> made =
+          record.hasVersion() ? Optional.empty() : store(request, record, dtd, input);
+      Version version = made.orElseGet(() -> find(request.user(), record.getId()).getVersion());
       if (!isSource(request, dtd, input, version)) {
         throw madeFromOtherBytes(version);
       }
-      reaffirm(record);
-      return version;
-    }
-  }
-
-  /**
-   * The last step before a version is acknowledged again. The catalog then refuses every removal
-   * that was asked for earlier, and refuses this if one has been carried out.
-   */
-  private void reaffirm(Upload record) {
-    if (record.hasVersion()) {
-      var _ =
-          catalog.commit(
-              record.getId(),
-              record.getAttempt(),
-              Placement.getDefaultInstance(),
-              ByteString.EMPTY);
+      return made.orElseGet(() -> show(request.user(), record.getId()).getVersion());
     }
   }
 
@@ -203,11 +187,12 @@ public final class Uploads {
     }
   }
 
-  private Version store(Request request, Upload record, byte @Nullable [] dtd, RangeInput input)
-      throws IOException {
+  /** Empty if a rival under the same key has made the version. */
+  private Optional<Version> store(
+      Request request, Upload record, byte @Nullable [] dtd, RangeInput input) throws IOException {
     OpenUpload upload = new OpenUpload(catalog, record);
     try {
-      return finish(upload, receiveWhole(upload, record.getAttempt(), dtd, input));
+      return Optional.of(finish(upload, receiveWhole(upload, record.getAttempt(), dtd, input)));
     } catch (IOException | RuntimeException e) {
       if (request.key().isEmpty()) {
         upload.abort();
@@ -218,12 +203,10 @@ public final class Uploads {
         String message = "in a whole body sent under this ID: " + refusal.getMessage();
         upload.refuse(new SpinecutException(refusal.kind(), refusal.code(), message));
       }
-      Optional<Version> rival =
-          catalog.upload(upload.id()).filter(Upload::hasVersion).map(Upload::getVersion);
-      if (rival.isEmpty()) {
+      if (catalog.upload(upload.id()).filter(Upload::hasVersion).isEmpty()) {
         throw e;
       }
-      return rival.get();
+      return Optional.empty();
     }
   }
 
@@ -314,7 +297,7 @@ public final class Uploads {
   }
 
   public UploadStatus status(String user, String id) {
-    return status(find(user, id));
+    return status(show(user, id));
   }
 
   private UploadStatus status(Upload record) {
@@ -366,7 +349,7 @@ public final class Uploads {
         // The sender would compare packed bytes with the checksum of unpacked ones.
         var _ = uncompressed(body);
       }
-      return status(record);
+      return status(user, id);
     }
     try {
       receiveRange(
@@ -493,7 +476,7 @@ public final class Uploads {
 
   /** The same for a {@link SourceDigest} too, unless that is empty. */
   public Version commit(String user, String id, OptionalLong checksum, String digest) {
-    Upload record = find(user, id);
+    Upload record = show(user, id);
     Version version = record.hasVersion() ? record.getVersion() : commit(record, checksum, digest);
     VersionInfo info = VersionInfo.of(version);
     OptionalInt stored = info.sourceChecksum();
@@ -507,7 +490,6 @@ public final class Uploads {
         || differ(digest, info.sourceDigest())) {
       throw madeFromOtherBytes(version);
     }
-    reaffirm(record);
     return version;
   }
 
@@ -536,7 +518,7 @@ public final class Uploads {
   }
 
   /** Gives up an open upload and frees its drafts. Its key can then start afresh. */
-  public void abort(String user, String id) {
+  public void abort(String user, String id, Catalog mandated) {
     Upload record = find(user, id);
     if (record.getState() == Upload.State.ABORTED) {
       return; // The reply to an earlier try may have been lost.
@@ -544,7 +526,7 @@ public final class Uploads {
     if (!record.hasVersion() && record.getState() != Upload.State.OPEN) {
       throw closed();
     }
-    Upload after = catalog.abortUpload(id, record.getAttempt(), ByteString.EMPTY);
+    Upload after = mandated.abortUpload(id, record.getAttempt(), ByteString.EMPTY);
     if (after.getState() != Upload.State.ABORTED) {
       throw new SpinecutException(
           Kind.CONFLICT, "UPLOAD_IN_USE", "the upload has committed, or was just resumed");
@@ -574,7 +556,7 @@ public final class Uploads {
     if (!record.hasVersion()) {
       throw OpenUpload.refusal(record).orElse(failure);
     }
-    return record;
+    return show(record.getUser(), record.getId());
   }
 
   /** Whether the failure shows that the upload can never commit. */
@@ -583,8 +565,19 @@ public final class Uploads {
   }
 
   private Upload find(String user, String id) {
-    return catalog
-        .upload(id)
+    return own(user, catalog.upload(id));
+  }
+
+  /**
+   * The last word of the catalog before a reply shows anything as stored, unless this request has
+   * just stored it. No deletion that was asked for earlier can then act on it.
+   */
+  private Upload show(String user, String id) {
+    return own(user, catalog.showUpload(id, user));
+  }
+
+  private static Upload own(String user, Optional<Upload> upload) {
+    return upload
         .filter(found -> found.getUser().equals(user))
         .filter(found -> !found.getDocument().equals(Conventions.RESULTS))
         .orElseThrow(() ->

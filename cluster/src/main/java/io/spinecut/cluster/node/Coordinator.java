@@ -114,7 +114,6 @@ final class Coordinator {
     Routes routes = new Routes();
     StoredResults stored = new StoredResults(catalog, view, transfers::get);
     ResultService results = new ResultService(queries, stored);
-    new ResultRoutes(results, catalog).addTo(routes);
     new QueryRoutes(queries, results, catalog, storage.manifests(), leads).addTo(routes);
     // So far, the only PUT is that of a query.
     routes.wrap(HandlerType.PUT, storage::aheadOfUploads);
@@ -122,6 +121,7 @@ final class Coordinator {
     parts.add(new Chore("arrivals", Arrivals.TICK, Arrivals.TICK, arrivals::tick));
     Tickets tickets = new Tickets(catalog, view, arrivals);
     tickets.addTo(routes);
+    new ResultRoutes(results, catalog, tickets).addTo(routes);
     new DocumentRoutes(catalog, storage.manifests(), tickets).addTo(routes);
     var inspector = storage.newInspector(monitor::heartbeat);
     parts.add(new Chore("inspection", Duration.ZERO, CoordinatorStorage.TICK, inspector::tick));
@@ -129,7 +129,7 @@ final class Coordinator {
             view, voters, monitor::heartbeat, storage::openFiles, inspector, queries, metrics)
         .addTo(routes);
     new AdminRoutes(catalog, view, voters, tickets, storage::openFiles, config.dir()).addTo(routes);
-    storage.addRoutes(routes);
+    storage.addRoutes(routes, tickets);
     new SubtreeRoute(storage.exports(), queries, stored).addTo(routes);
 
     ApiServer api;

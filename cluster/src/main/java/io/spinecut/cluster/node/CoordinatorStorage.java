@@ -2,6 +2,7 @@ package io.spinecut.cluster.node;
 
 import io.spinecut.cluster.api.ExportRoute;
 import io.spinecut.cluster.api.Routes;
+import io.spinecut.cluster.api.Tickets;
 import io.spinecut.cluster.api.UploadRoutes;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
@@ -110,8 +111,8 @@ public final class CoordinatorStorage implements AutoCloseable {
   }
 
   /** Adds the routes for uploads and exports. */
-  public void addRoutes(Routes routes) {
-    new UploadRoutes(uploads, rightOfWay::giveWay).addTo(routes);
+  public void addRoutes(Routes routes, Tickets tickets) {
+    new UploadRoutes(uploads, tickets, rightOfWay::giveWay).addTo(routes);
     new ExportRoute(uploads.exports()).addTo(routes);
   }
 

@@ -3,6 +3,7 @@ package io.spinecut.cluster.queries;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.results.ResultName;
@@ -255,11 +256,11 @@ public final class ResultService {
   }
 
   /** Stops the storing of a query's rows here, and has those that are stored deleted. */
-  public void release(QueryEntry entry) {
+  public void release(QueryEntry entry, Catalog mandated) {
     for (boolean whole : new boolean[] {false, true}) {
       queries.stopStoring(entry, storing(whole));
       for (int engine = 0; engine <= Outcomes.ENGINE; engine++) {
-        results.release(ResultName.of(entry, engine, whole));
+        results.release(ResultName.of(entry, engine, whole), mandated);
       }
     }
   }

@@ -273,7 +273,7 @@ public final class StoredResults {
   }
 
   /** Has a result's files deleted now. Whoever asks for it later has it computed again. */
-  public void release(ResultName name) {
+  public void release(ResultName name, Catalog mandated) {
     known.invalidate(name);
     String upload = present(name);
     List<String> attempts =
@@ -282,13 +282,13 @@ public final class StoredResults {
             .map(part -> part.substring(ATTEMPT.length()))
             .toList();
     // The list goes last, so that a retry still finds it.
-    attempts.forEach(this::end);
-    end(upload);
+    attempts.forEach(attempt -> end(attempt, mandated));
+    end(upload, mandated);
   }
 
-  private void end(String upload) {
+  private void end(String upload, Catalog mandated) {
     if (catalog.upload(upload).isPresent()) {
-      catalog.abortUpload(upload, 1, ByteString.EMPTY);
+      mandated.abortUpload(upload, 1, ByteString.EMPTY);
     }
   }
 

@@ -161,12 +161,12 @@ class StoredResultsTest {
 
   @Test
   void aVoterThatLagsNeitherHidesAResultThatWasStoredAgainNorKeepsIt() {
-    results.release(NAME);
+    results.release(NAME, catalog);
     store();
     var elsewhere = new StoredResults(lagging(), view, channels::get);
 
     assertThat(elsewhere.find(NAME)).isPresent();
-    elsewhere.release(NAME);
+    elsewhere.release(NAME, catalog);
     assertThat(catalog.uploadStates(List.of(NAME.upload(1)))).containsExactly(Upload.State.ABORTED);
   }
 

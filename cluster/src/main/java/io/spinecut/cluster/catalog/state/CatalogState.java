@@ -245,7 +245,12 @@ public final class CatalogState {
       case GET_PROGRESS -> result.addAllParts(uploads.progress(command.getGetProgress()));
       case COMMIT -> result.addVersions(uploads.commit(command.getCommit()));
       case ABORT_UPLOAD -> result.setUpload(uploads.abort(command.getAbortUpload()));
-      case GET_UPLOAD -> uploads.get(command.getGetUpload()).ifPresent(result::setUpload);
+      case GET_UPLOAD -> {
+        if (!command.getShownTo().isEmpty()) {
+          uploads.show(command.getGetUpload(), command.getShownTo());
+        }
+        uploads.get(command.getGetUpload()).ifPresent(result::setUpload);
+      }
       case GET_UPLOAD_STATES -> addUploadStates(command.getGetUploadStates(), result);
       case CONVERT -> result.addVersions(documents.convert(command.getConvert()));
       case GET_PLACEMENT ->

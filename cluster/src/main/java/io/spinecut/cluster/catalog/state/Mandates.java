@@ -4,6 +4,7 @@ import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Mandate;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.catalog.proto.Upload;
 
 /**
  * Checks that a user's change is still in order when its command is applied. That can be any time
@@ -49,6 +50,11 @@ final class Mandates {
         String name = command.getSetRetention().getDocument();
         checkUnchanged(mandate, name, documents.changedRevision(name));
       }
+      case ABORT_UPLOAD ->
+          uploads
+              .get(command.getAbortUpload().getUploadId())
+              .filter(upload -> upload.getState() == Upload.State.OPEN)
+              .ifPresent(open -> checkUnchanged(mandate, open.getId(), open.getUsedRevision()));
       case SET_MEMBER_STATE -> unchangedMember(mandate, command.getSetMemberState().getId());
       case REMOVE_MEMBER ->
           MemberStates.checkRetired(

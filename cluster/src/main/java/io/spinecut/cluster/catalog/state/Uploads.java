@@ -44,6 +44,24 @@ final class Uploads {
     return uploads.get(id);
   }
 
+  /** What a user is shown as stored overtakes every deletion of it that was asked for before. */
+  void show(String id, String user) {
+    Upload upload = get(id).filter(found -> found.getUser().equals(user)).orElse(null);
+    if (upload == null || !timeline.isGuarded()) {
+      return;
+    }
+    if (upload.hasVersion()) {
+      reaffirm(upload.getVersion());
+    } else if (upload.getState() == Upload.State.OPEN) {
+      uploads.put(used(upload).build(), id);
+    }
+  }
+
+  private void reaffirm(Version version) {
+    checkNotWithdrawn(version);
+    documents.reaffirm(version);
+  }
+
   /** A conversion has no record until its switch, which can't come once its source is deleted. */
   Upload.State state(String id) {
     Optional<Upload> known = get(id);
@@ -76,8 +94,7 @@ final class Uploads {
     String[] key = {wanted.getUser(), wanted.getDocument(), request.getKey()};
     Optional<Upload> former = keys.get(key).flatMap(id -> get(id.getValue()));
     if (former.isPresent() && former.get().hasVersion()) {
-      checkNotWithdrawn(former.get().getVersion());
-      documents.reaffirm(former.get().getVersion());
+      reaffirm(former.get().getVersion());
       return former.get();
     }
     if (former.isPresent() && isOpen(former.get())) {
@@ -132,8 +149,7 @@ final class Uploads {
   Version commit(Command.Commit commit) {
     Upload known = existing(commit.getPlacement().getUploadId());
     if (known.hasVersion()) {
-      checkNotWithdrawn(known.getVersion());
-      documents.reaffirm(known.getVersion());
+      reaffirm(known.getVersion());
       return documents.current(known.getVersion());
     }
     Upload upload = openAttempt(known.getId(), commit.getAttempt());
@@ -207,7 +223,12 @@ final class Uploads {
     timeline.cancel(upload.getLeasedUntil(), Timeline.Purpose.UPLOAD_LEASE, upload.getId());
     long end = timeline.now() + upload.getLeaseMillis();
     timeline.schedule(end, Timeline.Purpose.UPLOAD_LEASE, upload.getId());
-    return uploads.put(upload.toBuilder().setLeasedUntil(end).build(), upload.getId());
+    return uploads.put(used(upload).setLeasedUntil(end).build(), upload.getId());
+  }
+
+  private Upload.Builder used(Upload upload) {
+    Upload.Builder next = upload.toBuilder();
+    return timeline.isGuarded() ? next.setUsedRevision(timeline.nextRevision()) : next;
   }
 
   private Upload close(Upload upload, Upload.State state) {

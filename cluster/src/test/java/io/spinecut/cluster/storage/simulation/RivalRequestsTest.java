@@ -141,6 +141,34 @@ final class RivalRequestsTest {
   }
 
   @Test
+  void aBodyThatARivalOvertookIsNotAcknowledgedOnceTheVersionIsRemoved() {
+    byte[] source = FIRST.source();
+    var body =
+        new ByteArrayInputStream(source) {
+          private boolean overtaken;
+
+          @Override
+          public synchronized int read(byte[] into, int offset, int length) {
+            if (!overtaken) {
+              overtaken = true;
+              put(new ByteArrayInputStream(source));
+              cluster.catalog.removeDocument("d");
+            }
+            return super.read(into, offset, length);
+          }
+        };
+    assertFinal("UPLOAD_CLOSED", () -> coordinator.run(() -> put(body)));
+  }
+
+  private Version put(ByteArrayInputStream body) {
+    try {
+      return coordinator.uploads().put(REQUEST, null, body);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
   void theFirstRangeBringsTheDtdThatTheUploadWasBegunWith() {
     byte[] dtd = "<!ATTLIST a currency CDATA 'EUR'>".getBytes(UTF_8);
     assertFinal("SOURCE_CHANGED", () -> send(FIRST, 0, OptionalLong.empty(), dtd));

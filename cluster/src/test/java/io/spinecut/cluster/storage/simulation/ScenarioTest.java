@@ -301,7 +301,9 @@ final class ScenarioTest {
   }
 
   private int catalogReads() {
-    return cluster.counts.getOrDefault("upload", 0) + cluster.counts.getOrDefault("progress", 0);
+    return cluster.counts.getOrDefault("upload", 0)
+        + cluster.counts.getOrDefault("showUpload", 0)
+        + cluster.counts.getOrDefault("progress", 0);
   }
 
   @Test

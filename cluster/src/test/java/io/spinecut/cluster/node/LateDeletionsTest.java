@@ -1,0 +1,87 @@
+package io.spinecut.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** No deletion acts on what a user was shown as stored after the deletion was asked for. */
+class LateDeletionsTest {
+  private static final String OVERTAKEN = "REQUEST_OVERTAKEN";
+
+  @SuppressWarnings("NullAway.Init")
+  private static TestCluster cluster;
+
+  private final ApiUser user = cluster.admin("c1");
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    cluster = new TestCluster(dir);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aVersionThatAStatusOrARangesReplyShowedIsSpared() {
+    String upload = begin("shown");
+    user.send("PUT", upload + "?offset=0", "<r/>").expect(200);
+    user.send("POST", upload + "/commit", "").expect(201);
+
+    String givenUp = ticketed("/v1/documents/shown");
+    user.get(upload).expect(200);
+    assertThat(user.delete(givenUp).refusal(409)).isEqualTo(OVERTAKEN);
+    givenUp = ticketed("/v1/documents/shown") + "&version=1";
+    user.send("PUT", upload + "?offset=0", "<r/>").expect(200);
+    assertThat(user.delete(givenUp).refusal(409)).isEqualTo(OVERTAKEN);
+
+    String meant = ticketed("/v1/documents/shown");
+    cluster.newUser("c1", "other", "write").get(upload).expect(404);
+    user.delete(meant).expect(200);
+    assertThat(user.get(upload).refusal(409)).isEqualTo("UPLOAD_CLOSED");
+  }
+
+  @Test
+  void anUploadThatWentOnIsNotAborted() {
+    String upload = begin("resumed");
+    String givenUp = ticketed(upload);
+    user.send("PUT", upload + "?offset=0", "<r/>").expect(200);
+    assertThat(user.delete(givenUp).refusal(409)).isEqualTo(OVERTAKEN);
+    givenUp = ticketed(upload);
+    user.get(upload).expect(200);
+    assertThat(user.delete(givenUp).refusal(409)).isEqualTo(OVERTAKEN);
+
+    user.delete(ticketed(upload)).expect(200);
+    assertThat(user.get(upload).refusal(409)).isEqualTo("UPLOAD_CLOSED");
+  }
+
+  @Test
+  void aResultThatWasUsedAgainIsKept() {
+    user.ingest("rows", "<r><a k='1'/><a k='2'/></r>");
+    user.query("table", "rows", "//a/string(@k)").expect(200);
+    String rows = user.get("/v1/queries/table/rows").body();
+    user.delete("/v1/documents/rows").expect(200);
+
+    String givenUp = ticketed("/v1/queries/table/result");
+    user.get("/v1/queries/table/result").expect(200);
+    assertThat(cluster.admin("q1").delete(givenUp).refusal(409)).isEqualTo(OVERTAKEN);
+    assertThat(user.get("/v1/queries/table/rows").body()).isEqualTo(rows);
+
+    user.delete(ticketed("/v1/queries/table/result")).expect(200);
+    user.get("/v1/queries/table/rows").expect(404);
+  }
+
+  private String begin(String document) {
+    var begun = user.send("POST", "/v1/uploads?format=xml&document=" + document, "").expect(200);
+    return "/v1/uploads/" + begun.path("upload").asText();
+  }
+
+  private String ticketed(String path) {
+    return path + "?ticket=" + user.get("/v1/ticket").expect(200).path("ticket").asText();
+  }
+}
