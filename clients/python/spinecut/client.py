@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 import secrets
 import ssl
 import time
@@ -11,7 +12,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import replace
 from http.client import HTTPResponse
 from itertools import chain
-from typing import TYPE_CHECKING, BinaryIO, Literal, cast
+from typing import TYPE_CHECKING, BinaryIO, Literal, cast, TypeVar
 from urllib.parse import quote, urlencode
 
 from .activity import Activity, crc32c
@@ -27,6 +28,7 @@ if TYPE_CHECKING:
     from pandas import DataFrame
     from pyarrow import Table as ArrowTable
 
+_T = TypeVar("_T")
 _WAIT_MILLIS = 1000
 _PAGE_ROWS = 10_000
 # Lets the cluster say that the time is up, and stop the query.
@@ -86,14 +88,17 @@ class Client:
         prefix = dtd or b""
         format = format or content.format
         path = _path("documents", document, format=format, dtdBytes=len(prefix) or None)
-        identity = {"Idempotency-Key": _new_id() if id is None else _checked_id(id)}
-        if if_version is not None:
-            identity["If-Match"] = str(if_version)
+        identity = {} if if_version is None else {"If-Match": str(if_version)}
         upload = {"document": document, "format": format, "dtdCrc32c": crc32c(prefix)}
         if prefix:
             upload["dtdSha256"] = hashlib.sha256(prefix).hexdigest()
-        begin = Request("POST", f"/v1/uploads?{urlencode(upload)}&size={content.size}", identity)
-        activity = Activity(self._cluster, self._cluster.send(begin), content.size)
+
+        def begin(key: str) -> Json:
+            identity["Idempotency-Key"] = _checked_id(key)
+            target = f"/v1/uploads?{urlencode(upload)}&size={content.size}"
+            return self._cluster.send(Request("POST", target, identity))
+
+        activity = Activity(self._cluster, _under(id, begin), content.size)
         length = str(len(prefix) + content.size)
         request = Request(
             "PUT",
@@ -123,7 +128,7 @@ class Client:
         `parameters` has the values of the external variables.
         """
         body = _body(document, text, version, parameters, limit)
-        return self._submit(_new_id() if id is None else id, body, on_progress, timeout=timeout)
+        return _under(id, lambda id: self._submit(id, body, on_progress, timeout=timeout))
 
     def scalar(
         self,
@@ -200,7 +205,8 @@ class Client:
         parameters: Parameters | None = None,
     ) -> None:
         """Writes every row of a table to a binary file, however many there are."""
-        result = self._submit(_new_id(), _body(document, text, version, parameters, 0), store=True)
+        body = _body(document, text, version, parameters, 0)
+        result = _under(None, lambda id: self._submit(id, body, store=True))
         with self._stored(result.id) as stored:
             for part in self._download(stored, format):
                 write_all(out, part)
@@ -295,7 +301,8 @@ class Client:
         """The table, and the API's type of each column."""
         from .frames import of_scalar, read_stream
 
-        result = self._submit(_new_id(), _body(document, text, version, parameters, 0), store=True)
+        body = _body(document, text, version, parameters, 0)
+        result = _under(None, lambda id: self._submit(id, body, store=True))
         if not isinstance(result.answer, Table):
             return of_scalar(result.answer), ["decimal"]
         with self._stored(result.id) as stored:
@@ -350,6 +357,17 @@ def _new_id() -> str:
     millis = time.time_ns() // 1_000_000
     random_bits = secrets.randbits(12) << 64 | secrets.randbits(62)
     return str(uuid.UUID(int=millis << 80 | 7 << 76 | 2 << 62 | random_bits))
+
+
+def _under(id: str | None, work: Callable[[str], _T]) -> _T:
+    """Without an ID this makes one, and another if a restored catalog asks for a prefix."""
+    try:
+        return work(_new_id() if id is None else id)
+    except SpinecutError as error:
+        prefix = re.search(r"'(r[0-9]+-)'", error.message)
+        if id is not None or error.code != "ID_PREDATES_RESTORE" or not prefix:
+            raise
+    return work(prefix[1] + _new_id())
 
 
 def _checked_id(id: str) -> str:

@@ -72,6 +72,17 @@ class SmallFile(io.RawIOBase):
 
 
 class BrokenRepliesTest(unittest.TestCase):
+    def test_only_an_id_of_its_own_is_replaced_after_a_restore(self) -> None:
+        error = {"code": "ID_PREDATES_RESTORE", "message": "start with 'r17-'.", "retryable": False}
+        body = json.dumps({"error": error}).encode()
+        head = b"HTTP/1.1 410 Gone\r\nConnection: close\r\nContent-Length: %d\r\n\r\n"
+        for id, attempts in ((None, 2), ("mine", 1)):
+            with serving(head % len(body) + body) as server:
+                client = Client([server.url], "token")
+                self.assertRaises(SpinecutError, client.query, "doc", "1", id=id)
+                self.assertRaises(SpinecutError, client.ingest, "doc", b"<r/>", id=id)
+                self.assertEqual(len(server.requests), 2 * attempts)
+
     def test_a_reply_that_is_cut_at_any_byte_is_asked_for_again(self) -> None:
         for whole in SIZED, CHUNKED:
             with serving(whole) as server:

@@ -38,7 +38,7 @@ public final class SpinecutClient {
 
   /** Runs a query on the latest version, and waits for its answer. */
   public QueryResult query(String document, String query) {
-    return query(QueryRequest.of(document, query));
+    return Ids.underNew(id -> query(new QueryRequest(id, document, query, null, null)));
   }
 
   public QueryResult query(QueryRequest request) {

@@ -9,11 +9,14 @@ import io.spinecut.client.DocumentVersion;
 import io.spinecut.client.Ids;
 import io.spinecut.client.Parts;
 import io.spinecut.client.Source;
+import io.spinecut.client.SpinecutClient;
 import io.spinecut.client.Upload;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -81,7 +84,9 @@ final class IngestCommand extends ClientCommand {
       throw new UsageException("the name comes first: spinecut ingest " + file + " " + document);
     }
     Source source = SourceOptions.open(file, terminal);
-    String uploadId = id != null ? id : Ids.next();
+    // A pipe may have been read from by the time that its ID is refused.
+    boolean mayBeginAgain = id == null && source.repeatable();
+    AtomicReference<String> uploadId = new AtomicReference<>();
     boolean unpacks = !source.repeatable() || UnpackedSource.isNeeded(source);
     long whole = source.size().orElse(0);
     Parts parts = parts(unpacks ? 0 : whole);
@@ -97,14 +102,20 @@ final class IngestCommand extends ClientCommand {
         progress = _ -> {};
       }
       String format = input.format(file).toString();
-      saved =
-          client()
-              .ingest(
-                  new Upload(uploadId, document, format, source, input.dtd(), ifVersion, parts),
-                  progress);
+      SpinecutClient client = client();
+      byte[] dtd = input.dtd();
+      Source sent = source;
+      LongConsumer shown = progress;
+      Function<String, DocumentVersion> send =
+          key -> {
+            uploadId.set(key);
+            return client.ingest(
+                new Upload(key, document, format, sent, dtd, ifVersion, parts), shown);
+          };
+      saved = mayBeginAgain ? Ids.underNew(send) : send.apply(id != null ? id : Ids.next());
     } catch (ApiException e) {
       if (e.retryable() && id == null) {
-        terminal.err().println("spinecut: to resume, run this again with --id " + uploadId);
+        terminal.err().println("spinecut: to resume, run this again with --id " + uploadId.get());
       }
       throw e;
     }

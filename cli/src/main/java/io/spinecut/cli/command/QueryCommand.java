@@ -57,25 +57,27 @@ final class QueryCommand extends ClientCommand {
   protected void run() throws IOException {
     int pageRows = rows.firstPageRows();
     String text = QueryText.resolve(query, terminal);
-    var request =
-        new QueryRequest(
-            id != null ? id : Ids.next(), document, text, version, pageRows, parameters.values());
+    var values = parameters.values();
     ClientSettings settings = settings();
     SpinecutClient client = new SpinecutClient(settings);
     boolean storing = rows.needsEveryRow() && !json;
-    QueryResult result =
-        await(
-            progress ->
-                storing ? client.queryAll(request, progress) : client.query(request, progress),
-            () -> cancel(settings, request.id()));
+    Function<String, QueryResult> ask =
+        queryId -> {
+          var request = new QueryRequest(queryId, document, text, version, pageRows, values);
+          return await(
+              progress ->
+                  storing ? client.queryAll(request, progress) : client.query(request, progress),
+              () -> cancel(settings, queryId));
+        };
+    QueryResult result = id != null ? ask.apply(id) : Ids.underNew(ask);
     result.hints().forEach(terminal::hint);
     Answer answer = result.answer();
-    var rest = new RemoteRows(terminal, rows, client, request.id());
+    var rest = new RemoteRows(terminal, rows, client, result.id());
     if (json) {
       boolean fits = !(answer instanceof Answer.Table table) || rest.canStartWith(table);
       terminal.println((fits ? result : rest.page(rows.offset, pageRows)).json().toString());
     } else if (answer instanceof Answer.Table table) {
-      print(table, rest, client, request.id(), () -> release(settings, request.id()));
+      print(table, rest, client, result.id(), () -> release(settings, result.id()));
     } else {
       new AnswerPrinter(terminal, rows.format).print(answer);
     }
