@@ -8,6 +8,6 @@
 
 **Fix.** No gap of over a minute is closed. A span is dropped instead: the oldest if it is past, and else the one furthest ahead. Having clients retry with the prefix would leave released ones barred, and callers hold the ID for pages and cancels.
 
-**Cost.** A dropped time is not barred, which reopens a part of known/12.
+**Cost.** A dropped time was not barred, which reopened a part of known/12. That file has the rule that replaced dropping.
 
 **Test.** `IdSpansTest.hashesThatLookLikeTimes…` and `aJumpOfEveryClock…`.

@@ -10,6 +10,10 @@
 
 **Cost.** One more log entry for each repeat.
 
-**Left.** Reading an upload's status overtakes nothing. Nor does a request that finds, while it runs, that a rival under its key has committed.
+**The rest, and one rule.** An upload's status overtook nothing, nor did a request that found that a rival had committed. Aborting an upload and deleting a result took no ticket.
+Now whatever a reply shows as stored is noted in the log first, and every deletion carries a position that such a note overtakes. The read that precedes the reply names the user who will see it (`showUpload`), so it costs no more entries than before.
+An open upload, and so a result, also notes each renewal. The status of a removed version's upload is `UPLOAD_CLOSED`, like its commit.
+These notes take revisions, so a coordinator's view now tells a revision that changed something in it from one that didn't. Otherwise each download would wake the healer.
+Deleting a result from the Java client takes one more round trip.
 
-**Test.** `ClusterAccessTest.aRepeatedCommitOvertakes…`.
+**Test.** `ClusterAccessTest.aRepeatedCommitOvertakes…`. `LateDeletionsTest`, `RivalRequestsTest.aBodyThatARivalOvertook…`.

@@ -21,7 +21,16 @@ A stale revision in a ticket only causes a refusal, so taking one needs no log e
 But a client that gives up closes its connection. So the coordinator takes the catalog's position, *then* looks at the connection, and refuses if it is closed. We had rejected that for the time between the look and the command,
 which the position covers. A client that shuts down its sending side while it waits for the reply now needs a ticket. The test is `ClusterAccessTest.aChangeWithoutATicket…`.
 
-**Still open:** a proxy that holds such a request back and keeps its own connection open. The coordinator gets the same bytes at the same time as from a client that means it now. `aRemovalThatAProxyHeldBack…` is expected to fail.
+**Still open:** a proxy that holds such a request back and keeps its own connection open. `aRemovalThatAProxyHeldBack…` is expected to fail.
+
+**No server can fix that.** Take two runs. In one, a client sends `DELETE`, gives up, ingests, and the proxy then passes the `DELETE` on. In the other, the client ingests and then sends `DELETE` through the same proxy.
+The coordinator sees the same connections, bytes and times in both. The released manual says that a bare `DELETE /v1/documents/{name}` removes every version, so it must act in the second run, and therefore acts in the first.
+
+| Considered | Why not |
+|---|---|
+| Dating a request from its connection's start or last reply | It would pass the test, whose proxy connects early, but not a proxy that connects late. It refuses an honest removal on a pooled connection after an ingest on another, and the released client doesn't repeat a removal |
+| The `Date` header | Neither `curl` nor the released clients send one, and it rests on clocks |
+| Requiring a ticket, or redirecting to a URL with one | It breaks every script that follows the released manual, and a proxy may follow the redirect itself |
 
 **Cost.** One more round trip for each such command. Under steady ingest, `rm` and `keep` begin again if a commit falls in the milliseconds between ticket and command. The remembered result works in any format. The condition needs format 3.
 

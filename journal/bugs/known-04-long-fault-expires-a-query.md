@@ -14,7 +14,11 @@ Pinning the ID again, to the latest version, would cost no disk. But its 202 rep
 
 **Cost.** An ID that is neither answered nor cancelled keeps one version from retention for a week, which is how long its text is kept. `rm` of the document frees it within ten minutes. It holds from catalog format 3.
 
-**Left.** After `rm`, or after a week without an attempt, the ID still ends with `QUERY_EXPIRED`.
+**After a week** the ID ended even if its version was still there. It is now dormant: it has lost its text and its hold, but a retry brings the text, and goes on with the same version. Once a read or a cancel has been told that it expired, that is final.
+The test is `LedgerTest.anUnansweredIdIsTakenUp…`.
+
+**What remains is necessary.** An ID has one version, so it can't be answered once that version's files are gone. No server can tell a client that is cut off from one that has left for good. So either an abandoned ID keeps a removed version
+on disk for ever, against the promise that its files go, or some fault is long enough to end the ID. The manual gives the bounds: ten minutes after `rm`, and a week after retention.
 
 **The same mistake elsewhere.** An export, a later page and a run that stores a result renew their hold by the version's name, which fails once it is removed. So retention ended a running page at its next renewal,
 and a long export a minute later. A hold that names its files is now renewed for as long as those exist.

@@ -22,6 +22,12 @@ A worker's first call to the restored catalog carries its spans, and it serves n
 **Cost.** A query or ingest from a clock that is over a second ahead waits for the panel: a round trip and a sync, or 0.3 s if a witness is paused. If such a client was busy until the loss,
 other clients' UUIDs may be refused for as long after it as that clock was ahead, and need the prefix. The witness's file has a second version, of 431 bytes. An earlier release ignores it with a warning. It holds from catalog format 3.
 
-**Left.** Of IDs from ahead that lie over a minute apart, only the nearest eight are remembered, and the others can still get a second answer. `IdSpansTest.everyId…` is expected to fail. It also rests on one witness of the panel surviving. If the leader's clock was ahead as well, the IDs of the last half second are not noted. IDs that an earlier release took are unknown.
+**The rest.** Only eight spans were kept, so a ninth far-off ID could get a second answer. Now no time is dropped. Beyond eight spans, gaps of up to a minute are closed, and gaps in the past. Other spans are kept, up to 1,024, which only hashes reach.
+The gap that is closed is the shortest *beside its distance from the present*, so hashes are joined centuries ahead, and the time that a wrong clock skipped stays free. A witness with over 16 spans may outgrow its sector, and then replaces its file, which a full disk stops.
+Since past times are kept too, a drill that is put to use later learns from the workers which IDs the live cluster took meanwhile. A leader that died at once left an ID unnoted, so reading an ID now notes it as well.
+Clients that made an ID which their caller never sees try once more with the prefix.
 
-**Test.** `RollbackTest.aRestoredCatalogLearns…`, `IdSpansTest`, and two in `CatalogStateTest`. One of those was the expected failure. It had no witness, so that only the first two rejected fixes could pass it, and it now has one.
+**Left.** It rests on one witness of the panel surviving. If the leader's clock was ahead as well, the IDs of the last half second are not noted. IDs that an earlier release took are unknown.
+The console, an ingest from a pipe, and Java's `QueryRequest.of` and `Upload.of` don't retry with the prefix.
+
+**Test.** `RollbackTest.aRestoredCatalogLearns…`, `IdSpansTest`, and two in `CatalogStateTest`. One of those was the expected failure. It had no witness, so that only the first two rejected fixes could pass it, and it now has one. `RollbackTest.anIdThatNoWitness…`, `IdsTest`, and `test_only_an_id_of_its_own…` in Python.

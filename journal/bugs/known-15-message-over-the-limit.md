@@ -11,6 +11,8 @@ or after ten seconds of asking the leader again as `CATALOG_UNAVAILABLE`, though
 
 **Cost.** A client no longer moves on to a coordinator that may have a larger heap.
 
-Sending the list of documents in pages was weighed and not built. By estimate, a coordinator's JSON for the list takes more heap for each document than the limit allows, so paging would only turn this error into a full heap.
+**The rest.** Lists of documents, versions and tokens now come in pages of 1,000 records, and a removal returns only numbers. An older voter ignores the request for a page, and sends all. A list of several pages is no longer one moment's.
+Paging had been rejected because the list's JSON tree would fill the heap instead, so the coordinator now builds one document's tree at a time. It still holds the records and the reply's bytes.
+The list of members grows only with the machines, and the feed of changes was paged already.
 
-**Tests.** `RpcServerTest.aReplyOverTheLimitIsNotWorthAnotherTry` and `norIsARequest`.
+**Tests.** `RpcServerTest.aReplyOverTheLimitIsNotWorthAnotherTry` and `norIsARequest`. `LongListsTest`.

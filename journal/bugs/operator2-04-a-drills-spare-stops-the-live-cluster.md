@@ -10,6 +10,12 @@
 
 **Cost.** In a cluster that was once restored, a wiped node no longer testifies to what it saw before. It counts as a loss anyway.
 
-**Left.** A drill's coordinator, or a worker with its data, still stops the catalog that it is pointed at. The manual says to wipe spares.
+**The rest.** A drill's coordinator, or a worker with its data, still stopped the catalog that it was pointed at. A witness of a restored catalog now keeps hashes of its voters' addresses.
+A catalog refuses the commands of a node whose later epoch comes from mostly other addresses (`ANOTHER_CATALOG`), and goes on. Having the node drop its evidence would be handier, but would let a wrong setting undo a real restore unnoticed.
+A member that the leader itself asks still stops it: that is how voters that were cut off during a real restore learn of it.
 
-**Test.** The end of `ClusterIdentityTest.aBackupThatIsTriedOutWhereAVoterOnceWasIsNotFollowed`.
+**The same mistake elsewhere.** A stopped drill's replies have no mark, so they passed for the node's own catalog's. A reply now names its epoch. And a drill's worker took the live one of its name for a twin, and told the operator to stop that. It now names its epoch in the ping, which adds 2 s to its start.
+
+**Left.** `catalog status` may list a drill's voters if one of them is at an address in the settings.
+
+**Test.** The end of `ClusterIdentityTest.aBackupThatIsTriedOutWhereAVoterOnceWasIsNotFollowed`. `theNodesOfABackupThatIsTriedOutStopNothing`, and `RollbackTest.aBackupThatWasTriedOut…`.
