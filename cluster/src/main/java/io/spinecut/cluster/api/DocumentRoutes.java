@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Iterator;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -42,13 +43,12 @@ public final class DocumentRoutes {
   }
 
   private void list(Context context) {
-    ObjectNode body = Json.object();
-    ArrayNode list = body.putArray("documents");
-    catalog
-        .documents()
-        .forEach(each ->
-            list.add(summary(each.getLatest()).put("keepVersions", each.getKeepVersions())));
-    Json.reply(context, 200, body);
+    // Only one document's tree is on the heap at a time.
+    Iterator<ObjectNode> documents =
+        catalog.documents().stream()
+            .map(each -> summary(each.getLatest()).put("keepVersions", each.getKeepVersions()))
+            .iterator();
+    Json.reply(context, 200, Json.object().putPOJO("documents", documents));
   }
 
   private void describe(Context context) {

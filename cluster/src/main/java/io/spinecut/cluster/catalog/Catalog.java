@@ -165,7 +165,10 @@ public interface Catalog extends AutoCloseable {
    */
   Placement changePlacement(String uploadId, List<GroupChange> changes);
 
-  /** The documents that have a version, by name. */
+  /**
+   * The documents that have a version, by name. A long list, here or of versions or tokens, is read
+   * in pages, so it may lack or have what is added or removed during the call.
+   */
   List<Document> documents();
 
   /** A document's versions, oldest first. Refuses with {@code NO_SUCH_DOCUMENT}. */
@@ -180,7 +183,7 @@ public interface Catalog extends AutoCloseable {
   /** Renews the hold on the files that {@link #resolve} found, unless they are gone. */
   void hold(Version version, Duration hold);
 
-  /** Removes every version and aborts the document's open uploads. Returns what was removed. */
+  /** Removes every version and aborts the document's open uploads. Returns their numbers. */
   List<Version> removeDocument(String document);
 
   void removeVersion(String document, long version);

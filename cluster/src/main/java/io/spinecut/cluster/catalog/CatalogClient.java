@@ -20,12 +20,14 @@ import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.security.Tokens;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -211,12 +213,12 @@ final class CatalogClient implements Catalog {
 
   @Override
   public List<Document> documents() {
-    return send(command().setListDocuments(NONE)).getDocumentsList();
+    return list(command().setListDocuments(NONE), Result::getDocumentsList);
   }
 
   @Override
   public List<Version> versions(String document) {
-    return send(command().setListVersions(document)).getVersionsList();
+    return list(command().setListVersions(document), Result::getVersionsList);
   }
 
   @Override
@@ -308,7 +310,7 @@ final class CatalogClient implements Catalog {
 
   @Override
   public List<Token> tokens() {
-    return send(command().setListTokens(NONE)).getTokensList();
+    return list(command().setListTokens(NONE), Result::getTokensList);
   }
 
   @Override
@@ -347,6 +349,17 @@ final class CatalogClient implements Catalog {
       random.nextBytes(bytes);
     }
     return HexFormat.of().formatHex(bytes);
+  }
+
+  private <T> List<T> list(Command.Builder command, Function<Result, List<T>> records) {
+    List<T> all = new ArrayList<>();
+    String after = "";
+    do {
+      Result page = send(command.setAfter(after));
+      all.addAll(records.apply(page));
+      after = page.getNext();
+    } while (!after.isEmpty());
+    return all;
   }
 
   private Result send(Command.Builder builder) {

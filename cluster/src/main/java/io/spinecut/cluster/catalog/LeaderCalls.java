@@ -138,7 +138,7 @@ final class LeaderCalls {
 
   /** The leader of an older release names no voters. */
   private boolean isOwn(Outcome outcome, List<String> named) {
-    long epoch = outcome.reply.getResult().getMark().getEpoch();
+    long epoch = Math.max(outcome.reply.getEpoch(), outcome.reply.getResult().getMark().getEpoch());
     return addresses.isOwn(
         epoch, named.isEmpty() && addresses.seats().isEmpty() ? addresses.likely() : named);
   }

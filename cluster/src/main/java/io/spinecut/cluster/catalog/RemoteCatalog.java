@@ -40,6 +40,7 @@ public final class RemoteCatalog {
         command -> {
           Testimony testimony = isOfQuery(command) ? witness.briefTestimony() : witness.testimony();
           Result result = leader.send(command.toBuilder().setTestimony(testimony).build());
+          witness.locate(result.getMark(), addresses.seats());
           witness.advance(testimony.getMark(), result.getMark());
           return result;
         },

@@ -5,6 +5,7 @@ import io.spinecut.cluster.catalog.proto.CatalogWitnessGrpc;
 import io.spinecut.cluster.catalog.proto.IdSpan;
 import io.spinecut.cluster.catalog.proto.Mark;
 import io.spinecut.cluster.catalog.proto.Notice;
+import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.state.IdSpans;
 import io.spinecut.cluster.io.DurableFiles;
@@ -22,6 +23,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +48,7 @@ public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
   private final AtomicReference<List<IdSpan>> used;
   private final ReentrantLock saving = new ReentrantLock();
   private final Semaphore rumours = new Semaphore(0);
+  private volatile List<Integer> voters;
   private Testimony saved;
   private boolean failing;
 
@@ -55,6 +58,7 @@ public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
     saved = load(file);
     seen = new AtomicReference<>(saved.getMark());
     used = new AtomicReference<>(saved.getUsedList());
+    voters = saved.getVotersList();
   }
 
   /**
@@ -96,7 +100,29 @@ public final class Witness extends CatalogWitnessGrpc.CatalogWitnessImplBase {
 
   /** Without the IDs' times, which a node's other commands have shown. */
   Testimony briefTestimony() {
-    return Testimony.newBuilder().setWitness(node).setMark(seen.get()).build();
+    return Testimony.newBuilder().setWitness(node).setMark(seen.get()).addAllVoters(voters).build();
+  }
+
+  /** Notes where a restored catalog is, before moving on to one of its entries. */
+  void locate(Mark next, List<String> addresses) {
+    if (next.getEpoch() != 0 && next.getEpoch() >= seen().getEpoch()) {
+      voters = addresses.stream().map(String::hashCode).sorted().toList();
+    }
+  }
+
+  /**
+   * Whether the witness comes from a catalog that was restored later than this one, and mostly on
+   * other machines, as a backup that is tried out is. Its entry says nothing about this catalog.
+   */
+  public static boolean isStranger(Testimony testimony, Mark last, Supplier<List<Peer>> voters) {
+    List<Integer> theirs = testimony.getVotersList();
+    return !theirs.isEmpty()
+        && last.getLineage() != 0
+        && testimony.getMark().getEpoch() > last.getEpoch()
+        && voters.get().stream()
+                .filter(peer -> theirs.contains(peer.getAddress().hashCode()))
+                .count()
+            <= theirs.size() / 2;
   }
 
   /**

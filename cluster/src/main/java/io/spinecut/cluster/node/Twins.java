@@ -1,13 +1,16 @@
 package io.spinecut.cluster.node;
 
 import io.grpc.StatusRuntimeException;
+import io.spinecut.cluster.catalog.EpochFence;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.scheduler.proto.HeartbeatsGrpc;
 import io.spinecut.cluster.scheduler.proto.PingRequest;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -19,9 +22,11 @@ final class Twins {
   private static final long PATIENCE_SECONDS = 5;
 
   private final Channels channels;
+  private final EpochFence fence;
   private final Consumer<String> onStop;
 
-  Twins(Channels channels, Consumer<String> onStop) {
+  Twins(Channels channels, EpochFence fence, Consumer<String> onStop) {
+    this.fence = fence;
     this.channels = channels;
     this.onStop = onStop;
   }
@@ -32,7 +37,7 @@ final class Twins {
       if (listed.getId().equals(self.getId())
           && listed.getRole() == Member.Role.WORKER
           && !listed.getAddress().equals(self.getAddress())
-          && isAnother(listed, boot)) {
+          && isAnother(listed, boot, true)) {
         String why =
             "Worker '%s' already runs at %s. Stop that one first, or give this one another 'id' and an empty folder."
                 .formatted(self.getId(), listed.getAddress());
@@ -42,17 +47,25 @@ final class Twins {
     }
   }
 
-  /** The same process may have a second address. */
-  private boolean isAnother(Member listed, long boot) {
+  /**
+   * The same process may have a second address. One that serves another catalog is no twin, but
+   * just after a restore it needs a moment to learn that it serves this one.
+   */
+  private boolean isAnother(Member listed, long boot, boolean mayBeLearning) {
     var ping = PingRequest.newBuilder().setNode(listed.getId()).setDiskId(listed.getDiskId());
     try {
       return HeartbeatsGrpc.newBlockingStub(channels.get(listed.getAddress()))
+              .withInterceptors(fence)
               .withDeadlineAfter(PATIENCE_SECONDS, TimeUnit.SECONDS)
               .ping(ping.build())
               .getBoot()
           != boot;
-    } catch (StatusRuntimeException gone) {
-      return false;
+    } catch (StatusRuntimeException refusal) {
+      if (!mayBeLearning || !RpcErrors.fromStatus(refusal).code().equals("ANOTHER_CATALOG")) {
+        return false;
+      }
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(2));
+      return isAnother(listed, boot, false);
     }
   }
 }

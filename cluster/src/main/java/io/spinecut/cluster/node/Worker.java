@@ -92,7 +92,7 @@ final class Worker {
     services.add(tasks);
     RpcServer server =
         parts.add(RpcServer.start(config.host(), config.port(), identity, services, link.fence()));
-    parts.add(presence.announce(server.address(), new Twins(transfers, onStop)));
+    parts.add(presence.announce(server.address(), new Twins(transfers, link.fence(), onStop)));
     return new Started(runner, tasks);
   }
 

@@ -87,6 +87,36 @@ class ClusterIdentityTest {
   }
 
   @Test
+  void theNodesOfABackupThatIsTriedOutStopNothing() throws IOException {
+    try (TestCluster cluster = new TestCluster(dir);
+        Channels channels = channels()) {
+      ApiUser admin = cluster.admin("q1");
+      admin.ingest("doc", "<a/>");
+      voters(cluster.config("c1", Map.of()), channels).backup(dir.resolve("backup"));
+      String elsewhere = "c9@127.0.0.1:" + FreePorts.next();
+      NodeConfig spare = cluster.config("c9", Map.of("catalog", elsewhere));
+      Voter.restore(Node.voterConfig(spare), dir.resolve("backup"));
+      cluster.start("c9", Map.of("catalog", elsewhere));
+      cluster.start("q9", Map.of("catalog", elsewhere));
+      ApiUser drill = cluster.admin("q9").withToken(voters(spare, channels).newAdminToken());
+
+      var ownFolder = Map.of("catalog", elsewhere, "dir", dir.resolve("spare").toString());
+      try (Node namesake = Node.start(cluster.config("w1", ownFolder))) {
+        TestCluster.await(
+            () -> namesake.failure().isPresent() || node(drill, "w1", "state").equals("up"));
+        assertThat(namesake.failure()).isEmpty();
+      }
+
+      TestCluster.await(() -> Files.exists(dir.resolve("q9/witness")));
+      cluster.stop("q9");
+      cluster.start("q9", Map.of());
+      assertThat(cluster.admin("q9").get("/v1/documents").refusal(503))
+          .isEqualTo("ANOTHER_CATALOG");
+      assertThat(admin.query("after", "doc", "count(/a)").answer()).isEqualTo("1");
+    }
+  }
+
+  @Test
   void aCoordinatorOfAnOlderReleaseOrFormatDeletesNothing() {
     try (TestCluster cluster = new TestCluster(dir);
         Channels channels = channels()) {

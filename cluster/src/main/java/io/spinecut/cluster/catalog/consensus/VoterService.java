@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.proto.BackupPage;
 import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
 import io.spinecut.cluster.catalog.proto.Command;
@@ -37,6 +38,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.apache.ratis.util.FileUtils;
 
 /** A voter's calls. The node's server lets only the cluster's own nodes reach them. */
@@ -71,18 +73,34 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
   public void submit(Command command, StreamObserver<LeaderReply> replies) {
     asLeader(
         replies,
+        replica -> replica.applier().lastMark().getEpoch(),
         leader -> {
           Limits.checkWhole(command);
+          if (isFromStranger(command, leader)) {
+            throw SpinecutException.unavailable(
+                "ANOTHER_CATALOG",
+                "Node '"
+                    + command.getTestimony().getWitness()
+                    + "' has served a catalog that was restored on other machines. Point it back"
+                    + " there, or if that was a trial of a backup, empty the node's folder.");
+          }
           return carryOut(leader, command);
         },
         other -> {
-          other.objection().note(command.getTestimony());
+          if (!isFromStranger(command, other)) {
+            other.objection().note(command.getTestimony());
+          }
           return other
               .objection()
               .standing(other.division())
               .filter(_ -> !command.hasAcceptLoss())
               .map(Refusals::toResult);
         });
+  }
+
+  private static boolean isFromStranger(Command command, Replica replica) {
+    return Witness.isStranger(
+        command.getTestimony(), replica.applier().lastMark(), replica::voters);
   }
 
   private static CompletableFuture<Optional<Result>> carryOut(Replica leader, Command command) {
@@ -235,11 +253,12 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
 
   /** The reply leaves from the thread that has the result, which for a command is the applier. */
   private void asLeader(StreamObserver<LeaderReply> replies, Action action) {
-    asLeader(replies, action, _ -> Optional.empty());
+    asLeader(replies, _ -> 0, action, _ -> Optional.empty());
   }
 
   private void asLeader(
       StreamObserver<LeaderReply> replies,
+      ToLongFunction<Replica> epoch,
       Action action,
       Function<Replica, Optional<Result>> otherwise) {
     handOver(() ->
@@ -259,6 +278,7 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
               }
               return result.thenApply(done -> {
                 LeaderReply.Builder reply = LeaderReply.newBuilder().addAllVoters(voters);
+                reply.setEpoch(epoch.applyAsLong(replica));
                 done.ifPresent(reply::setResult);
                 return reply.build();
               });

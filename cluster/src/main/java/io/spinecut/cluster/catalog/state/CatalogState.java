@@ -256,8 +256,8 @@ public final class CatalogState {
       case GET_PLACEMENT ->
           placements.get(command.getGetPlacement()).ifPresent(result::setPlacement);
       case CHANGE_PLACEMENT -> result.setPlacement(placements.change(command.getChangePlacement()));
-      case LIST_DOCUMENTS -> result.addAllDocuments(documents.list());
-      case LIST_VERSIONS -> result.addAllVersions(documents.versions(command.getListVersions()));
+      case LIST_DOCUMENTS -> result.addAllDocuments(documents.list(command, result));
+      case LIST_VERSIONS -> result.addAllVersions(documents.versions(command, result));
       case RESOLVE -> result.addVersions(documents.resolveAndHold(command.getResolve()));
       case REMOVE -> result.addAllVersions(remove(command.getRemove()));
       case SET_RETENTION -> documents.setRetention(command.getSetRetention());
@@ -268,7 +268,7 @@ public final class CatalogState {
       case LIST_QUERIES -> result.addAllQueries(ledger.recent(command.getListQueries()));
       case ADD_TOKEN -> result.addTokens(tokens.add(command.getAddToken()));
       case REVOKE_TOKEN -> result.addTokens(tokens.revoke(command.getRevokeToken()));
-      case LIST_TOKENS -> result.addAllTokens(tokens.list());
+      case LIST_TOKENS -> result.addAllTokens(tokens.list(command, result));
       case GET_TOKEN -> tokens.get(command.getGetToken()).ifPresent(result::addTokens);
       case GET_CHANGES -> result.setChanges(changes(command.getGetChanges()));
       // Skipping a command that a newer release wrote would make this voter differ from the rest.

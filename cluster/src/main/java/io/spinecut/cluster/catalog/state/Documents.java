@@ -7,6 +7,7 @@ import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.tree.error.SpinecutException;
@@ -56,8 +57,8 @@ final class Documents {
     holds = new Table<>(store, "hold", Int64Value.parser());
   }
 
-  List<Document> list() {
-    return documents.values().stream()
+  List<Document> list(Command list, Result.Builder result) {
+    return documents.page(list, result).stream()
         .filter(Document::hasLatest)
         .map(document -> document.toBuilder().setLatest(current(document.getLatest())).build())
         .toList();
@@ -66,6 +67,10 @@ final class Documents {
   /** The number of the latest version, or 0. */
   long latestNumber(String name) {
     return document(name).getLatest().getNumber();
+  }
+
+  boolean isListed(String name, long number) {
+    return versions.get(name, Table.ordered(number)).isPresent();
   }
 
   long changedRevision(String name) {
@@ -96,9 +101,10 @@ final class Documents {
         || withdrawn.get(version.getDocument(), Table.ordered(version.getNumber())).isPresent();
   }
 
-  List<Version> versions(String name) {
+  List<Version> versions(Command list, Result.Builder result) {
+    String name = list.getListVersions();
     existing(name);
-    return versions.values(name).stream().map(this::version).toList();
+    return versions.page(list, result, name).stream().map(this::version).toList();
   }
 
   Version resolve(String name, long number) {
@@ -215,7 +221,11 @@ final class Documents {
     List<Version> removed = versions.values(name).stream().map(this::version).toList();
     removed.forEach(this::withdraw);
     trim(changed(document(name)).clearKeepVersions());
-    return removed;
+    return timeline.isGuarded()
+        ? removed.stream()
+            .map(it -> Version.newBuilder().setNumber(it.getNumber()).build())
+            .toList()
+        : removed;
   }
 
   Version remove(String name, long number) {

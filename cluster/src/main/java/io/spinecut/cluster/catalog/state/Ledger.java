@@ -36,7 +36,11 @@ final class Ledger {
   }
 
   Optional<QueryEntry> get(Command.QueryName name) {
-    return entries.get(name.getUser(), name.getId()).map(this::expireIfRestored);
+    return entries
+        .get(name.getUser(), name.getId())
+        .map(this::expireIfRestored)
+        // Whoever is told that it has expired may rely on that.
+        .map(entry -> entry.getDormant() ? save(entry.toBuilder().clearDormant()) : entry);
   }
 
   List<QueryEntry> recent(String user) {
@@ -58,7 +62,8 @@ final class Ledger {
     ByteString fingerprint = fingerprint(request);
     Optional<QueryEntry> known =
         entries.get(request.getUser(), request.getId()).map(this::expireIfRestored);
-    QueryEntry entry = known.orElseGet(() -> create(asked, request, fingerprint));
+    QueryEntry entry =
+        known.orElseGet(() -> create(asked, request, fingerprint, request.getRequestedVersion()));
     if (known.isEmpty() && accepts(entry, pin.getProposal())) {
       return save(
           withExpiry(entry, pin.getProposal().getKeepMillis())
@@ -69,6 +74,11 @@ final class Ledger {
     if (!entry.getFingerprint().equals(fingerprint)) {
       throw Refusals.conflict(
           "QUERY_ID_CONFLICT", "The ID '" + entry.getId() + "' belongs to another query.");
+    }
+    if (entry.getDormant()
+        && !isDoubtful(entry)
+        && documents.isListed(entry.getDocument(), entry.getVersion().getNumber())) {
+      entry = create(asked, request, fingerprint, entry.getVersion().getNumber());
     }
     if (entry.getState() != QueryEntry.State.RUNNING) {
       return entry;
@@ -129,7 +139,12 @@ final class Ledger {
   }
 
   void expire(String user, String id) {
-    expire(entries.get(user, id).orElseThrow());
+    QueryEntry entry = entries.get(user, id).orElseThrow();
+    QueryEntry expired = expire(entry);
+    if (timeline.isGuarded() && entry.getState() == QueryEntry.State.RUNNING) {
+      // Its text and its hold are gone, but a retry brings the text, and the version may remain.
+      save(expired.toBuilder().setDormant(true).setEpoch(entry.getEpoch()));
+    }
   }
 
   private QueryEntry expire(QueryEntry entry) {
@@ -146,14 +161,15 @@ final class Ledger {
             .setFingerprint(entry.getFingerprint()));
   }
 
-  private QueryEntry create(QueryEntry.Builder asked, QueryEntry request, ByteString fingerprint) {
+  private QueryEntry create(
+      QueryEntry.Builder asked, QueryEntry request, ByteString fingerprint, long version) {
     RestoreFence.check(timeline, request.getId());
     QueryEntry entry =
         asked
             .setUser(request.getUser())
             .setId(request.getId())
             .setFingerprint(fingerprint)
-            .setVersion(documents.resolve(request.getDocument(), request.getRequestedVersion()))
+            .setVersion(documents.resolve(request.getDocument(), version))
             .setPinnedAt(timeline.wallMillis())
             .setOrder(timeline.isGuarded() ? timeline.nextQueryOrder() : 0)
             .setEpoch(timeline.epoch())
@@ -182,9 +198,11 @@ final class Ledger {
    */
   private QueryEntry expireIfRestored(QueryEntry entry) {
     boolean running = entry.getState() == QueryEntry.State.RUNNING;
-    boolean doubtful =
-        entry.getEpoch() != timeline.epoch() || RestoreFence.bars(timeline, entry.getId());
-    return running && doubtful ? expire(entry) : entry;
+    return running && isDoubtful(entry) ? expire(entry) : entry;
+  }
+
+  private boolean isDoubtful(QueryEntry entry) {
+    return entry.getEpoch() != timeline.epoch() || RestoreFence.bars(timeline, entry.getId());
   }
 
   private QueryEntry.Builder withExpiry(QueryEntry entry, long millis) {

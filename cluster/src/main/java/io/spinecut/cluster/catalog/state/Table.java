@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +16,7 @@ import java.util.function.BiPredicate;
  * each ended by a zero byte, which {@link Limits} keeps out of names.
  */
 final class Table<T extends MessageLite> {
+  private static final int PAGE_RECORDS = 1_000;
 
   private final Store store;
   private final String name;
@@ -53,6 +56,25 @@ final class Table<T extends MessageLite> {
     List<T> values = new ArrayList<>();
     store.scan(
         key(prefix), key(prefix), (_, value) -> values.add(parse(value)) && values.size() < limit);
+    return values;
+  }
+
+  /** As much of {@link #values} as a command asks for. Its result is told where to go on. */
+  List<T> page(Command list, Result.Builder result, String... prefix) {
+    if (!list.hasAfter()) {
+      return values(prefix);
+    }
+    List<T> values = new ArrayList<>();
+    store.scan(
+        key(prefix),
+        key(prefix).concat(ByteString.copyFromUtf8(list.getAfter() + '\1')),
+        (key, value) -> {
+          values.add(parse(value));
+          if (values.size() == PAGE_RECORDS) {
+            result.setNext(last(key));
+          }
+          return values.size() < PAGE_RECORDS;
+        });
     return values;
   }
 

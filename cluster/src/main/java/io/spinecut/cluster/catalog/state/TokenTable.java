@@ -1,6 +1,8 @@
 package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.security.Tokens;
 import java.security.MessageDigest;
@@ -54,6 +56,10 @@ public final class TokenTable {
 
   List<Token> list() {
     return tokens.values();
+  }
+
+  List<Token> list(Command list, Result.Builder result) {
+    return tokens.page(list, result);
   }
 
   Token add(Token token) {

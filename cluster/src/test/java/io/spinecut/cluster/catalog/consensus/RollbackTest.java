@@ -12,10 +12,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.RemoteCatalog;
 import io.spinecut.cluster.catalog.Samples;
 import io.spinecut.cluster.catalog.Witness;
+import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Mark;
+import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.FreePorts;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.security.TestIdentity;
@@ -234,6 +240,35 @@ class RollbackTest {
             () ->
                 catalog.query(Samples.USER, id).isPresent()
                     && witness().testimony().getUsedCount() == 1);
+      }
+    }
+  }
+
+  @Test
+  void aBackupThatWasTriedOutIsNotFollowedEvenIfItsReplyHasNoMark() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      voters.awaitFormat();
+      Path backup = dir.resolve("backup");
+      voters.admin().backup(backup);
+      voters.stopAll();
+      voters.wipe(ALL);
+      IntStream.of(ALL).forEach(voter -> Voter.restore(voters.config(voter), backup));
+      voters.start(ALL);
+      var lost = Mark.newBuilder().setEpoch(Long.MAX_VALUE / 2).setIndex(1).setLineage(1);
+      var tick = Command.newBuilder().setTick(Command.None.getDefaultInstance());
+      Command stop = tick.setTestimony(Testimony.newBuilder().setMark(lost)).build();
+      Voters.await(
+          "the stop",
+          () ->
+              CatalogVoterGrpc.newBlockingStub(voters.channel(voters.leader()))
+                  .submit(stop)
+                  .getResult()
+                  .hasRefusal());
+
+      try (Channels channels = new Channels(TestIdentity.NODE)) {
+        var mostlyElsewhere = List.of(voters.address(1), "127.0.0.1:" + workerPort);
+        Catalog catalog = RemoteCatalog.connect(channels::get, mostlyElsewhere, Voters.GRACE);
+        assertRefused("CATALOG_UNAVAILABLE", catalog::members);
       }
     }
   }

@@ -77,6 +77,29 @@ class LedgerTest {
   }
 
   @Test
+  void anUnansweredIdIsTakenUpAfterAnyTimeOnItsOwnVersionUnlessItWasSeenToExpire() {
+    long first = catalog.pin(query("retried", "doc"), LEASE).getVersion().getNumber();
+    catalog.pin(query("cancelled", "doc"), LEASE);
+    catalog.pin(query("removed", "doc"), LEASE);
+    ingest(catalog, "doc");
+    now += Duration.ofDays(30).toMillis();
+
+    assertRefused("QUERY_ID_CONFLICT", () -> catalog.pin(query("retried", "other"), LEASE));
+    QueryEntry retried = catalog.pin(query("retried", "doc"), LEASE);
+    assertThat(retried.getState()).isEqualTo(QueryEntry.State.RUNNING);
+    assertThat(retried.getVersion().getNumber()).isEqualTo(first);
+    assertThat(catalog.record(USER, "retried", bytes("1"), LEASE).getAnswer())
+        .isEqualTo(bytes("1"));
+
+    catalog.cancel(USER, "cancelled");
+    assertThat(catalog.pin(query("cancelled", "doc"), LEASE).getState())
+        .isEqualTo(QueryEntry.State.EXPIRED);
+    catalog.removeVersion("doc", first);
+    assertThat(catalog.pin(query("removed", "doc"), LEASE).getState())
+        .isEqualTo(QueryEntry.State.EXPIRED);
+  }
+
+  @Test
   void aRemovedVersionStaysUntilItsLastQueryEndsOrLosesItsLease() {
     catalog.pin(query("finishes", "doc"), LEASE);
     catalog.pin(query("stalls", "doc"), LEASE);
