@@ -3,12 +3,15 @@ package io.spinecut.cli;
 import io.spinecut.client.ClientSettings;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.cluster.api.ApiServer;
+import io.spinecut.cluster.api.Arrivals;
 import io.spinecut.cluster.api.Guard;
 import io.spinecut.cluster.api.Routes;
+import io.spinecut.cluster.api.Tickets;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.InProcessCatalog;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.node.CoordinatorStorage;
 import io.spinecut.cluster.node.WorkerStorage;
 import io.spinecut.cluster.rpc.Channels;
@@ -19,6 +22,8 @@ import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.ClusterSecrets;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.security.Role;
+import io.spinecut.cluster.security.Tokens;
+import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.StorageSettings;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,13 +79,16 @@ final class StorageRig implements AutoCloseable {
               .setDiskId(storage.store().diskId())
               .build());
     }
+    catalog.addToken(TOKEN, Token.Role.WRITE, Tokens.hash(TOKEN));
     for (int i = 0; i < 2; i++) {
       CatalogView view = new CatalogView(catalog);
       view.refresh();
       CoordinatorStorage storage =
           CoordinatorStorage.start("c" + i, catalog, view, channels, SETTINGS);
       Routes routes = new Routes();
-      storage.addRoutes(routes);
+      Arrivals arrivals = new Arrivals(view::position, System::nanoTime);
+      closers.add(new Chore("arrivals", Arrivals.TICK, Arrivals.TICK, arrivals::tick)::close);
+      storage.addRoutes(routes, new Tickets(catalog, view, arrivals));
       AuditLog audit = new AuditLog(dir.resolve("audit" + i), InstantSource.system());
       var guard = new Guard(token -> Optional.of(new Caller(token, Role.WRITE)), audit);
       ApiServer server =
