@@ -71,6 +71,8 @@ public interface Catalog extends AutoCloseable {
    * <p>If this user has used the key for this document, the result is that upload instead: an open
    * one with its attempt raised, or one that has committed, with its version. A key whose upload
    * was aborted starts afresh, and one whose version a user removed gets {@code UPLOAD_CLOSED}.
+   * From format 3 an open one whose {@code ifMatch} has failed is aborted, even if this call is
+   * then refused.
    *
    * @param key the idempotency key, or empty
    * @param ifMatch the number that the latest version must have, now and at the commit ({@code

@@ -137,6 +137,13 @@ final class OpenUpload {
 
   /** The error with which an upload was refused, if it was. */
   static Optional<SpinecutException> refusal(Upload upload) {
+    if (upload.getOutrun()) {
+      String message =
+          "Version %s of '%s' is no longer the latest."
+              .formatted(upload.getIfMatch(), upload.getDocument());
+      return Optional.of(
+          new SpinecutException(SpinecutException.Kind.CONFLICT, "VERSION_MISMATCH", message));
+    }
     return Optional.of(upload.getReason())
         .filter(reason -> !reason.isEmpty())
         .map(reason -> Failures.decode(Envelope.unwrap(reason.toByteArray(), Failure.parser())));

@@ -203,7 +203,11 @@ public final class Uploads {
         String message = "in a whole body sent under this ID: " + refusal.getMessage();
         upload.refuse(new SpinecutException(refusal.kind(), refusal.code(), message));
       }
-      if (catalog.upload(upload.id()).filter(Upload::hasVersion).isEmpty()) {
+      Optional<Upload> now = catalog.upload(upload.id());
+      if (now.filter(Upload::getOutrun).isPresent()) {
+        throw now.flatMap(OpenUpload::refusal).orElseThrow();
+      }
+      if (now.filter(Upload::hasVersion).isEmpty()) {
         throw e;
       }
       return Optional.empty();

@@ -203,7 +203,7 @@ public final class ResultService {
     boolean pays =
         paging.offsets.size() * ROWS_PER_COMPUTED_PAGE >= total
             && page.offset() < total - page.limit();
-    if (paging.failure == null && (pays || results.find(name).isPresent())) {
+    if ((pays && paging.failure == null) || results.find(name).isPresent()) {
       try {
         return storedPage(done, page, wait);
       } catch (SpinecutException e) {
@@ -214,7 +214,14 @@ public final class ResultService {
       }
     }
     try {
-      return queries.page(entry, page, wait);
+      QueryState computed = queries.page(entry, page, wait);
+      if (computed instanceof QueryState.Done
+          && paging.failure instanceof SpinecutException last
+          && last.retryable()
+          && !StoredResults.isNoRoom(last)) {
+        paging.failure = null; // The fault may have passed, so the next page tries again.
+      }
+      return computed;
     } catch (SpinecutException e) {
       if (!OUT_OF_REACH.contains(e.code()) && e.kind() != SpinecutException.Kind.NOT_FOUND) {
         throw e;

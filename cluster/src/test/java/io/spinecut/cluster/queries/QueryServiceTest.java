@@ -229,6 +229,22 @@ class QueryServiceTest {
     assertPage(new ResultService(queries, stored), new Page(20, 5), numbers(20, 25, 30));
   }
 
+  @Test
+  void oneFailureToStoreDoesNotKeepPagesFromRowsThatAreStoredLater() {
+    StoredResults stored = storedResults();
+    var results = new ResultService(queries, stored);
+    recordTable(Outcomes.ENGINE, numbers(0, 10, 30));
+    meanwhile =
+        () -> {
+          throw SpinecutException.unavailable("RESULT_UNAVAILABLE", "a fault");
+        };
+    assertRetryable(() -> results.page(USER, "q", new Page(10, 5), WAIT));
+
+    ResultName name = ResultName.of(recorded(), Outcomes.ENGINE, false);
+    var _ = stored.store(name, () -> false, new RecordedRows(numbers(0, 30, 30))::storeOn);
+    assertPage(results, new Page(10, 5), numbers(10, 15, 30));
+  }
+
   private void recordTable(int engine, Answer.Table first) {
     pinElsewhere(TEXT);
     var outcome = QueryOutcome.newBuilder().setEngine(engine).setType("table");

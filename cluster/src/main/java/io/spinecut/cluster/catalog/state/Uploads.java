@@ -98,7 +98,14 @@ final class Uploads {
       return former.get();
     }
     if (former.isPresent() && isOpen(former.get())) {
-      return resume(former.get(), wanted);
+      if (!timeline.isGuarded() || matches(former.get())) {
+        return resume(former.get(), wanted);
+      }
+      // Under another condition, an earlier attempt would commit past its own.
+      close(former.get().toBuilder().setOutrun(true).build(), Upload.State.ABORTED);
+      if (!wanted.hasIfMatch()) {
+        checkMatch(former.get());
+      }
     }
     if (!request.getKey().isEmpty()) {
       RestoreFence.check(timeline, request.getKey());
@@ -268,9 +275,14 @@ final class Uploads {
     }
   }
 
+  private boolean matches(Upload upload) {
+    return !upload.hasIfMatch()
+        || upload.getIfMatch() == documents.latestNumber(upload.getDocument());
+  }
+
   private void checkMatch(Upload upload) {
-    long latest = documents.latestNumber(upload.getDocument());
-    if (upload.hasIfMatch() && upload.getIfMatch() != latest) {
+    if (!matches(upload)) {
+      long latest = documents.latestNumber(upload.getDocument());
       throw Refusals.conflict(
           "VERSION_MISMATCH",
           "The latest version of '%s' is %s, not %s."

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.UploadStatus;
 import io.spinecut.cluster.ingest.Uploads;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
@@ -210,6 +212,28 @@ final class RivalRequestsTest {
                     send(FIRST, saved + 7_000 * at, OptionalLong.of(saved + 7_000L * at + 6_000))));
     assertThat(send(FIRST, saved).complete()).isTrue();
     invariants.exact(commit(), FIRST);
+  }
+
+  /** An earlier attempt must not commit under a later one's condition, nor its drafts linger. */
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 0, 1})
+  void anUploadWhoseConditionHasFailedEndsWhenItIsBegunAgain(long condition) {
+    LongFunction<String> begin =
+        version -> {
+          var ifMatch = version < 0 ? OptionalLong.empty() : OptionalLong.of(version);
+          var request = new Uploads.Request("ada", "d", "guarded", ifMatch, Format.XML, 0);
+          return coordinator.run(() -> coordinator.uploads().begin(request, 0)).upload();
+        };
+    id = begin.apply(0);
+    send(FIRST, 0);
+    put("<r/>");
+    if (condition == 1) {
+      assertThat(begin.apply(condition)).isNotEqualTo(id);
+    } else {
+      assertFinal("VERSION_MISMATCH", () -> begin.apply(condition));
+    }
+    assertThat(cluster.catalog.uploadStates(List.of(id))).containsExactly(Upload.State.ABORTED);
+    assertFinal("VERSION_MISMATCH", () -> commit(FIRST));
   }
 
   /** Its first slice takes longer to arrive than either kind of lease lasts. */
