@@ -12,7 +12,9 @@ reads a `Remote`'s JSON types from its first link. A group has no route to its m
 
 **Cost.** A function is planned once for each alternative.
 
-**Still open.** A long *string* that is chosen, and not a node: `string-length(if (body) then string(body) else 'x')`. And in a group, a search in `lower-case($p/body)`, and `eq`.
-Chaining in `Sequences.choose` would lose the knowledge that an `if` always has a value, on which many plans rest; it wasn't tried. `$p/contains(lower-case(body), 'x')` and `=` work.
+**Second fix.** `Sequences.choose` chains up to eight strings of nodes as `Remote`s, each as the `otherwise` of the one before, so that an `if` is still known to have a value.
+In a group, a measure of `lower-case`, `upper-case` or `string` goes to the members together with that function (`Library.measureAfter`).
 
-**Tests.** `ChosenValuesTest`, and the rule `of-choice` in `composed.grammar`. `OpenBugsTest` has an open case.
+**Still open.** A long string that a sort or a position has chosen after `string()`, and in a group `eq`, or a changed case that is bound to a variable first. Choose the node, or search first.
+
+**Tests.** `ChosenValuesTest`, and the rule `chosen` in `composed.grammar`. `OpenBugsTest` has an open case.

@@ -8,6 +8,9 @@
 
 **Fix.** It grows by the replacement's text over the shortest match, plus one for each group that is named. Calls that make a text no longer can be nested freely. The message and the manual name this limit.
 
-**Cost.** None. The bounds of nested calls still multiply, so three or four that each lengthen a lot are refused. A limit that is checked while the query runs would take those; it wasn't tried.
+**Second fix.** The bounds of nested calls multiply, so a few that each lengthen a lot were still refused. A call that would pass the bound is now checked while it runs:
+it stops once its result has 256 KiB, and is `STRING_TOO_LONG` there.
 
-**Test.** `composed.xml.xq` in `ExamplesTest`.
+**Cost.** A test of each result's length, in the queries that were refused.
+
+**Tests.** `composed.xml.xq` in `ExamplesTest`, `LongLiteralsTest`, and the rule `chosen` in `composed.grammar`.

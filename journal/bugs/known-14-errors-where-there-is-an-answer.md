@@ -13,6 +13,9 @@ numeric one may have eight totals, so past four it runs as a maximum. The random
 
 **Also done.** Wrong cases of `MISLEADING_PATH` (answers/09), and several queries that ran out of memory (groups/02, groups/04, files/04).
 
-**Not attempted.** The errors of an unused `let` or `order by`. XQuery allows a processor to raise them, departures.md lists them, and the reference evaluator raises them too, so no test can call them wrong.
+A `let` whose variable is never mentioned raises no error of the document's: its checks are withdrawn, and the reference evaluator skips it.
 
-**Tests.** `composed.xml.xq` in `ExamplesTest`, and the rule `with-nan` in `composed.grammar`.
+**Still open.** A `let` raises its errors for tuples that never reach its use, and an `order by` though nothing sees its order. XQuery allows both, and so does the reference evaluator.
+A check is a mask on the rows of the node at fault, so narrowing it to where the variable is used would mean translating the value again at each use. That wasn't tried.
+
+**Tests.** `composed.xml.xq` in `ExamplesTest`, and the rule `with-nan` in `composed.grammar`. `OpenBugsTest` has the open cases.

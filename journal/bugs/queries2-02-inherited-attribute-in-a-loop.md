@@ -1,4 +1,4 @@
-# queries2/02: an inherited attribute with a default can't be listed inside a `for` (open)
+# queries2/02: an inherited attribute with a default can't be listed inside a `for` (partly open)
 
 **Found by** a model trying to break the second fix for compose/12, which caused it.
 
@@ -7,6 +7,15 @@ The release answers it, but in the order of the `p` and with a shared attribute 
 
 **Cause,** by reading. `MixedSteps` gives a choice between the set and the list for each `$t`. The set's nodes are shared, and so are listed as parts, and a table can't mix parts with nodes' rows.
 
-**Not attempted yet.** The fix for compose/12 stays, since the bug that it ended was a wrong answer. `MixedSteps.ofMembers` sorts and thins a group's list in place of a union, and the same should serve a node's list.
+**Fix.** A node's list is sorted by its nodes' ranks and thinned where it has no value, as a group's already was (`MixedSteps.arranged`). That is done only where the
+set would have shared nodes and the order shows, so other plans are as they were.
 
-**Test.** `MixedStepsTest.anInheritedAttributeIsListedForEachNode`, expected to fail.
+The same regression refused a step with a default after a group's `($n/b, $n/a)`, and one with several items after `reverse($n)`. Paths through children of different names
+are now one sorted path (`Lists.alongOnePath`), and any other rearranged list of a group is a union (`NodeSets.ofMembers`). So `reverse($n)/@id` is answered too, which the release refused.
+
+**Cost.** Such a list is grouped by owner and node, to find the repeats.
+
+**Still refused,** though the release gave the list: a table of such a step whose *left* side rows share too, as in `for $p in //p return data($p/../p/(../@lang, '?')[1])`.
+The set and the list are then two kinds of parts. `string-join` of it works, and `!` gives the list.
+
+**Tests.** `MixedStepsTest`, and the rule `mixed` in `composed.grammar`. `OpenBugsTest` has the open case.

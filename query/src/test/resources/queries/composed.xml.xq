@@ -121,3 +121,6 @@ for $v in //post/(../string(@id)) order by $v descending return $v  (: => t2; t1
 (: A group's one distinct value can be measured and searched. :)
 for $p in //post group by $a := $p/@author
 return [string-length(distinct-values($p/@author)), contains(distinct-values($p/@author), 'n')]  (: => 3, true; 3, false :)
+let $unused := 1 div count(//absent) return 1 (: => 1 :)
+let $n := 2 return count(//*/ancestor::*[$n]) = count(//*/ancestor::*[2]) (: => true :)
+let $n := 2 return count(//*/ancestor::*[position() <= $n]) = count(//*/ancestor::*[position() <= 2]) (: => true :)

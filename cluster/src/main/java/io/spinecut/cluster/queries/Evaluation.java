@@ -9,6 +9,7 @@ import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
+import io.spinecut.query.physical.Cancellation;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
 import java.time.Duration;
@@ -150,8 +151,12 @@ final class Evaluation {
   private QueryOutcome evaluate(Evaluator.Opened opened) {
     QueryOutcome.Builder built = QueryOutcome.newBuilder().setEngine(Outcomes.ENGINE);
     try {
+      // A pattern that is applied to a parameter alone runs here, and not in a task.
       Query.Result result =
-          method.get(page, each -> opened.run(query, each, new OwnPin()), outcome::isDone);
+          Cancellation.computing(
+              outcome::isDone,
+              () ->
+                  method.get(page, each -> opened.run(query, each, new OwnPin()), outcome::isDone));
       built
           .setAnswer(
               key.laterPage() == null

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The distinct operators that some roots need, numbered so that inputs come first. */
 final class Graph {
-  static final int MAX_OPERATORS = 20_000;
+  static final int MAX_OPERATORS = 40_000;
 
   /** Evaluation recurses along inputs, so this bounds the stack. */
   static final int MAX_HEIGHT = 300;

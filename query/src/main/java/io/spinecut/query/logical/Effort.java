@@ -9,7 +9,7 @@ import java.util.function.Supplier;
  */
 public final class Effort {
   /** In comparisons of two labels, operators or links. An everyday query takes some thousands. */
-  private static final long MOST = 5_000_000;
+  private static final long MOST = 12_000_000;
 
   private static final ScopedValue<Effort> CURRENT = ScopedValue.newInstance();
 

@@ -1,7 +1,9 @@
 package io.spinecut.query.logical;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +104,17 @@ public final class Exprs {
     return expr instanceof Expr.Variable variable
         ? List.of(variable.name())
         : operands(expr).stream().flatMap(inner -> variables(inner).stream()).toList();
+  }
+
+  /** The same for a FLWOR expression, with those by which it groups. */
+  public static Set<String> usedVariables(Expr.Flwor flwor) {
+    Set<String> names = new HashSet<>(variables(flwor));
+    for (Clause clause : flwor.clauses()) {
+      if (clause instanceof Clause.GroupBy group) {
+        names.addAll(group.variables());
+      }
+    }
+    return names;
   }
 
   /** Whether the value may depend on the context item or its position. */

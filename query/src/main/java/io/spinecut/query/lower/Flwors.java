@@ -39,13 +39,15 @@ final class Flwors {
   private static final Value TUPLE = new Value.Row(Mask.ALL);
 
   private final Translator translator;
+  private final Set<String> used;
   private final Set<String> bound = new LinkedHashSet<>();
   private List<SortKey> order = List.of();
 
   /** Whether the clauses in hand give tuples to sort or group. */
   private boolean collecting;
 
-  Flwors(Translator translator) {
+  Flwors(Translator translator, Expr.Flwor flwor) {
+    this.used = Exprs.usedVariables(flwor);
     this.translator = translator;
   }
 
@@ -214,11 +216,10 @@ final class Flwors {
                           source(context, each),
                           (inner, item, place) ->
                               nest(bind(inner, each, item, place), rest, result));
-                  case Clause.Let(_, String name, Expr value) ->
-                      nest(bind(context, name, translator.translate(context, value)), rest, result);
+                  case Clause.Let let -> nest(bind(context, let), rest, result);
                   case Clause.Where(_, Expr condition) -> {
                     Mask kept = translator.test(context, condition);
-                    yield nest(context.where(kept), rest, result).where(kept);
+                    yield nest(context.guardedBy(kept), rest, result).where(kept);
                   }
                   case Clause.OrderBy _, Clause.GroupBy _ ->
                       throw new IllegalStateException("not nested");
@@ -238,6 +239,16 @@ final class Flwors {
     return each.counter() == null
         ? inner
         : bind(inner, each.counter(), Numeric.of(place.apply(false)));
+  }
+
+  /** A variable that nothing mentions raises no error of the document's. */
+  private Context bind(Context context, Clause.Let let) {
+    int checks = context.compilation().checkCount();
+    Value value = translator.translate(context, let.value());
+    if (!used.contains(let.variable())) {
+      var _ = context.compilation().withdrawChecks(checks);
+    }
+    return bind(context, let.variable(), value);
   }
 
   private Context bind(Context context, String name, Value value) {

@@ -55,6 +55,7 @@ final class Paths {
   }
 
   private Nodes filter(Context context, Nodes nodes, Expr.Step step) {
+    Predicates series = new Predicates(translator, context, step.axis().isReverse());
     Nodes kept = nodes;
     for (Expr predicate : step.predicates()) {
       Nodes before = kept;
@@ -62,11 +63,7 @@ final class Paths {
           (Nodes)
               context
                   .compilation()
-                  .at(
-                      predicate.position(),
-                      () ->
-                          Predicates.filter(
-                              translator, context, before, predicate, step.axis().isReverse()));
+                  .at(predicate.position(), () -> series.filter(before, predicate));
     }
     return kept;
   }
@@ -128,7 +125,10 @@ final class Paths {
               (inner, item, place) -> translator.translate(inner.withItem(item, place), right));
       return result(context, one, each, use);
     }
-    if (right instanceof Expr.Step step && !(left instanceof Members)) {
+    if (right instanceof Expr.Step step) {
+      if (NodeSets.ofMembers(context, left) instanceof Members members) {
+        return slash(context, members, (inner, _) -> translator.translate(inner, step), use);
+      }
       Nodes from = NodeSets.nodes(context, left);
       return context.compilation().at(step.position(), () -> step(context, from, step));
     }
@@ -164,7 +164,8 @@ final class Paths {
 
   /** The set of the nodes that the items on the left give. */
   private static Value asSet(Context context, Value left, Value nodes) {
-    if (left instanceof Members members && nodes instanceof Members given) {
+    if (NodeSets.ofMembers(context, left) instanceof Members members
+        && NodeSets.ofMembers(context, nodes) instanceof Members given) {
       Context rows = members.enter(context);
       return asPath(rows, members, asSet(rows, members.body(), given.body()));
     }

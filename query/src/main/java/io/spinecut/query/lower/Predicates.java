@@ -1,32 +1,69 @@
 package io.spinecut.query.lower;
 
 import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
+import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.PeriodicPositions;
 import io.spinecut.query.lower.path.PositionRange;
 import io.spinecut.query.lower.path.Positions;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.path.SetOperations;
+import io.spinecut.query.lower.value.Atom;
+import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.Selection;
 import io.spinecut.query.lower.value.Truths;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.tree.error.SpinecutException;
+import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Filters sequences, by position or by truth. */
+/** Filters one sequence by a series of predicates, each by position or by truth. */
 final class Predicates {
-  private Predicates() {}
+  private final Translator translator;
+  private final Context context;
+  private final boolean reverse;
 
-  /**
-   * The items that pass a predicate.
-   *
-   * @param reverse whether positions count against document order
-   */
-  static Value filter(
-      Translator translator, Context context, Value items, Expr predicate, boolean reverse) {
+  /** The context of the last predicate that was tested on the rows of the nodes. */
+  private @Nullable Context earlier;
+
+  /** If {@code reverse}, positions count against document order. */
+  Predicates(Translator translator, Context context, boolean reverse) {
+    this.translator = translator;
+    this.context = context;
+    this.reverse = reverse;
+  }
+
+  /** Those that pass a predicate, of the items that passed the ones before it. */
+  Value filter(Value items, Expr predicate) {
+    try {
+      return filterAsWritten(items, predicate);
+    } catch (Refusal | SpinecutException refusal) {
+      // Some paths take only constant positions, and a variable may hold one.
+      if (PositionRange.of(withNumbers(predicate)) instanceof PositionRange range) {
+        return Selection.select(context, items, range, reverse);
+      }
+      throw refusal;
+    }
+  }
+
+  /** With a literal for each variable that is a number from the query's text. */
+  private Expr withNumbers(Expr expr) {
+    if (expr instanceof Expr.Variable(int position, String name)
+        && context.variables().get(name) instanceof Context.Binding(Numeric number, _)
+        && number.unit() == Atom.Unit.NUMBER
+        && number.amounts().valid().isAll()
+        && number.amounts().literal() instanceof BigDecimal literal) {
+      return new Expr.NumberLiteral(position, literal);
+    }
+    return Exprs.map(expr, this::withNumbers);
+  }
+
+  private Value filterAsWritten(Value items, Expr predicate) {
     PositionRange range = PositionRange.of(predicate);
     if (range != null) {
       return Selection.select(context, items, range, reverse);
@@ -43,8 +80,8 @@ final class Predicates {
         Context inner = context.where(nodes.route().exists()).withItem(nodes, _ -> Amounts.ONE);
         return nodes.where(Truths.verdict(inner, translator.condition(inner, predicate)));
       }
-      Context inner =
-          context.enter(nodes).withItem(nodes.each(), Selection.place(nodes.route(), reverse));
+      earlier = earlier == null ? context.enter(nodes) : context.enter(nodes).after(earlier);
+      Context inner = earlier.withItem(nodes.each(), Selection.place(nodes.route(), reverse));
       return nodes.along(
           nodes.route().keep(Truths.verdict(inner, translator.condition(inner, predicate))));
     }

@@ -105,9 +105,10 @@ final class Translator implements Translation {
   }
 
   private Value asCondition(Context context, Expr expr, BiFunction<Context, Expr, Value> plain) {
-    if (expr instanceof Expr.Flwor(_, List<Clause> clauses, Expr result)
-        && clauses.stream().allMatch(Clause.Let.class::isInstance)) {
-      return new Flwors(this).nest(context, clauses, inner -> existence(inner, result));
+    if (expr instanceof Expr.Flwor flwor
+        && flwor.clauses().stream().allMatch(Clause.Let.class::isInstance)) {
+      return new Flwors(this, flwor)
+          .nest(context, flwor.clauses(), inner -> existence(inner, flwor.result()));
     }
     Value found = new Witnesses(this, context).of(expr);
     return found != null ? found : plain.apply(context, expr);
@@ -138,8 +139,7 @@ final class Translator implements Translation {
               context,
               translate(context, left),
               (inner, item, place) -> translate(inner.withItem(item, place), right));
-      case Expr.Filter(_, Expr base, Expr predicate) ->
-          Predicates.filter(this, context, translate(context, base), predicate, false);
+      case Expr.Filter filter -> filter(context, filter, new Predicates(this, context, false));
       case Expr.Sequence sequence -> new Items(translateAll(context, sequence.items()), false);
       case Expr.ArrayConstructor(_, List<Expr> members, List<String> headings) ->
           new Value.Row(
@@ -162,18 +162,28 @@ final class Translator implements Translation {
               context, relation(relation), translate(context, left), translate(context, right));
       case Expr.And(_, Expr left, Expr right) -> {
         Mask first = test(context, left);
-        yield Truth.of(first.and(test(context.where(first), right)));
+        yield Truth.of(first.and(test(context.guardedBy(first), right)));
       }
       case Expr.Or(_, Expr left, Expr right) -> {
         Mask first = test(context, left);
-        yield Truth.of(first.or(test(context.where(first.not()), right)));
+        yield Truth.of(first.or(test(context.guardedBy(first.not()), right)));
       }
       case Expr.SetOperation(_, Expr.SetOperator operator, Expr left, Expr right) ->
           NodeSets.combine(context, operator, nodes(context, left), nodes(context, right));
       case Expr.If choice -> choose(context, choice);
       case Expr.Quantified quantified -> quantify(context, quantified);
-      case Expr.Flwor flwor -> new Flwors(this).translate(context, flwor);
+      case Expr.Flwor flwor -> new Flwors(this, flwor).translate(context, flwor);
     };
+  }
+
+  private Value filter(Context context, Expr.Filter filter, Predicates series) {
+    Value items =
+        filter.base() instanceof Expr.Filter base
+            ? context
+                .compilation()
+                .at(base.position(), () -> bounded(filter(context, base, series)))
+            : translate(context, filter.base());
+    return series.filter(items, filter.predicate());
   }
 
   private List<Value> translateAll(Context context, List<Expr> exprs) {
@@ -231,8 +241,8 @@ final class Translator implements Translation {
 
   private Value choose(Context context, Expr.If choice) {
     Mask condition = test(context, choice.condition());
-    Value then = translate(context.where(condition), choice.then());
-    Value otherwise = translate(context.where(condition.not()), choice.otherwise());
+    Value then = translate(context.guardedBy(condition), choice.then());
+    Value otherwise = translate(context.guardedBy(condition.not()), choice.otherwise());
     return Sequences.choose(condition, then, otherwise);
   }
 
@@ -253,6 +263,18 @@ final class Translator implements Translation {
     return Truth.of(quantified.every() ? witnessed.not() : witnessed);
   }
 
+  private Value measureOfChange(Context context, Expr.Call call) {
+    Expr.Call inner = (Expr.Call) call.arguments().getFirst();
+    Library.Body change = Library.find(program, inner.name(), 1);
+    List<Expr> arguments = new ArrayList<>(call.arguments());
+    arguments.set(0, inner.arguments().getFirst());
+    return Library.measureAfter(
+            call.name(),
+            (rows, text) ->
+                rows.compilation().at(inner.position(), () -> change.call(rows, List.of(text))))
+        .call(context, translateAll(context, arguments));
+  }
+
   private Value call(Context context, Expr.Call call) {
     if (context.groupOf(call) instanceof Context groups) {
       return context.adopt(call(groups, call), groups.focus());
@@ -261,6 +283,9 @@ final class Translator implements Translation {
         program.function(call.name(), call.arguments().size()).orElse(null);
     if (function == null) {
       Library.Body body = Library.find(program, call.name(), call.arguments().size());
+      if (Library.measuresChange(call) && context.grouping() != null) {
+        return measureOfChange(context, call);
+      }
       return body.call(
           context,
           switch (call.name()) {

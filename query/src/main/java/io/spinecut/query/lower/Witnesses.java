@@ -47,7 +47,7 @@ final class Witnesses {
         compare(source, test, (inner, node) -> inner.withItem(node, Mapping.UNKNOWN_PLACE));
     return found != null
         ? new Nodes(Route.SELF.keep(found), null)
-        : Predicates.filter(translator, context, source, filtered.predicate(), false);
+        : new Predicates(translator, context, false).filter(source, filtered.predicate());
   }
 
   /** The rows on which {@code some} holds, or null unless its condition is such a comparison. */

@@ -3,6 +3,7 @@ package io.spinecut.query.physical;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Lets work that may take long within one tile learn that its task is no longer wanted. */
 public final class Cancellation {
@@ -24,6 +25,11 @@ public final class Cancellation {
               work.run();
               return true;
             });
+  }
+
+  /** The same for work that has a result. */
+  public static <T> T computing(BooleanSupplier cancelled, Supplier<T> work) {
+    return ScopedValue.where(CURRENT, cancelled).call(work::get);
   }
 
   /** Throws if this thread's task is cancelled. */

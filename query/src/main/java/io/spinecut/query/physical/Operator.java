@@ -44,6 +44,7 @@ public abstract class Operator<C> {
   private List<Operator<?>> inputs;
   private Scope scope;
   private boolean costly;
+  private int height;
 
   /** The scope is the one given, unless that is constant and an input's isn't. */
   protected Operator(
@@ -56,9 +57,15 @@ public abstract class Operator<C> {
   }
 
   private void widen(Operator<?> input) {
+    height = Math.max(height, input.height + 1);
     if (scope == Scope.CONSTANT && !(input instanceof Sink)) {
       scope = input.scope;
     }
+  }
+
+  /** The longest chain of inputs below it, but for what a sink there has been given since. */
+  public final int height() {
+    return height;
   }
 
   /** Gives a sink one more thing to collect, while its query is being lowered. */

@@ -63,6 +63,15 @@ public final class Replacement implements TextChange {
 
   @Override
   public void apply(Slice text) {
+    replace(text, Integer.MAX_VALUE);
+  }
+
+  /** The same change, which stops anywhere once its result has more than so many bytes. */
+  public TextChange upTo(int bytes) {
+    return text -> replace(text, bytes);
+  }
+
+  private void replace(Slice text, int most) {
     Searcher searcher = regex.searcher();
     if (!find(searcher, text, text.start())) {
       return;
@@ -71,7 +80,7 @@ public final class Replacement implements TextChange {
     int from = text.start();
     do {
       result.write(text.bytes(), from, searcher.matchStart() - from);
-      for (int at = 0; at < texts.size(); at++) {
+      for (int at = 0; at < texts.size() && result.size() <= most; at++) {
         result.write(texts.get(at).bytes(), 0, texts.get(at).length());
         int start = at < groups.length ? searcher.groupStart(groups[at]) : -1;
         if (start >= 0) {
@@ -79,7 +88,7 @@ public final class Replacement implements TextChange {
         }
       }
       from = searcher.matchEnd();
-    } while (find(searcher, text, from));
+    } while (result.size() <= most && find(searcher, text, from));
     result.write(text.bytes(), from, text.end() - from);
     text.set(result.toByteArray(), 0, result.size());
   }

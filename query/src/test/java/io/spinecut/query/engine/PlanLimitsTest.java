@@ -35,8 +35,8 @@ class PlanLimitsTest {
   @Test
   void operators() {
     check(
-        20_000,
-        "20000 operators",
+        40_000,
+        "40000 operators",
         count -> {
           var all = IntStream.range(0, count).mapToObj(at -> operator(at, List.of())).toList();
           assertThat(new Graph(all, _ -> true).size()).isEqualTo(count);
@@ -102,7 +102,7 @@ class PlanLimitsTest {
   @Test
   void stepsOfPlanning() {
     check(
-        5_000_000,
+        12_000_000,
         "to plan",
         count ->
             Effort.bounded(() -> {

@@ -8,6 +8,7 @@ import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -64,5 +65,22 @@ class ChosenValuesTest {
           """)
   void valuesThatHaveOneOwnerAreGatheredPastTheLimitOfASet(String query, String answer) {
     assertThat(Answers.of(query, MANY)).isEqualTo(answer);
+  }
+
+  @Test
+  void aGroupsLongValueIsSearchedInLowerCase() {
+    String query = "for $p in //p group by $k := $p/@k return contains(lower-case($p/body), 'end')";
+    assertThat(Answers.of(query, LONG)).isEqualTo("true; false; false");
+  }
+
+  @Test
+  void aLongStringIsSearchedOnceItIsChosen() {
+    String query = "count(//p[let $text := %s return contains(lower-case($text), 'end')])";
+    assertThat(Answers.of(query.formatted("if (body) then string(body) else 'x'"), LONG))
+        .isEqualTo("1");
+    assertThat(
+            Answers.of(
+                query.formatted("if (not(body)) then string(title) else string(body)"), LONG))
+        .isEqualTo("2");
   }
 }

@@ -6,7 +6,6 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalIngest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steps that might give nodes and values, and give only nodes. */
 class MixedStepsTest {
@@ -58,10 +57,27 @@ class MixedStepsTest {
   }
 
   @Test
-  @ExpectedToFail("queries2/02: an inherited attribute with a default can't be listed in a loop")
   void anInheritedAttributeIsListedForEachNode() {
     String query = "for $t in /f/t return data($t/p/(@lang, ../@lang, '?')[1])";
     assertThat(answer(query, "<f><t lang='en'><p lang='de'/><p/></t></f>")).isEqualTo("en; de");
+  }
+
+  @Test
+  void aNodesRearrangedChildrenGiveASetOrAList() {
+    String xml = "<r><t k='1'><a w='2'/><b/><b w='3'/></t><t><a/><b w='4'/></t></r>";
+    String query = "for $n in //t return data(%s/(@w, ../@k, 'x')[1])";
+    assertThat(answer(query.formatted("($n/b, $n/a)"), xml)).isEqualTo("1; 2; 3; 4; x");
+    assertThat(answer(query.formatted("reverse($n/*)"), xml)).isEqualTo("1; 2; 3; 4; x");
+  }
+
+  @Test
+  void aGroupsRearrangedNodesGiveASetOrAList() {
+    String xml = "<r><t k='1'><a w='1'/><b w='2'/></t><t k='2'><a/><b w='3'/></t></r>";
+    String query = "for $n in //t group by $k := $n/@k return string-join(%s)";
+    assertThat(answer(query.formatted("($n/b, $n/a)/(@w, 'x')[1]"), xml)).isEqualTo("12; 3x");
+    assertThat(answer(query.formatted("reverse($n)/(*/@w, name()[. = 'z'])"), xml))
+        .isEqualTo("12; 3");
+    assertThat(answer(query.formatted("($n/b, $n/*)/@w"), xml)).isEqualTo("12; 3");
   }
 
   @Test

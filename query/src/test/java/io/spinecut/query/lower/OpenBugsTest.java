@@ -2,38 +2,38 @@ package io.spinecut.query.lower;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries that the manual accepts, and that are not yet answered. */
 class OpenBugsTest {
   @Test
-  @ExpectedToFail(
-      "answers/08: a long value that a function gave can't be searched once it is chosen")
-  void aGroupsLongValueIsSearchedInLowerCase() {
-    assertThat(
-            Answers.of(
-                "for $p in //p group by $k := $p/@k return contains(lower-case($p/body), 'end')",
-                ChosenValuesTest.LONG))
-        .isEqualTo("true; false; false");
+  @ExpectedToFail("answers/08: a long string can't be searched once a sort has chosen it")
+  void aLongStringIsMeasuredOnceASortHasChosenIt() {
+    String longest =
+        "(for $p in //p order by string-length($p/body) descending return string($p/body))[1]";
+    assertThat(Answers.of("contains(" + longest + ", 'END')", ChosenValuesTest.LONG))
+        .isEqualTo("true");
   }
 
   @Test
-  @ExpectedToFail("answers2/07: one condition takes only about 18 tests of child elements")
-  void aConditionTakesThirtyTests() {
-    String tests =
-        IntStream.range(0, 30).mapToObj("f%d > 1"::formatted).collect(Collectors.joining(" and "));
-    assertThat(Answers.of("count(//p[" + tests + "])", ChosenValuesTest.LONG)).isEqualTo("0");
-  }
-
-  @Test
-  @ExpectedToFail("answers2/08: nested calls of replace that each lengthen a lot are refused")
-  void eachOfTwoReplacementsMayBeLong() {
-    String query =
-        "count(//p[replace(replace(@k, '#', '%1$s'), '&', '%1$s') = '#'])"
-            .formatted("x".repeat(40));
+  @ExpectedToFail("known/14: a let raises its errors for the tuples that never use it")
+  void aLetRaisesNoErrorWhereItIsNotUsed() {
+    String query = "count(for $p in //p let $r := 1 div count($p/x) where $p/x return $r)";
     assertThat(Answers.of(query, ChosenValuesTest.LONG)).isEqualTo("0");
+  }
+
+  @Test
+  @ExpectedToFail("known/14: a sort raises its errors though nothing can see its order")
+  void aSortThatIsOnlyCountedRaisesNoError() {
+    String query = "exists(for $p in //p order by 1 div count($p/x) return $p)";
+    assertThat(Answers.of(query, ChosenValuesTest.LONG)).isEqualTo("true");
+  }
+
+  @Test
+  @ExpectedToFail("queries2/02: a step with a default can't be listed from nodes that rows share")
+  void aStepWithADefaultIsListedFromSiblings() {
+    String query = "for $p in //p[@k = 1] return data($p/../p/(../p[1]/@k, '?')[1])";
+    assertThat(Answers.of(query, ChosenValuesTest.LONG)).isEqualTo("1");
   }
 }

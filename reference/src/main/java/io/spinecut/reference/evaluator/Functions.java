@@ -221,7 +221,8 @@ final class Functions {
 
   private static BigDecimal castToInteger(Object atom) {
     BigDecimal number = castToNumber(atom);
-    if (Values.isText(atom) && number.stripTrailingZeros().scale() > 0) {
+    boolean jsonNumber = atom instanceof Untyped value && value.type() == JsonType.NUMBER;
+    if (Values.isText(atom) && !jsonNumber && number.stripTrailingZeros().scale() > 0) {
       throw SpinecutException.invalid("NOT_A_NUMBER", number + " is not a whole number");
     }
     return number.setScale(0, RoundingMode.DOWN);

@@ -2,6 +2,7 @@ package io.spinecut.reference.evaluator;
 
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,6 +33,7 @@ final class Tuples {
       tuples =
           switch (clause) {
             case Clause.For each -> tuples.stream().flatMap(tuple -> expand(each, tuple)).toList();
+            case Clause.Let let when !Exprs.usedVariables(flwor).contains(let.variable()) -> tuples;
             case Clause.Let let ->
                 tuples.stream()
                     .map(tuple -> bind(tuple, let.variable(), evaluator.value(let.value(), tuple)))

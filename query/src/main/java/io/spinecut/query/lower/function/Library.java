@@ -1,6 +1,7 @@
 package io.spinecut.query.lower.function;
 
 import io.spinecut.query.analyze.Spelling;
+import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.FunctionDeclaration;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Refusal;
@@ -14,9 +15,12 @@ import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Words;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -57,7 +61,10 @@ public final class Library {
           "format-number",
           "use round(x, places)");
 
+  private static final Set<String> CHANGES = Set.of("lower-case", "upper-case", "string");
+
   private final Map<String, Function> functions = new TreeMap<>();
+  private final Map<String, Body> measures = new TreeMap<>();
 
   private Library() {}
 
@@ -101,32 +108,49 @@ public final class Library {
    * can't come to the group whole, so the function goes to its members.
    */
   void addMeasure(String name, int fewest, int most, BiFunction<Context, List<Atom>, Atom> body) {
-    Body plain = ofAtoms(most, body);
-    add(
-        name,
-        fewest,
-        most,
-        (context, arguments) -> {
-          if (arguments.isEmpty()
-              || !hasMembers(arguments.getFirst())
-              || needsRows(arguments.getFirst())
-              || !arguments.stream().skip(1).allMatch(Value::isConstant)) {
-            return plain.call(context, arguments);
-          }
-          BiFunction<Context, Value, Value> measure =
-              (rows, text) ->
-                  plain.call(
-                      rows, Stream.concat(Stream.of(text), arguments.stream().skip(1)).toList());
-          Value texts = Sequences.atomize(context, arguments.getFirst());
-          Singles.requireAtMostOne(context, texts);
-          Mask present = Sequences.exists(context, texts);
-          return Sequences.choose(
-              present,
-              Singles.anyOne(
-                  context,
-                  Mapping.map(context, texts, (rows, text, _) -> measure.apply(rows, text))),
-              measure.apply(context.where(present.not()), Atoms.ABSENT));
-        });
+    measures.put(name, ofAtoms(most, body));
+    add(name, fewest, most, atMembers(ofAtoms(most, body)));
+  }
+
+  /** Whether a call measures or searches what a function makes of one text, of any length. */
+  public static boolean measuresChange(Expr.Call call) {
+    return STANDARD.measures.containsKey(call.name())
+        && !call.arguments().isEmpty()
+        && call.arguments().getFirst() instanceof Expr.Call inner
+        && CHANGES.contains(inner.name())
+        && inner.arguments().size() == 1;
+  }
+
+  /** Such a measure as a function of the text before the change, so that both go to the members. */
+  public static Body measureAfter(String name, BiFunction<Context, Value, Value> change) {
+    Body plain = Objects.requireNonNull(STANDARD.measures.get(name));
+    return atMembers((context, arguments) -> {
+      List<Value> changed = new ArrayList<>(arguments);
+      changed.set(0, change.apply(context, arguments.getFirst()));
+      return plain.call(context, changed);
+    });
+  }
+
+  private static Body atMembers(Body plain) {
+    return (context, arguments) -> {
+      if (arguments.isEmpty()
+          || !hasMembers(arguments.getFirst())
+          || needsRows(arguments.getFirst())
+          || !arguments.stream().skip(1).allMatch(Value::isConstant)) {
+        return plain.call(context, arguments);
+      }
+      BiFunction<Context, Value, Value> measure =
+          (rows, text) ->
+              plain.call(rows, Stream.concat(Stream.of(text), arguments.stream().skip(1)).toList());
+      Value texts = Sequences.atomize(context, arguments.getFirst());
+      Singles.requireAtMostOne(context, texts);
+      Mask present = Sequences.exists(context, texts);
+      return Sequences.choose(
+          present,
+          Singles.anyOne(
+              context, Mapping.map(context, texts, (rows, text, _) -> measure.apply(rows, text))),
+          measure.apply(context.where(present.not()), Atoms.ABSENT));
+    };
   }
 
   /** Whether it has distinct values or words, which a group can't go through. */

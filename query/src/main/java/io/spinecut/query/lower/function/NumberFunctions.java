@@ -165,7 +165,7 @@ public final class NumberFunctions {
     return Numeric.of(number.amounts());
   }
 
-  /** A number loses its fraction, but a text may not have one. */
+  /** A number loses its fraction, and so does one of JSON, but a text may not have one. */
   private static Numeric integer(Context context, Atom atom) {
     Numeric number = cast(context, atom);
     Numeric whole = round(context, List.of(number), RoundingMode.DOWN);
@@ -173,7 +173,10 @@ public final class NumberFunctions {
       Atoms.refuseValue(
           context,
           text.text(),
-          whole.amounts().compare(Relation.NOT_EQUAL, number.amounts()),
+          whole
+              .amounts()
+              .compare(Relation.NOT_EQUAL, number.amounts())
+              .and(Coercions.ofType(text, JsonType.NUMBER).present().not()),
           "NOT_A_NUMBER",
           "a value has to be a whole number here: use floor(), round() or xs:decimal()");
     }

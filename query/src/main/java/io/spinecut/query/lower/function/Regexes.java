@@ -1,5 +1,6 @@
 package io.spinecut.query.lower.function;
 
+import io.spinecut.query.logical.Labels;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.lower.value.Atoms;
@@ -9,6 +10,8 @@ import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Words;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.physical.Constant;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.query.regex.Replacement;
 import io.spinecut.tree.Slice;
@@ -24,8 +27,16 @@ final class Regexes {
     String flags = arguments.size() > 2 ? Patterns.literal(arguments.get(2)) : "";
     Regex regex = Patterns.compile(arguments.get(1), flags);
     Text text = arguments.getFirst();
-    String literal = text.literal();
-    return literal != null ? Mask.of(regex.test(Slice.of(literal))) : text.matches(context, regex);
+    if (!text.isConstant()) {
+      return text.matches(context, regex);
+    }
+    if (text.constant() instanceof Constant<String> known
+        && context.compilation().mayMatchWhilePlanning(known)) {
+      return Mask.of(regex.test(Slice.of(known.decide())));
+    }
+    // On the document node one task does the work, and only for as long as the query is wanted.
+    Mask root = Mask.of(Labels.DOCUMENT);
+    return root.and(Text.choose(root, text, Text.of("")).matches(context, regex)).any();
   }
 
   static Text replace(Context context, List<Text> arguments) {
@@ -36,12 +47,20 @@ final class Regexes {
     }
     String written = Patterns.literal(arguments.get(2));
     Replacement replacement = new Replacement(regex, written);
-    return DerivedTexts.mapRows(
-        context,
-        "replace " + written.length() + " " + written + " for " + regex,
-        arguments.getFirst(),
-        replacement.growth(),
-        replacement);
+    String name = "replace " + written.length() + " " + written + " for " + regex;
+    Text text = arguments.getFirst();
+    if (replacement.growth() == 1
+        || replacement.growth() * text.column().growth() <= Text.MAX_GROWTH) {
+      return DerivedTexts.mapRows(context, name, text, replacement.growth(), replacement);
+    }
+    var replaced =
+        Strings.map("bounded " + name, text.whole(context), replacement.upTo(Text.MAX_BYTES));
+    context.check(
+        Mask.of(Strings.longerThan(Text.MAX_BYTES, replaced)),
+        "STRING_TOO_LONG",
+        "replacements that could make a string over %d times as long may give at most %d bytes"
+            .formatted(Text.MAX_GROWTH, Text.MAX_BYTES));
+    return Text.of(replaced);
   }
 
   /** The separator for {@code tokenize}, given its pattern and any flags. */

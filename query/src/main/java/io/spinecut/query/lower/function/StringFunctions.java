@@ -18,6 +18,8 @@ import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.TextUse;
 import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.tree.Needle;
+import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -51,7 +53,7 @@ final class StringFunctions {
         (context, texts) -> DerivedTexts.normalized(context, texts.getFirst()));
     addCase(library, "upper-case", TextChanges.UPPER_CASE);
     addCase(library, "lower-case", TextChanges.LOWER_CASE);
-    addSearch(library, "contains", String::contains, Strings::contains, TextUse::contains);
+    addSearch(library, "contains", StringFunctions::contains, Strings::contains, TextUse::contains);
     addSearch(library, "starts-with", String::startsWith, Strings::startsWith, TextUse::startsWith);
     addSearch(library, "ends-with", String::endsWith, Strings::endsWith, TextUse::endsWith);
     addPart(library, "substring-before", 2, with -> TextChanges.before(with.apply(1)));
@@ -64,6 +66,11 @@ final class StringFunctions {
         "matches", 2, 3, (context, atoms) -> Truth.of(Regexes.matches(context, texts(atoms))));
     add(library, "replace", 3, 4, Regexes::replace);
     library.add("tokenize", 1, 3, Regexes::tokenize);
+  }
+
+  /** In linear time, which the platform's search is not. */
+  private static boolean contains(String text, String part) {
+    return new Needle(Slice.of(part)).test(Slice.of(text));
   }
 
   private static List<Text> texts(List<Atom> atoms) {

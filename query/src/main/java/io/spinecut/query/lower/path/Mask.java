@@ -114,6 +114,22 @@ public final class Mask {
     return scope() == Operator.Scope.CONSTANT;
   }
 
+  /** Whether it stands on so long a chain of operators that no more should be built on it. */
+  public boolean isTall() {
+    return factors.stream().anyMatch(factor -> Operators.isTall(factor.operator));
+  }
+
+  /** These rows and perhaps more, without the conditions that make it {@linkplain #isTall tall}. */
+  public Mask loosened() {
+    return new Mask(
+        labels, factors.stream().filter(factor -> !Operators.isTall(factor.operator)).toList());
+  }
+
+  /** The same rows as one condition, which is quick to combine with others. */
+  public Mask sealed() {
+    return of(operator(), labels);
+  }
+
   /** Whether every row of this mask can be seen to be in the other. */
   public boolean implies(Mask other) {
     return isNone()

@@ -12,7 +12,14 @@ import java.util.function.Predicate;
 
 /** Questions about operators that are not yet part of a plan. */
 public final class Operators {
+  /** A third of a plan's limit. Only a long series of conditions, or the like, comes to this. */
+  private static final int TALL = 100;
+
   private Operators() {}
+
+  static boolean isTall(Operator<?> operator) {
+    return operator.height() > TALL;
+  }
 
   /** Whether two can be seen to be the same, looking so far below them. */
   public static boolean alike(Operator<?> left, Operator<?> right, int depth) {
@@ -46,10 +53,11 @@ public final class Operators {
   /**
    * The order in which to try some masks, each on the rows that the earlier ones leave open: as
    * given, but with those last that bring costly work of their own. Operators are total and errors
-   * have masks of their own, so no order changes an answer or an error.
+   * have masks of their own, so no order changes an answer or an error. Tall masks stay as given,
+   * since looking through each of a long series takes quadratic time.
    */
   static List<Operator<long[]>> cheapestFirst(List<Operator<long[]>> masks) {
-    if (masks.size() < 2) {
+    if (masks.size() < 2 || masks.stream().anyMatch(Operators::isTall)) {
       return masks;
     }
     List<Operator<long[]>> cheap = new ArrayList<>();

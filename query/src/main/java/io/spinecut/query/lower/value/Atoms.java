@@ -1,5 +1,6 @@
 package io.spinecut.query.lower.value;
 
+import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
@@ -12,8 +13,10 @@ import io.spinecut.query.lower.value.Atom.Unit;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.TextUse;
+import io.spinecut.query.physical.Constant;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Profile;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -161,6 +164,9 @@ public final class Atoms {
           case Textual textual -> textual.text();
           case Truth truth -> Text.choose(truth.value(), Text.of("true"), Text.of("false"));
           case Numeric number when number.unit() != Unit.NUMBER -> Dates.print(number);
+          case Numeric(Amounts(_, Mask valid, Constant<BigDecimal> known), Mask nan, _)
+              when known != null && valid.isAll() && nan.isNone() ->
+              Text.of(known.map("print", Numbers::print));
           case Numeric number ->
               Text.choose(
                   number.nan(),

@@ -12,6 +12,7 @@ import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.scan.PartColumns;
 import io.spinecut.query.physical.Arguments;
+import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Output;
@@ -36,6 +37,9 @@ public final class Compilation {
   /** The most characters of a value that an error quotes. */
   static final int QUOTED_CHARACTERS = 40;
 
+  /** The most characters to try patterns on while planning, which nothing can cancel. */
+  private static final int MAX_MATCHED = 4_096;
+
   /** In a check's message, it stands for the name of the node at fault. */
   public static final String NODE_NAME = "{name}";
 
@@ -50,6 +54,7 @@ public final class Compilation {
   private int position;
   private int expressions;
   private int depth;
+  private int matched;
 
   public Compilation(
       Arguments arguments, Profile profile, AnswerForm form, SetPlan sets, boolean expanded) {
@@ -155,6 +160,16 @@ public final class Compilation {
       position = outer;
       depth--;
     }
+  }
+
+  /** Whether a pattern may be tried on a literal at once. If so, that is accounted for. */
+  public boolean mayMatchWhilePlanning(Constant<String> text) {
+    int room = MAX_MATCHED - matched;
+    if (!text.map("fits " + room, it -> it.length() <= room).decide()) {
+      return false;
+    }
+    matched += text.decide().length();
+    return true;
   }
 
   /** Accounts for one more expression. */

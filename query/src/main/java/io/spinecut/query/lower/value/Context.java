@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param live the rows for which it is really evaluated, and so those on which it can fail
  * @param wanted the rows for which values are computed. It is the live ones, except that a
  *     document-wide sequence, and the members of groups, don't wait to learn whether anything asks
- *     for them. So {@code enter} serves to compute values, and {@code reach} where the wanted rows
- *     stand for a sequence's items
+ *     for them, and nor does the end of a {@linkplain #guardedBy long series} of conditions. So
+ *     {@code enter} serves to compute values, and {@code reach} where the wanted rows stand for a
+ *     sequence's items
  * @param grouping the groups, if they are the rows in hand
  * @param item the context item, which a function's body lacks
  */
@@ -135,6 +136,24 @@ public record Context(
 
   public Context where(Mask rows) {
     return at(focus, live.and(rows), wanted.and(rows), grouping);
+  }
+
+  /**
+   * The context for what a condition guards, whose value the caller takes only where that holds. In
+   * a long series the later guards only say where it can fail. Otherwise the plan of each test
+   * would stand on those of all before it.
+   */
+  public Context guardedBy(Mask guard) {
+    return guard.isTall() && !guard.isConstant()
+        ? at(focus, live.and(guard.sealed()), wanted.and(guard.loosened()), grouping)
+        : where(guard);
+  }
+
+  /** The same for a series of predicates, given the context of an earlier one. */
+  public Context after(Context earlier) {
+    return wanted.isTall() && focus.isApart() == earlier.focus.isApart()
+        ? at(focus, live.sealed(), earlier.wanted.and(Mask.of(wanted.labels())), grouping)
+        : this;
   }
 
   private Context at(Focus place, Mask liveRows, Mask wantedRows, @Nullable Groups groups) {

@@ -42,7 +42,9 @@ public final class DerivedTexts {
 
   public static Text join(Context context, List<Atom> atoms, Text separator) {
     List<Operator<?>> arguments = new ArrayList<>(List.of(separator.whole(context)));
-    long growth = separator.isEmptyLiteral() ? 0 : (atoms.size() - 1) * separator.column().growth();
+    // A literal between the parts adds no more than one in each of them would.
+    long growth =
+        separator.constant() != null ? 0 : (atoms.size() - 1) * separator.column().growth();
     for (Atom atom : atoms) {
       Textual string = Atoms.string(atom);
       arguments.add(string.present().operator());

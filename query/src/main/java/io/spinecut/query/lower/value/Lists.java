@@ -1,12 +1,16 @@
 package io.spinecut.query.lower.value;
 
+import io.spinecut.query.logical.Expr.SetOperator;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Tables.Flat;
+import io.spinecut.query.lower.value.Value.Arranged;
+import io.spinecut.query.lower.value.Value.Each;
 import io.spinecut.query.lower.value.Value.Items;
+import io.spinecut.query.lower.value.Value.Members;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.lower.value.Value.Table;
 import io.spinecut.query.physical.Field;
@@ -52,6 +56,69 @@ public final class Lists {
         rows.enter(parts),
         List.of(SortKey.ascending(parts.value(indexes.getFirst()))),
         all.along(parts.toOwner()));
+  }
+
+  /**
+   * A node's or a group's own list as one sorted path, if it goes through paths that no node is on
+   * two of, as {@code ($n/b, $n/a) ! name()} does. Any other value stays as it is.
+   */
+  static Value alongOnePath(Context context, Value list) {
+    if (list instanceof Each) {
+      return new Arranged(list, Arranged.Kind.SORTED, List.of(SortKey.DOCUMENT_ORDER));
+    }
+    if (!(list instanceof Items(List<Value> items, boolean exclusive))
+        || exclusive
+        || items.isEmpty()) {
+      return list;
+    }
+    if (!(items.getFirst() instanceof Members first)) {
+      return interleaved(context, items) instanceof Arranged sorted ? sorted : list;
+    }
+    List<Value> bodies = new ArrayList<>();
+    for (Value item : items) {
+      if (!(item instanceof Members members)
+          || !members.isOfSameGroups(first)
+          || members.overlapping()
+          || !members.nodeOrder().equals(List.of(SortKey.DOCUMENT_ORDER))) {
+        return list;
+      }
+      bodies.add(members.body());
+    }
+    return interleaved(first.enter(context), bodies) instanceof Arranged sorted
+        ? new Members(
+            first.grouping(),
+            sorted.items(),
+            first.groups(),
+            first.order(),
+            false,
+            sorted.keys(),
+            false)
+        : list;
+  }
+
+  /** Null unless each run goes through children with labels of their own. */
+  private static @Nullable Arranged interleaved(Context context, List<Value> runs) {
+    Nodes all = new Nodes(Route.NOWHERE, null);
+    List<Value> bodies = new ArrayList<>();
+    Atom index = Atoms.ABSENT;
+    Labels seen = Labels.NONE;
+    for (Value run : runs) {
+      if (!(run instanceof Each(Nodes over, Value body))
+          || over.attribute() != null
+          || !over.route().isDownByLevels()
+          || seen.meets(context.labelsOf(over))) {
+        return null;
+      }
+      Mask own = Mask.of(context.labelsOf(over));
+      seen = seen.or(own.labels());
+      all = NodeSets.combine(context, SetOperator.UNION, all, over);
+      index = Atoms.orElse(Numeric.of(Amounts.of(bodies.size()).where(own)), index);
+      bodies.add(body.where(own));
+    }
+    return new Arranged(
+        new Each(all, new Items(List.copyOf(bodies), true)),
+        Arranged.Kind.SORTED,
+        List.of(SortKey.ascending(index), SortKey.DOCUMENT_ORDER));
   }
 
   private static boolean addPaths(Value value, List<Nodes> paths) {

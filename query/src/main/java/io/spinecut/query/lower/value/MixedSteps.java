@@ -18,6 +18,7 @@ import io.spinecut.query.operator.item.NumberCombiner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,54 +61,95 @@ public final class MixedSteps {
         Sequences.exists(
             context,
             Mapping.map(context, each, (_, item, _) -> item instanceof Nodes ? NOTHING : item));
-    if (ofMembers(context, each, hasValues, false) instanceof Value arranged) {
+    Value arranged = arranged(context, each, hasValues, false);
+    if (arranged != null && context.grouping() != null) {
       return arranged;
     }
     Value set = asSet.apply(onlyNodes(each));
-    return new Items(List.of(set.where(hasValues.not()), each.where(hasValues)), true);
+    // A set's shared nodes would be listed as parts, which no table can have beside the list's
+    // rows.
+    boolean shared = set instanceof Nodes nodes && !context.focus().leadsBack(nodes.route());
+    return arranged != null && shared && use == Use.IN_ORDER
+        ? arranged
+        : new Items(List.of(set.where(hasValues.not()), each.where(hasValues)), true);
   }
 
   /**
-   * A group's list, which in the groups without values is sorted by its nodes and has each once. So
-   * it can be used in every way that the list can, which a union of paths can't. Null unless each
-   * item has a row of its own.
+   * A group's or a node's list, which where it has no values is sorted by its nodes and has each
+   * once. So it can be used in every way that the list can, which a union of paths can't. Null
+   * unless each item has a row of its own.
    */
-  private static @Nullable Value ofMembers(
+  private static @Nullable Value arranged(
       Context context, Value list, Mask hasValues, boolean backward) {
     if (list instanceof Arranged(Value items, Arranged.Kind kind, _)
         && kind == Arranged.Kind.REVERSED) {
-      Value inner = ofMembers(context, items, hasValues, !backward);
+      Value inner = arranged(context, items, hasValues, !backward);
       return inner == null ? null : Tables.reverse(inner);
     }
-    if (!(list instanceof Members members && members.body() instanceof Each(Nodes over, Value one))
-        || members.overlapping()
-        || !Singles.isAtMostOne(one)) {
-      return null;
+    Value path = Lists.alongOnePath(context, list);
+    if (path instanceof Members members
+        && !members.overlapping()
+        && members.body() instanceof Each each
+        && hasOwnRows(members.enter(context), each)) {
+      Context all = members.enter(context);
+      Context rows = all.enter(each.over());
+      Thinned thinned = new Thinned(context, rows, each, hasValues);
+      List<Atom> keys = GroupMembers.adopted(rows, members.grouping().memberKeys(), all);
+      return members
+          .with(isSet(context, members, false) ? each : thinned.onceFor(keys))
+          .withNodesSorted(thinned.order(GroupMembers.orderOfNodes(members, all, rows), backward));
     }
-    Context all = members.enter(context);
-    if (!all.isInDocument() || !all.focus().leadsBack(over.route())) {
-      return null;
+    if (path instanceof Arranged(Each each, Arranged.Kind kind, List<SortKey> order)
+        && kind == Arranged.Kind.SORTED
+        && hasOwnRows(context, each)) {
+      Context rows = context.enter(each.over());
+      Thinned thinned = new Thinned(context, rows, each, hasValues);
+      List<Atom> keys = GroupMembers.adopted(rows, List.of(Numeric.of(Amounts.RANK)), context);
+      return new Arranged(
+          isSet(context, each, false) ? each : thinned.onceFor(keys),
+          kind,
+          thinned.order(order, backward));
     }
-    Context rows = all.enter(over);
-    Mask asSet = Atoms.truth(rows, (Atom) rows.adopt(Truth.of(hasValues.not()), context.focus()));
-    Atom node =
-        Numeric.of(Sequences.total(rows, onlyNodes(one), Gathers.MAXIMUM, (_, _) -> Amounts.RANK));
-    Mask repeated = Mask.NONE;
-    if (!isSet(context, members, false)) {
-      List<Atom> keys =
-          new ArrayList<>(GroupMembers.adopted(rows, members.grouping().memberKeys(), all));
-      keys.add(node);
-      repeated =
-          new Groups(rows.where(node.present()), keys)
+    return null;
+  }
+
+  private static boolean hasOwnRows(Context owners, Each each) {
+    return Singles.isAtMostOne(each.body())
+        && owners.isInDocument()
+        && owners.focus().leadsBack(each.over().route());
+  }
+
+  /**
+   * A list with one item on each of some rows.
+   *
+   * @param asSet the rows whose list has only nodes
+   * @param node the rank of the row's item, if it is a node
+   */
+  private record Thinned(Context rows, Each list, Mask asSet, Atom node) {
+    Thinned(Context owners, Context rows, Each list, Mask hasValues) {
+      this(
+          rows,
+          list,
+          Atoms.truth(rows, (Atom) rows.adopt(Truth.of(hasValues.not()), owners.focus())),
+          Numeric.of(
+              Sequences.total(
+                  rows, onlyNodes(list.body()), Gathers.MAXIMUM, (_, _) -> Amounts.RANK)));
+    }
+
+    /** Without a set's repeats among the rows that have the same keys. */
+    Each onceFor(List<Atom> keys) {
+      Mask repeated =
+          new Groups(
+                  rows.where(node.present()),
+                  Stream.concat(keys.stream(), Stream.of(node)).toList())
               .onMembers(NumberCombiner.MIN, Amounts.RANK)
               .compare(Relation.LESS, Amounts.RANK);
+      return new Each(list.over(), list.body().where(asSet.and(repeated).not()));
     }
-    return members
-        .with(new Each(over, one.where(asSet.and(repeated).not())))
-        .withNodesSorted(
-            SortKey.then(
-                List.of(new SortKey(node.where(asSet), backward, false)),
-                GroupMembers.orderOfNodes(members, all, rows)));
+
+    List<SortKey> order(List<SortKey> ofList, boolean backward) {
+      return SortKey.then(List.of(new SortKey(node.where(asSet), backward, false)), ofList);
+    }
   }
 
   private static List<Nodes> nodesOf(Value value) {

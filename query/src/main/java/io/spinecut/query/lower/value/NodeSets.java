@@ -15,6 +15,7 @@ import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.lower.value.Value.Parted;
 import io.spinecut.query.lower.value.Value.Row;
 import io.spinecut.query.lower.value.Value.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -50,6 +51,40 @@ public final class NodeSets {
       case Words _, Parted _ -> throw Refusal.type("expected nodes but found values");
       case Row _ -> throw Refusal.type("expected nodes but found an array");
     };
+  }
+
+  /**
+   * A group's nodes, reversed or in a list of several paths, as what its members give in any order.
+   * Any other value stays as it is.
+   */
+  public static Value ofMembers(Context context, Value nodes) {
+    if (nodes instanceof Arranged(Value items, Arranged.Kind kind, _)
+        && kind == Arranged.Kind.REVERSED) {
+      return ofMembers(context, items) instanceof Members members ? members : nodes;
+    }
+    if (!(nodes instanceof Items items) || context.grouping() == null) {
+      return nodes;
+    }
+    List<Members> all = new ArrayList<>();
+    for (Value item : items.items()) {
+      if (!(ofMembers(context, item) instanceof Members members)
+          || !(all.isEmpty() || members.isOfSameGroups(all.getFirst()))) {
+        return nodes;
+      }
+      all.add(members);
+    }
+    if (all.isEmpty()) {
+      return nodes;
+    }
+    Members first = all.getFirst();
+    return new Members(
+        first.grouping(),
+        nodes(first.enter(context), new Items(all.stream().map(Members::body).toList(), false)),
+        first.groups(),
+        first.order(),
+        all.stream().anyMatch(Members::overlapping),
+        List.of(),
+        false);
   }
 
   /** The route from each owner to where another leads from those of its parts that are kept. */

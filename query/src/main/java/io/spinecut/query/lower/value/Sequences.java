@@ -10,6 +10,7 @@ import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.path.Walks;
+import io.spinecut.query.lower.value.Atom.Remote;
 import io.spinecut.query.lower.value.Value.Arranged;
 import io.spinecut.query.lower.value.Value.Each;
 import io.spinecut.query.lower.value.Value.Items;
@@ -23,6 +24,9 @@ import java.util.function.BiFunction;
 
 /** What can be done with any sequence: choose it, atomize it, or total its items. */
 public final class Sequences {
+  /** The most nodes whose strings a choice leaves where they are. A function goes to each. */
+  private static final int MAX_REMOTES = 8;
+
   private Sequences() {}
 
   /** One value on the rows of the mask, and another elsewhere. */
@@ -30,6 +34,15 @@ public final class Sequences {
     if (chosen instanceof Atom first
         && others instanceof Atom second
         && first.type().equals(second.type())) {
+      if (isString(first) && isString(second) && remotes(first) + remotes(second) <= MAX_REMOTES) {
+        if (first instanceof Remote(Nodes node, Atom there, Atom otherwise)) {
+          return new Remote(
+              node.where(condition), there, (Atom) choose(condition, otherwise, second));
+        }
+        if (second instanceof Remote) {
+          return choose(condition.not(), second, first);
+        }
+      }
       Atom either =
           Atoms.orElse(first.here().where(condition), second.here().where(condition.not()));
       return first.present().isAll() && second.present().isAll()
@@ -37,6 +50,16 @@ public final class Sequences {
           : either;
     }
     return new Items(List.of(chosen.where(condition), others.where(condition.not())), true);
+  }
+
+  private static boolean isString(Atom atom) {
+    return atom instanceof Remote remote
+        ? isString(remote.there()) && isString(remote.otherwise())
+        : Atoms.isString(atom);
+  }
+
+  private static int remotes(Atom atom) {
+    return atom instanceof Remote remote ? 1 + remotes(remote.otherwise()) : 0;
   }
 
   /** Nodes become their values, and arrays their members. */

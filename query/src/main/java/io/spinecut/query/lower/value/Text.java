@@ -185,10 +185,7 @@ public sealed interface Text {
       implements Text {
     public Column {
       if (growth > MAX_GROWTH) {
-        throw Refusal.tooComplex(
-            "a string is made of more than "
-                + MAX_GROWTH
-                + " parts, or replacements could make it that many times as long");
+        throw Refusal.tooComplex("a string is made of more than " + MAX_GROWTH + " parts");
       }
     }
 

@@ -235,6 +235,10 @@ public sealed interface Value
       return body instanceof Nodes nodes ? new Each(nodes, nodes.each()) : body;
     }
 
+    boolean isOfSameGroups(Members other) {
+      return grouping.equals(other.grouping) && groups.equals(other.groups);
+    }
+
     public boolean followsMembers() {
       return nodeOrder.isEmpty();
     }
