@@ -18,6 +18,9 @@ The cost is that wait, if two workers pause in turn under one task, and 2 ms for
 | Guard after one loss | every ordinary death would run that worker's share in one cold process, a task at a time. That process can't hold or fetch groups either, so an exchange would start over |
 | Have the crashing thread's own report reach the coordinator | it needs no safepoint, but would be plain text on a connection between nodes |
 | A parent process that reports | it needs its own TLS connection to each coordinator, so a second JVM for each worker, and still can't tell the OOM killer from an operator |
+| Take silence and then a closed connection for a crash | it would pass `LastWordTest`, which never hedges, and spare no real worker: the hedge leaves after 0.1 s, long before the connection closes. Not built for that reason |
+| Hold the hedge back until the worker is seen to die or not | every pause and partition would cost seconds, and the kernel's killer would still look like `kill -9`, after which the same test demands no guard |
+| A thread that waits in one native call, such as `splice`, for the crash report | it needs no safepoint, but can't encrypt what it sends, and does nothing for the kernel's killer |
 | Run all tasks and their runs in a child process | the only one that covers every case. It is a redesign of the worker, and wasn't begun |
 
 **Tests.** `SchedulerTest.aTaskThatSilencesEachWorkerBeforeItDiesIsGuardedOnTheLastCopy`. `LastWordTest.soItDoesIfTheCrashMeetsACollection` has the crash in Java code again, and is expected to fail.

@@ -48,7 +48,7 @@ final class ExchangingExecutor implements ExchangeExecutor {
     pin.await();
     List<Member> sound = exchanger.soundWorkers(avoided);
     Reducers first = rounds.computeIfAbsent(superstep.number(), _ -> new Reducers(sound));
-    executor.streamOn(first.among(sound), superstep, 0, receiver);
+    executor.streamOn(first.among(sound, exchanger.workers()), superstep, 0, receiver);
   }
 
   @Override

@@ -1,9 +1,11 @@
 package io.spinecut.cluster.exchange;
 
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.scheduler.Locations;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Lets the scheduler treat partitions as chunks. A partition can be merged anywhere, so each is
@@ -25,6 +28,9 @@ public final class Reducers implements Locations {
 
   private final List<Member> workers;
 
+  /** The others, which are a partition's last choices if those are too few. */
+  private final List<Member> spares;
+
   /** Partitions go to these in turn, as long as they are among the workers. */
   private final List<String> homes;
 
@@ -32,10 +38,11 @@ public final class Reducers implements Locations {
   private final Map<Integer, List<Holder>> choices = new ConcurrentHashMap<>();
 
   Reducers(List<Member> workers) {
-    this(workers, fromAnyOn(workers));
+    this(workers, List.of(), fromAnyOn(workers));
   }
 
-  private Reducers(List<Member> workers, List<String> homes) {
+  private Reducers(List<Member> workers, List<Member> spares, List<String> homes) {
+    this.spares = spares;
     this.workers = workers;
     this.homes = homes;
     workers.forEach(worker -> places.put(worker.getId(), places.size()));
@@ -48,10 +55,18 @@ public final class Reducers implements Locations {
   }
 
   /**
-   * A partition stays with its worker, which may have merged some of it, if that is one of these.
+   * A partition stays with its worker, which may have merged some of it, if that is a sound one.
    */
-  Reducers among(List<Member> sound) {
-    return new Reducers(sound, homes);
+  Reducers among(List<Member> sound, List<Member> all) {
+    List<Member> others = new ArrayList<>(all);
+    others.removeAll(Set.copyOf(sound));
+    others.sort(Comparator.comparing(MemberStates::isDead));
+    return new Reducers(sound, others, homes);
+  }
+
+  @Override
+  public boolean avoids(String worker) {
+    return !places.containsKey(worker);
   }
 
   @Override
@@ -78,8 +93,10 @@ public final class Reducers implements Locations {
 
   private List<Holder> from(int start) {
     Set<String> machines = new HashSet<>();
-    return IntStream.range(start, start + workers.size())
-        .mapToObj(at -> workers.get(at % workers.size()))
+    Stream<Member> sound =
+        IntStream.range(start, start + workers.size())
+            .mapToObj(at -> workers.get(at % workers.size()));
+    return Stream.concat(sound, spares.stream())
         .filter(worker -> machines.add(worker.getMachine()))
         .limit(CHOICES)
         .map(worker -> new Holder(worker.getId(), worker.getCores()))

@@ -31,6 +31,11 @@ public final class Call {
 
   boolean everHeard;
 
+  private final long boot;
+
+  /** {@link WorkerState#answers} when its connection broke, or -1. */
+  private long answersAtBreak = -1;
+
   long sentNanos;
   long heardNanos;
 
@@ -53,6 +58,7 @@ public final class Call {
     this.run = run;
     this.share = share;
     this.first = first;
+    boot = share.worker.boot;
     sentNanos = now;
     heardNanos = now;
     excusedNanos = now;
@@ -62,11 +68,23 @@ public final class Call {
   /** Makes this call the attempt at the task on that copy. */
   void add(Slot slot, int copy) {
     slots.add(slot);
+    slot.countLosses();
     followsALoss |= !first && slot.hasLoss();
     awaited++;
     awaitedCost += slot.cost;
     share.load = slot.finishOn(share);
     slot.attempts[copy] = this;
+  }
+
+  void breakOff() {
+    answersAtBreak = share.worker.answers;
+  }
+
+  /** Whether only its connection broke, since the same process has answered a ping afterwards. */
+  boolean isOutlived() {
+    return answersAtBreak >= 0
+        && share.worker.answers > answersAtBreak
+        && share.worker.boot == boot;
   }
 
   /** Whether its worker was alive after another had died or fallen silent with one of its tasks. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,12 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
   /** The most that a query's outputs may take while they wait to be merged. */
   static final long MAX_WAITING_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
+  /** So many waves in a row may break off with no result. */
+  private static final int MOST_FRUITLESS_WAVES = 20;
+
+  /** A worker that was heard from within this time may only have lost its connection. */
+  private static final Duration RECONNECTING = Duration.ofSeconds(3);
+
   private final Dispatcher dispatcher;
   private final long maxWaitingBytes;
   private final Job job;
@@ -27,6 +34,9 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
   private final List<SuperstepStats> ended = new ArrayList<>();
   private @Nullable SuperstepRun current;
   private @Nullable SpinecutException stopReason;
+
+  // Only the query's thread uses it.
+  private int fruitlessWaves;
 
   ClusterExecutor(Dispatcher dispatcher, Job job, long maxWaitingBytes) {
     this.maxWaitingBytes = maxWaitingBytes;
@@ -60,7 +70,7 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
   private void stream(Job job, Superstep superstep, Receiver receiver) {
     int count = superstep.tasks().size();
     Tally tally = new Tally(count, receiver);
-    boolean moved =
+    boolean again =
         runWave(
             job,
             superstep,
@@ -69,11 +79,11 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
                     ? (task, output) -> tally.acceptLabelled(task, output, bundles::taskAt)
                     : tally);
     for (int before = 0; tally.counted() < count; ) {
-      int waveSize = moved ? count : Math.max(1, tally.counted() - before);
+      int waveSize = again ? count : Math.max(1, tally.counted() - before);
       before = tally.counted();
       int[] wave = tally.left().limit(waveSize).toArray();
       List<Superstep.Task> tasks = Arrays.stream(wave).mapToObj(superstep.tasks()::get).toList();
-      moved =
+      again =
           runWave(
               job,
               new Superstep(superstep.number(), superstep.shared(), tasks),
@@ -82,8 +92,8 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
   }
 
   /**
-   * Hands over all results, unless the receiver falls behind after at least one, or a chunk has
-   * left all of its holders. Returns whether it was the latter.
+   * Hands over all results, unless the receiver falls behind after at least one, or a task that
+   * failed on every copy has one to try again. Returns whether it was the latter.
    */
   private boolean runWave(Job job, Superstep wave, Function<Bundles, Receiver> receivers) {
     job.locations().refresh();
@@ -104,14 +114,19 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
         }
       }
       var _ = run.result().join();
+      fruitlessWaves = 0;
       return false;
     } catch (CompletionException e) {
       SpinecutException error = RpcErrors.fromStatus(e);
-      boolean moved = error.code().equals("CHUNK_UNAVAILABLE") && hasNewHolders(run);
-      if (!moved && !error.code().equals(SuperstepRun.BEHIND)) {
+      fruitlessWaves = run.filled > 0 ? 0 : fruitlessWaves + 1;
+      boolean again =
+          error.code().equals("CHUNK_UNAVAILABLE")
+              && (hasNewHolders(run)
+                  || (fruitlessWaves < MOST_FRUITLESS_WAVES && awaitReconnection(run)));
+      if (!again && !error.code().equals(SuperstepRun.BEHIND)) {
         throw error;
       }
-      return moved;
+      return again;
     } finally {
       dispatcher.run(scheduler -> {
         if (!run.result().isDone()) {
@@ -122,6 +137,27 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
         current = null;
       });
     }
+  }
+
+  /** Returns whether a worker whose call broke off turns out to have lost only its connection. */
+  private boolean awaitReconnection(SuperstepRun run) {
+    long deadline = System.nanoTime() + RECONNECTING.toNanos();
+    while (!dispatcher.call(_ -> run.brokenOff.stream().anyMatch(Call::isOutlived))) {
+      long now = System.nanoTime();
+      if (now - deadline > 0 || !dispatcher.call(_ -> mayReconnect(run, now))) {
+        return false;
+      }
+      LockSupport.parkNanos(5 * Scheduler.TICK_NANOS);
+    }
+    return true;
+  }
+
+  private boolean mayReconnect(SuperstepRun run, long now) {
+    if (stopReason != null) {
+      throw stopReason;
+    }
+    return run.brokenOff.stream()
+        .anyMatch(call -> call.share.worker.absentNanos(now) < RECONNECTING.toNanos());
   }
 
   /** Whether a task without a result has a copy that wasn't there when the run began. */

@@ -70,6 +70,7 @@ public final class Dispatcher implements AutoCloseable {
     run(scheduler -> {
       if (heartbeat != null) {
         scheduler.setWarming(worker, heartbeat.getWarming());
+        scheduler.setBoot(worker, heartbeat.getBoot());
       }
       scheduler.setReachable(worker, heartbeat != null);
     });

@@ -13,6 +13,11 @@ public final class Failures {
 
   private Failures() {}
 
+  /** Whether a connection broke, as it does when its worker dies. */
+  static boolean isBreak(SpinecutException cause) {
+    return cause.code().equals("NODE_UNREACHABLE");
+  }
+
   public static Failure encode(SpinecutException error) {
     return Failure.newBuilder()
         .setKind(error.kind().name())

@@ -137,14 +137,14 @@ public final class Scheduler {
       abandon(call.run, cause);
       return;
     }
-    boolean lost = cause.code().equals("NODE_UNREACHABLE");
+    if (Failures.isBreak(cause)) {
+      call.breakOff();
+    }
     call.share.worker.suspect = true;
     for (Slot slot : call.slots) {
       int copy = slot.awaitedCopy(call);
       if (copy >= 0 && !call.run.result().isDone()) {
-        if (lost) {
-          slot.lostWith(call);
-        } else if (cause.code().equals(Failures.WORKER_CRASHED)) {
+        if (cause.code().equals(Failures.WORKER_CRASHED)) {
           slot.blame();
         }
         broke(call, slot, copy, cause, now);
@@ -191,9 +191,17 @@ public final class Scheduler {
     }
   }
 
-  /** News from heartbeats. It steers new tasks only; no running task waits for it. */
+  /** News from heartbeats. No task waits for it while it has a copy left to try. */
   public void setReachable(String worker, boolean reachable) {
     worker(worker).suspect = !reachable;
+    if (reachable) {
+      worker(worker).answered(clock.getAsLong());
+    }
+  }
+
+  /** Tells a worker that has started again from one whose connection broke. */
+  public void setBoot(String worker, long boot) {
+    worker(worker).boot = boot;
   }
 
   /** A worker that is warming up gets tasks only where no other copy is warm. */
@@ -282,7 +290,7 @@ public final class Scheduler {
       stats.setRetries(stats.getRetries() + 1);
       call.run.retried++;
     } else if (slot.lateness() == Lateness.HOPELESS) {
-      call.run.fail(slot.outOfReach(policy.giveUp()), now);
+      call.run.giveUpOn(slot, policy.giveUp(), now);
     }
   }
 
@@ -334,7 +342,7 @@ public final class Scheduler {
     for (Slot slot : late.reversed()) {
       int next = slot.bestUntried();
       if (next < 0 && slot.lateness() == Lateness.HOPELESS) {
-        run.fail(slot.outOfReach(policy.giveUp()), now);
+        run.giveUpOn(slot, policy.giveUp(), now);
         return;
       }
       if (next >= 0

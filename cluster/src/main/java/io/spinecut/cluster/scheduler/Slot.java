@@ -38,7 +38,7 @@ final class Slot {
    */
   volatile int losses;
 
-  private boolean lostFirst;
+  private boolean isBlamed;
 
   @Nullable Outcome outcome;
 
@@ -59,13 +59,28 @@ final class Slot {
 
   /** Its worker has said that it is ending by its own fault, so once is enough. */
   void blame() {
-    losses = 2;
+    isBlamed = true;
+    countLosses();
   }
 
-  /** Its worker is gone. One that never took up a retry died with the first, and not after it. */
-  void lostWith(Call call) {
-    losses = Math.min(2, losses + (call.cameInTurn() || !lostFirst ? 1 : 0));
-    lostFirst |= !call.cameInTurn();
+  /** A worker that never took up a retry died with the first, and not after it. */
+  void countLosses() {
+    int first = 0;
+    int inTurn = 0;
+    for (int copy = 0; failures != null && copy < copies.length; copy++) {
+      if (brokenOff(copy) instanceof Call call && !call.isOutlived()) {
+        first |= call.cameInTurn() ? 0 : 1;
+        inTurn += call.cameInTurn() ? 1 : 0;
+      }
+    }
+    losses = isBlamed ? 2 : Math.min(2, first + inTurn);
+  }
+
+  /** The call with this copy's attempt, if that ended with its connection. */
+  @Nullable Call brokenOff(int copy) {
+    return failure(copy) instanceof SpinecutException cause && Failures.isBreak(cause)
+        ? attempts[copy]
+        : null;
   }
 
   /** Whether a worker has died with it, or all that have it are silent and may be dying. */
@@ -156,6 +171,7 @@ final class Slot {
       failures = new SpinecutException[copies.length];
     }
     failures[copy] = cause;
+    countLosses();
   }
 
   /** The error for a task whose every copy has failed, or been silent for {@code patience}. */

@@ -3,14 +3,17 @@ package io.spinecut.cluster.scheduler;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.tree.error.SpinecutException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One superstep of one query, from its first calls until every slot is filled. */
@@ -64,6 +67,9 @@ public final class SuperstepRun {
   private final CompletableFuture<List<byte[]>> result = new CompletableFuture<>();
   private long endNanos;
   private @Nullable Arrivals arrivals;
+
+  /** The calls that broke off with the task for which it found no copy. */
+  List<Call> brokenOff = List.of();
 
   SuperstepRun(Job job, Superstep superstep, long now) {
     this.job = job;
@@ -164,6 +170,16 @@ public final class SuperstepRun {
       }
     }
     result.complete(outputs);
+  }
+
+  /** Every copy of a task has failed, or been silent for {@code patience}. */
+  void giveUpOn(Slot slot, Duration patience, long now) {
+    brokenOff =
+        IntStream.range(0, slot.copies.length)
+            .mapToObj(slot::brokenOff)
+            .filter(Objects::nonNull)
+            .toList();
+    fail(slot.outOfReach(patience), now);
   }
 
   void fail(SpinecutException error, long now) {

@@ -36,6 +36,13 @@ final class WorkerState {
   /** It gets a task only when no other copy will do. Any word from it ends that. */
   volatile boolean suspect;
 
+  /** Of its process, as its latest ping had it. */
+  volatile long boot;
+
+  /** How many pings it has answered. */
+  long answers;
+
+  private long answeredNanos;
   private volatile boolean warming;
   private volatile boolean wasWarming;
   private volatile long warmedNanos;
@@ -88,6 +95,16 @@ final class WorkerState {
 
   boolean isIdle() {
     return openCalls == 0 && !busy && canHelp();
+  }
+
+  void answered(long now) {
+    answers++;
+    answeredNanos = now;
+  }
+
+  /** How long it has sent no batch and answered no ping, if it has ever answered one. */
+  long absentNanos(long now) {
+    return answers == 0 ? Long.MAX_VALUE : Math.min(now - answeredNanos, silentNanos(now));
   }
 
   long silentNanos(long now) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReducersTest {
   @Test
@@ -19,7 +18,7 @@ class ReducersTest {
             .map(id -> Member.newBuilder().setId(id).setMachine(id).build())
             .toList();
     Reducers before = new Reducers(workers);
-    Reducers after = before.among(workers.subList(1, 5));
+    Reducers after = before.among(workers.subList(1, 5), workers);
 
     var moves =
         IntStream.range(0, 100)
@@ -32,13 +31,14 @@ class ReducersTest {
   }
 
   @Test
-  @ExpectedToFail("known/8: with all others avoided, a partition has only one worker")
   void aPartitionKeepsAnotherChoiceWhenAllButOneAreAvoided() {
     List<Member> workers =
         Stream.of("a", "b", "c")
             .map(id -> Member.newBuilder().setId(id).setMachine(id).build())
             .toList();
-    assertThat(new Reducers(workers).among(workers.subList(0, 1)).holders(0)).hasSizeGreaterThan(1);
+    Reducers reducers = new Reducers(workers).among(workers.subList(0, 1), workers);
+    assertThat(reducers.holders(0)).extracting(it -> it.worker()).containsExactly("a", "b", "c");
+    assertThat(Stream.of("a", "b", "c").filter(reducers::avoids)).containsExactly("b", "c");
   }
 
   private static String home(Reducers reducers, int partition) {

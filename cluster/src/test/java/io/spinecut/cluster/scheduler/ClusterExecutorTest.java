@@ -13,6 +13,7 @@ import io.grpc.MethodDescriptor;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.FreePorts;
 import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.cluster.security.TestIdentity;
 import io.spinecut.query.model.Superstep;
@@ -22,8 +23,15 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -205,6 +213,58 @@ class ClusterExecutorTest {
       assertThat(results).containsOnly(1);
       assertThat(executor.timeline()).hasSize(2);
       assertThat(executor.timeline().getLast().getTasks()).isLessThan(TASKS);
+    }
+  }
+
+  @Test
+  void connectionsThatBreakOnEveryCopyCostOnlyTheUnfinishedTasks() {
+    Set<Integer> broken = ConcurrentHashMap.newKeySet();
+    withBreakingConnection(
+        task -> task % 10 == 9 && broken.add(task),
+        executor -> {
+          int[] results = new int[TASKS];
+          executor.stream(SUPERSTEP, (task, _) -> results[task]++);
+          assertThat(results).containsOnly(1);
+          assertThat(broken).hasSize(TASKS / 10);
+          assertThat(filled(executor)).isEqualTo(TASKS);
+        });
+  }
+
+  @Test
+  void aTaskWhoseConnectionAlwaysBreaksEndsItsSuperstep() {
+    withBreakingConnection(
+        task -> task == 0,
+        executor ->
+            assertThatThrownBy(() -> executor.run(SUPERSTEP)).hasMessageContaining("no copy"));
+  }
+
+  /** The only worker answers every ping, and its connection breaks before some tasks. */
+  private static void withBreakingConnection(IntPredicate breaks, Consumer<ClusterExecutor> test) {
+    try (Channels channels = new Channels(TestIdentity.NODE);
+        ScheduledExecutorService pings = Executors.newSingleThreadScheduledExecutor()) {
+      int port = FreePorts.next();
+      String address = "127.0.0.1:" + port;
+      TaskService.Engine engine =
+          (_, task, _, cancelled) -> {
+            if (!cancelled.getAsBoolean() && breaks.test(task.getChunk())) {
+              channels.abandon(address);
+              while (!cancelled.getAsBoolean()) {
+                LockSupport.parkNanos(1_000_000);
+              }
+            }
+            return new byte[1];
+          };
+      try (TaskService worker = new TaskService(engine, 1);
+          RpcServer _ = RpcServer.start("127.0.0.1", port, TestIdentity.NODE, List.of(worker));
+          Dispatcher dispatcher =
+              new Dispatcher(_ -> channels.get(address), HedgePolicyTest.NONE)) {
+        Locations locations = new OnOneWorker("upload");
+        String id = locations.holders(0).getFirst().worker();
+        Runnable ping = () -> dispatcher.pinged(id, Heartbeat.getDefaultInstance());
+        ping.run();
+        var _ = pings.scheduleWithFixedDelay(ping, 0, 5, TimeUnit.MILLISECONDS);
+        test.accept(dispatcher.executor("q", locations));
+      }
     }
   }
 

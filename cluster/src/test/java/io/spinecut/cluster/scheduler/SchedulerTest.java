@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Single scenarios. Every time here is on the simulated clock. */
 class SchedulerTest {
@@ -394,7 +393,6 @@ class SchedulerTest {
   }
 
   @Test
-  @ExpectedToFail("known/8: two connections that break in turn count as two deaths")
   void aTaskIsNotSuspectIfOneOfItsTwoLostWorkersStillAnswers() {
     List<Call> calls = new ArrayList<>();
     Scheduler scheduler = new Scheduler(() -> 0, recordingTo(calls), HedgePolicy.DEFAULT);
@@ -408,6 +406,23 @@ class SchedulerTest {
     scheduler.received(calls.get(1), new Batch(List.of(), false, 0));
     scheduler.ended(calls.get(1), reset);
     assertThat(run.slots[0].isSuspect()).isFalse();
+  }
+
+  @Test
+  void aWorkerThatAnswersOnlyAfterARestartHasDied() {
+    List<Call> calls = new ArrayList<>();
+    Scheduler scheduler = new Scheduler(() -> 0, recordingTo(calls), HedgePolicy.DEFAULT);
+    var task = List.of(new Superstep.Task(0, new byte[0]));
+    SuperstepRun run =
+        scheduler.start(
+            scheduler.assign(new Job("q", document, 0), new Superstep(1, new byte[0], task)));
+    var reset = SpinecutException.unavailable("NODE_UNREACHABLE", "reset");
+    scheduler.ended(calls.get(0), reset);
+    scheduler.setBoot(calls.get(0).worker(), 2);
+    scheduler.setReachable(calls.get(0).worker(), true);
+    scheduler.received(calls.get(1), new Batch(List.of(), false, 0));
+    scheduler.ended(calls.get(1), reset);
+    assertThat(run.slots[0].isSuspect()).isTrue();
   }
 
   @Test
