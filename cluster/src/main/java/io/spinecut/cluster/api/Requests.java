@@ -11,6 +11,7 @@ import io.spinecut.tree.memory.Heap;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -217,7 +218,8 @@ final class Requests {
 
   /**
    * Jetty doesn't read a connection between a request's body and its reply, so this does. What it
-   * finds may be the start of a next request, which the client then has to send again.
+   * finds may be an unread body or the start of a next request, which the client then has to send
+   * again. The connection's end lies behind all of that, so one that sends too much counts as gone.
    */
   static boolean hasHungUp(Context context) {
     EndPoint connection =
@@ -226,11 +228,16 @@ final class Requests {
             .getConnection()
             .getEndPoint();
     try {
-      int read = connection.fill(BufferUtil.allocate(PEEKED_BYTES));
-      if (read > 0) {
+      ByteBuffer dropped = BufferUtil.allocate(PEEKED_BYTES);
+      for (long bytes = 0; bytes <= MAX_BODY_BYTES; BufferUtil.clear(dropped)) {
+        int read = connection.fill(dropped);
+        if (read <= 0) {
+          return read < 0;
+        }
         context.header("Connection", "close");
+        bytes += read;
       }
-      return read < 0;
+      return true;
     } catch (IOException reset) {
       return true;
     }

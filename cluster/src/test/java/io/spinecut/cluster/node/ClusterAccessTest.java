@@ -47,6 +47,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who may do what, and what operators see, on real nodes. */
@@ -388,13 +390,14 @@ class ClusterAccessTest {
     assertThat(admin.get("/v1/documents/ticketed").expect(200).path("versions")).hasToString("[3]");
   }
 
-  @Test
-  void aChangeWithoutATicketIsNotMadeOnceItsClientHasLeft() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 80_000})
+  void aChangeWithoutATicketIsNotMadeOnceItsClientHasLeft(int unreadBytes) throws IOException {
     // The end of the connection follows the request at once, but a busy machine may delay it.
     String reply = "";
     for (int tries = 0; tries < 20 && !reply.contains("REQUEST_OVERTAKEN"); tries++) {
       admin.ingest("left", "<r/>");
-      try (Socket socket = admin.begin("DELETE", "/v1/documents/left", "")) {
+      try (Socket socket = admin.begin("DELETE", "/v1/documents/left", " ".repeat(unreadBytes))) {
         socket.shutdownOutput();
         reply = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
       }
