@@ -32,6 +32,12 @@ public record Block(
     byte[] content) {
   static final byte[] NOTHING = {};
 
+  /** What precedes a run's first block. */
+  static final Block NONE = new Block("", 0, 0, 0, 0, 0, NOTHING, NOTHING, NOTHING);
+
+  /** In place of a length, for a bound that the block before has too. */
+  private static final int SAME_BOUND = -1;
+
   /** About what the objects of a block take. */
   private static final int OVERHEAD_BYTES = 100;
 
@@ -77,10 +83,12 @@ public record Block(
     return new Batch(unpacked, 0, size, rows, firstRow);
   }
 
-  /** Neighbours mostly share a file, whose name is then written once. */
-  void write(DataOutput out, String fileBefore) throws IOException {
-    out.writeBoolean(file.equals(fileBefore));
-    if (!file.equals(fileBefore)) {
+  /**
+   * Neighbours mostly share a file, whose name is then written once, as are bounds that they share.
+   */
+  void write(DataOutput out, Block before) throws IOException {
+    out.writeBoolean(file.equals(before.file));
+    if (!file.equals(before.file)) {
       out.writeUTF(file);
     }
     out.writeInt(offset);
@@ -88,23 +96,36 @@ public record Block(
     out.writeInt(checksum);
     out.writeInt(size);
     out.writeInt(rows);
-    writeBytes(out, low);
-    writeBytes(out, high);
+    writeBound(out, low, before.low);
+    writeBound(out, high, before.high);
     writeBytes(out, content);
   }
 
-  static Block read(DataInput in, String fileBefore) throws IOException {
+  static Block read(DataInput in, Block before) throws IOException {
     Heap.expect(OVERHEAD_BYTES);
     return new Block(
-        in.readBoolean() ? fileBefore : in.readUTF(),
+        in.readBoolean() ? before.file : in.readUTF(),
         in.readInt(),
         in.readInt(),
         in.readInt(),
         in.readInt(),
         in.readInt(),
-        readBytes(in),
-        readBytes(in),
+        readBound(in, before.low),
+        readBound(in, before.high),
         readBytes(in));
+  }
+
+  private static void writeBound(DataOutput out, byte[] bound, byte[] before) throws IOException {
+    if (bound.length > 0 && Arrays.equals(bound, before)) {
+      out.writeInt(SAME_BOUND);
+    } else {
+      writeBytes(out, bound);
+    }
+  }
+
+  private static byte[] readBound(DataInput in, byte[] before) throws IOException {
+    int length = in.readInt();
+    return length == SAME_BOUND ? before : readBytes(in, length);
   }
 
   static void writeBytes(DataOutput out, byte[] bytes) throws IOException {
@@ -113,7 +134,10 @@ public record Block(
   }
 
   static byte[] readBytes(DataInput in) throws IOException {
-    int length = in.readInt();
+    return readBytes(in, in.readInt());
+  }
+
+  private static byte[] readBytes(DataInput in, int length) throws IOException {
     byte[] bytes = length == 0 ? NOTHING : Heap.bytes(length);
     in.readFully(bytes);
     return bytes;

@@ -56,17 +56,17 @@ public record Run(List<Block> blocks) {
 
   public void write(DataOutput out) throws IOException {
     out.writeInt(blocks.size());
-    String file = "";
+    Block before = Block.NONE;
     for (Block block : blocks) {
-      block.write(out, file);
-      file = block.file();
+      block.write(out, before);
+      before = block;
     }
   }
 
   public static Run read(DataInput in) throws IOException {
     List<Block> blocks = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {
-      blocks.add(Block.read(in, blocks.isEmpty() ? "" : blocks.getLast().file()));
+      blocks.add(Block.read(in, blocks.isEmpty() ? Block.NONE : blocks.getLast()));
     }
     return new Run(blocks);
   }
