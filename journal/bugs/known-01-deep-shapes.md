@@ -54,15 +54,25 @@ A page of `/*/*` is 1.0 at 64 workers, so that was a fixed cost.
 **What failed.** Reading the parents of only the page's rows, as an unsorted page does, gave 0.8 for `reverse`. But it took the balanced tree from 5 passes to 9, and we took it out.
 Leaving only unions of up to 64 values unmerged kept a window of 200 at 11; without that cap it was 4.5.
 
+## A second key
+
+A `CompoundStretch` numbers the values of each other key within the tile, and counts the rows into the order of all keys. The claims still go by the depth alone, since a group with a settled depth can be nowhere else.
+Settled tables are no longer in the order of their keys if the depth isn't the first. So a listing compares a table's first keys before it skips the table; without that the random test found a wrong page.
+
+## Windows
+
+One counting set follows the window from row to row (`Sliding`, `SlidingSet`), and answers `=`, the distinct count and the check of the limits. Counting references in the unmerged sets could not work: neighbouring windows of a doubling table share no node.
+
+Both changes are shown by counted work. They were not timed at 64 workers.
+
 ## Still open
 
 | Kind | Ratio | Why |
 |---|---|---|
-| A page of groups by depth; sorted by a sum; a top ten | 2.5 to 2.7; 3.9 to 4.0; 2.1 to 2.2, at 64 workers | Each task lists its own first 1,000 groups, where the balanced answer has 13 rows. We didn't profile it there. A sampled bound as in `FirstRows` may help |
-| Depth and a second key | 34 on one core | A stretch has one key |
+| A page of groups by depth; sorted by a sum; a top ten | 2.5 to 2.7; 3.9 to 4.0; 2.1 to 2.2, at 64 workers | Each task lists its own first 1,000 groups, where the balanced answer has 13 rows. Listing a few rows first and then only the pieces that matter takes one more superstep. The top ten already works so, and is at 2.1, and a query that lists nothing is at 1.9 to 2.0. So that was not built: the grouping itself has to get cheaper. A listing no longer builds a list of all its tile's keys, which wasn't timed |
 | Groups by depth that are looked up, or grouped again into over 2,500, or on several long spines | not measured; as before | They aren't settled |
-| `=` in a window of 200 ancestors; a distinct count in one of 20 | 3.5; 3.3, on one core | A full window has 10 to 100 times the values. One set that slides down the spine would cure it |
+| A window whose targets have over 8 values each, or that is compared with such a set | not measured; as before | A target may enter and leave for each row, so these don't slide |
 | Storing every group by depth | not measured | **No fix is possible.** 1 GB of chain has 65 million rows, and the balanced tree 14. Rows are stored at 2 to 3 million a second, and the whole balanced query takes 60 ms |
 
-**Tests.** `ChainWorkTest` counts bytes sent, tiles, tasks, rankings and allocation, and has two cases that are expected to fail. `GroupsByDepthTest` compares settled groups with the evaluator on workers that lose runs; it fails if the driver's check is taken out.
-`AbridgingTest` counts tests of strings. `DeepFieldRanksTest` checks the skipping rank, but can't tell it from the slow one. No test counts the excess of the first row above, which shows only in time.
+**Tests.** `ChainWorkTest` counts bytes sent, tiles, tasks, rankings and allocation, and the rows listed for a page, which is expected to fail. `GroupsByDepthTest` compares settled groups with the evaluator on workers that lose runs; it fails if the driver's check is taken out.
+`AbridgingTest` counts tests of strings. `DeepFieldRanksTest` checks the skipping rank, but can't tell it from the slow one.

@@ -200,8 +200,8 @@ final class SettledGroups {
       return true;
     }
     long[] groups = wanted.get();
-    int found = Arrays.binarySearch(groups, Settling.FIRST_GROUP + start);
+    int found = Arrays.binarySearch(groups, Settling.firstGroup(start));
     int next = found < 0 ? ~found : found;
-    return next < groups.length && groups[next] < Settling.FIRST_GROUP + end;
+    return next < groups.length && groups[next] < Settling.firstGroup(end);
   }
 }

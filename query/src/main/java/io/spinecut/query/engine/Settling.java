@@ -38,7 +38,12 @@ record Settling(
     List<Integer> targets,
     Map<Integer, Object> results) {
   /** Settled groups are numbered by their keys from here, past those of any partition. */
-  static final long FIRST_GROUP = 1L << 62;
+  private static final long FIRST_GROUP = 1L << 62;
+
+  /** The number of the first settled group in a table whose keys start here. */
+  static long firstGroup(long key) {
+    return FIRST_GROUP + Stretches.firstNumber(key);
+  }
 
   static void write(@Nullable Settling settling, Graph graph, DataOutput out) throws IOException {
     out.writeBoolean(settling != null);
@@ -124,7 +129,7 @@ record Settling(
             id -> id == source ? each.groups() : requireNonNull(results.get(id)),
             scratch,
             each.groups().size(),
-            () -> FIRST_GROUP + each.from());
+            () -> firstGroup(each.from()));
     partials.replaceAll((id, partial) -> graph.sink(id).collect(partial, frame));
   }
 }

@@ -15,6 +15,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -179,6 +180,11 @@ public class GroupTable {
       id = pairs[later - 1].values().left(id);
     }
     return key == 0 ? id : pairs[key - 1].values().right(id);
+  }
+
+  /** A group's value for one key, if that is a number. */
+  public @Nullable BigDecimal number(int key, int group) {
+    return values(key).number(value(key, group));
   }
 
   /** The groups in the order of their keys. No more may be added afterwards. */

@@ -152,22 +152,54 @@ class ChainWorkTest {
     assertThat(run.firstRow()).isEqualTo("0");
   }
 
-  @Test
-  @ExpectedToFail("known/1: groups by depth and a second key are all exchanged")
-  void groupsByDepthAndNameStayWhereTheyAreMade() {
-    String query =
-        "count(for $n in //a group by $d := count($n/ancestor::*), $k := name($n) return $d)";
-    assertThat(run(CHAIN, query, Page.FIRST).sent).isLessThan(LEVELS / 10);
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "count(for $n in //a group by $d := DEPTH, $k := name($n) return $d) | 300000",
+        "for $n in //a group by $d := DEPTH, $k := name($n) return [$d, $k, count($n)] | 0 a 1",
+        "for $n in //a group by $k := $n/@w < 200000, $d := DEPTH return [$k, $d] | false 200000"
+      })
+  void groupsByDepthAndASecondKeyStayWhereTheyAreMade(String query, String firstRow) {
+    Run run = run(CHAIN, query.replace("DEPTH", "count($n/ancestor::*)"), new Page(0, 10));
+    assertThat(run.firstRow()).isEqualTo(firstRow);
+    assertThat(run.sent).isLessThan(LEVELS / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", $k := name($n)"})
+  void aPieceWithTooManyTotalsToSettleHasThemAllInItsRest(String secondKey) {
+    LocalDocument whole = LocalIngest.inMemory(chain(LEVELS), IngestOptions.of(Format.XML));
+    String sums =
+        IntStream.rangeClosed(1, 20)
+            .mapToObj("sum($n/(@w + %d))"::formatted)
+            .collect(Collectors.joining(" + "));
+    Run run = run(whole, "sum(" + BY_DEPTH + secondKey + " return " + sums + ")", Page.FIRST);
+    assertThat(run.firstRow()).isEqualTo(String.valueOf(10L * LEVELS * (LEVELS + 20)));
+    assertThat(run.sent).as("nothing was settled").isGreaterThan(LEVELS);
   }
 
   @Test
-  @ExpectedToFail("known/1: a count of a window's distinct values merges all of them for each node")
   void distinctValuesOfAWindowAreCountedWithoutMergingItsSets() {
     LocalDocument document = xml(chain(10_000));
     String query = "max(//a/count(distinct-values(ancestor::a[position() <= 1000]/@w)))";
     long before = Heap.allocatedByThisThread();
-    var _ = run(document, query, Page.FIRST);
+    assertThat(run(document, query, Page.FIRST).firstRow()).isEqualTo("1000");
     assertThat(Heap.allocatedByThisThread() - before).isLessThan(10_000 * 15_000L);
+  }
+
+  @Test
+  @ExpectedToFail("known/1: each task lists a whole page of its own groups by depth")
+  void aPageOfGroupsByDepthIsListedAboutOnce() {
+    String query = BY_DEPTH + "return [$d, count($n)]";
+    assertThat(run(CHAIN, query, Page.FIRST).sent)
+        .isLessThan(run(CHAIN, query, new Page(0, 1)).sent + 3 * pageBytes(query));
+  }
+
+  /** What a page adds to the output of one task. */
+  private static long pageBytes(String query) {
+    LocalDocument whole = LocalIngest.inMemory(chain(LEVELS), IngestOptions.of(Format.XML));
+    return run(whole, query, Page.FIRST).sent - run(whole, query, new Page(0, 1)).sent;
   }
 
   /** The node at each level has that number, from 0. */

@@ -13,6 +13,7 @@ import io.spinecut.tree.TileLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,18 @@ final class GroupsByDepthTest {
           "count($n/ancestor::*) - 20",
           "300 - count($n/ancestor::*)",
           "count($n/ancestor::*) + 0.5 - 0.5");
+
+  /** What may follow the key, or precede it. */
+  private static final List<String> OTHER_KEYS =
+      List.of(
+          "name($n)",
+          "$n/W",
+          "number($n/W)",
+          "exists($n/*)",
+          "count($n/*)",
+          "count($n//*) mod 3",
+          "(if ($n/W > 2) then 'some text of no few bytes' else $n/W[. < 2] * 0.5)",
+          "count($n/ancestor::*[W])");
 
   private static final List<String> NODES = List.of("//*", "//*[W]", "//*[W > 1]", "//*[*]");
 
@@ -72,7 +85,26 @@ final class GroupsByDepthTest {
 
   @Test
   void giveTheEvaluatorsAnswer() {
-    Seeds.forCases(CASES, 2, GroupsByDepthTest::check);
+    Seeds.forCases(CASES, 2, seed -> check(seed, _ -> "$d := KEY", USES));
+  }
+
+  @Test
+  void soTheyDoWithOtherKeys() {
+    List<String> uses = new ArrayList<>(USES);
+    uses.removeIf(use -> !use.contains("GROUPS"));
+    uses.add("GROUPS return [$d, $o, count($n)]");
+    uses.add("GROUPS order by $o descending return [string($o), $d]");
+    uses.add("GROUPS let $c := count($n) group by $o return [$o, sum($c), max($d)]");
+    Seeds.forCases(CASES, 2, seed -> check(seed, GroupsByDepthTest::severalKeys, uses));
+  }
+
+  private static String severalKeys(RandomGenerator random) {
+    List<String> keys = new ArrayList<>(List.of("$d := KEY"));
+    for (String name : random.nextBoolean() ? List.of("$o") : List.of("$o", "$p")) {
+      String key = OTHER_KEYS.get(random.nextInt(OTHER_KEYS.size()));
+      keys.add(random.nextInt(keys.size() + 1), name + " := " + key);
+    }
+    return String.join(", ", keys);
   }
 
   /**
@@ -80,18 +112,18 @@ final class GroupsByDepthTest {
    */
   @Test
   void aTaskThatRunsAgainLeavesTheSameRest() {
-    check(592);
+    check(592, _ -> "$d := KEY", USES);
   }
 
-  private static void check(long seed) {
+  private static void check(long seed, Function<RandomGenerator, String> keys, List<String> uses) {
     var random = new SplittableRandom(seed);
     Notation notation = seed % 3 == 2 ? Notation.JSON : Notation.XML;
     byte[] text = spine(random, notation, 120, (int) (seed % 4)).getBytes(UTF_8);
     Cut whole = Cut.of(text, notation, text.length);
     Trial trial = new Trial(TreeReader.read(text, notation), List.of(whole), Cases.MAX_WORK);
-    for (String use : USES) {
+    for (String use : uses) {
       String query =
-          use.replace("GROUPS", "for $n in NODES group by $d := KEY")
+          use.replace("GROUPS", "for $n in NODES group by " + keys.apply(random))
               .replace("NODES", NODES.get(random.nextInt(NODES.size())))
               .replace("KEY", KEYS.get(random.nextInt(KEYS.size())))
               .replace("W", notation == Notation.XML ? "@w" : "w");
@@ -122,7 +154,7 @@ final class GroupsByDepthTest {
   }
 
   /** Its side branches have up to {@code sides} squared levels, and most have one. */
-  private static String spine(RandomGenerator random, Notation notation, int levels, int sides) {
+  static String spine(RandomGenerator random, Notation notation, int levels, int sides) {
     String inner = "";
     for (int level = 0; level < levels; level++) {
       List<String> children = new ArrayList<>(inner.isEmpty() ? List.of() : List.of(inner));

@@ -26,11 +26,11 @@ record ValueSets(Operator<Cells<ValueSet>> cells) {
   }
 
   Mask tooLarge() {
-    return Mask.of(Carrying.test("too many", cells, ValueSet::tooLarge));
+    return Mask.of(ValueSet.areTooLarge(cells));
   }
 
   Amounts size() {
-    return Amounts.of(Carrying.counts("size", cells, ValueSet::size)).orZero();
+    return Amounts.of(ValueSet.sizes(cells)).orZero();
   }
 
   Mask meets(ValueSets other) {

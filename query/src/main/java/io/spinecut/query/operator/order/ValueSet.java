@@ -1,6 +1,7 @@
 package io.spinecut.query.operator.order;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Datum;
@@ -118,7 +119,7 @@ public final class ValueSet {
   }
 
   /** It isn't too large. */
-  private ValueTrie trie() {
+  ValueTrie trie() {
     ValueTrie known = trie;
     if (known == null) {
       known = unmerged != null ? merged(unmerged) : Objects.requireNonNull(packed).unpack();
@@ -141,6 +142,30 @@ public final class ValueSet {
 
   public boolean tooLarge() {
     return size == 0;
+  }
+
+  /** Whether it is known to have no more values than this, which takes no merging. */
+  boolean hasAtMost(int values) {
+    return !tooLarge() && size <= values;
+  }
+
+  /** Whether so many sets like it would fit together. It isn't too large. */
+  boolean fitsTimes(int sets) {
+    return fits(size * sets, (long) mostCharacters() * sets);
+  }
+
+  /** The valid rows whose set is past the limits. */
+  public static Operator<long[]> areTooLarge(Operator<Cells<ValueSet>> sets) {
+    return Carrying.test(
+        "too many",
+        sets,
+        ValueSet::tooLarge,
+        (scratch, cells, rows) -> SlidingSet.allFit(cells, rows) ? scratch.none() : null);
+  }
+
+  /** Each valid row's {@link #size}. */
+  public static Operator<Numbers> sizes(Operator<Cells<ValueSet>> sets) {
+    return Carrying.counts("size", sets, ValueSet::size, SlidingSet::sizes);
   }
 
   /** On each row of the mask, the set of the field's value. */
@@ -168,7 +193,16 @@ public final class ValueSet {
   /** The rows on which two sets have a value in common. */
   public static Operator<long[]> meet(
       Operator<Cells<ValueSet>> left, Operator<Cells<ValueSet>> right) {
-    return Carrying.test("meet", List.of(), left, right, ValueSet::meets);
+    return Carrying.test(
+        "meet",
+        List.of(),
+        left,
+        right,
+        ValueSet::meets,
+        (scratch, one, other, rows) ->
+            one.values() instanceof Sliding
+                ? SlidingSet.meeting(scratch, one, other, rows)
+                : SlidingSet.meeting(scratch, other, one, rows));
   }
 
   private boolean meets(ValueSet other) {

@@ -3,7 +3,10 @@ package io.spinecut.query.operator.order;
 import io.spinecut.query.operator.item.Datum;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +121,6 @@ final class ValueTrie {
     return false;
   }
 
-  @SuppressWarnings("ReferenceEquality") // It only saves work.
   private boolean contains(ValueTrie leaf, int ownLevel) {
     ValueTrie node = this;
     for (int level = ownLevel; node.value == null; level++) {
@@ -128,7 +130,7 @@ final class ValueTrie {
       }
       node = node.branch(digit);
     }
-    return node == leaf || (node.bits == leaf.bits && node.value.equals(leaf.value));
+    return node.equals(leaf);
   }
 
   @SuppressWarnings("ReferenceEquality") // It only saves work.
@@ -227,16 +229,40 @@ final class ValueTrie {
   /** In no order. */
   List<Datum> values() {
     List<Datum> values = new ArrayList<>(size);
-    addValues(values);
+    forEachLeaf(leaf -> values.add(Objects.requireNonNull(leaf.value)));
     return values;
   }
 
-  private void addValues(List<Datum> into) {
+  void forEachLeaf(Consumer<ValueTrie> action) {
     if (value != null) {
-      into.add(value);
+      action.accept(this);
     }
     for (ValueTrie branch : branches) {
-      branch.addValues(into);
+      branch.forEachLeaf(action);
     }
+  }
+
+  boolean hasLeaf(Predicate<ValueTrie> test) {
+    for (ValueTrie branch : branches) {
+      if (branch.hasLeaf(test)) {
+        return true;
+      }
+    }
+    return value != null && test.test(this);
+  }
+
+  /** Leaves are equal if their values are, and any other node only to itself. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof ValueTrie leaf
+            && value != null
+            && bits == leaf.bits
+            && value.equals(leaf.value));
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(bits);
   }
 }

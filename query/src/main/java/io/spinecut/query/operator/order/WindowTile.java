@@ -89,7 +89,13 @@ final class WindowTile<V> {
       push(inside, entered, outside.totals().size(), slots.slot(slots.hole()), spans, ledger);
       spans.visit(slots.holeStep() + 1, slots.steps(), entries);
     }
-    return column(ledger, entries, wanted, slots.visited);
+    Cells<V> totals = column(ledger, entries, wanted, slots.visited);
+    if (line != Line.ANCESTORS || window.width() == 1 || !(ledger instanceof Ledger.Deferred)) {
+      return totals;
+    }
+    return new Cells<>(
+        totals.valid(),
+        new Sliding<>(totals.values(), scratch, slots, cells, outside, window.width()));
   }
 
   private Cells<V> valuesOn(long[] rows) {

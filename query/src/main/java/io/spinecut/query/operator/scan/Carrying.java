@@ -118,9 +118,26 @@ public final class Carrying {
         frame -> frame.get(input).valid());
   }
 
+  /** Gives those of some valid rows that pass a test, or null if each has to be tested. */
+  @FunctionalInterface
+  public interface Shortcut<V> {
+    long @Nullable [] passing(Scratch scratch, Cells<V> cells, long[] rows);
+  }
+
+  /** The same for a test of two objects. */
+  @FunctionalInterface
+  public interface PairShortcut<V, W> {
+    long @Nullable [] passing(Scratch scratch, Cells<V> left, Cells<W> right, long[] rows);
+  }
+
   /** The valid rows whose object passes a pure test, which the name has to tell from all others. */
   public static <V> Operator<long[]> test(
       String name, Operator<Cells<V>> input, Predicate<V> test) {
+    return test(name, input, test, (_, _, _) -> null);
+  }
+
+  public static <V> Operator<long[]> test(
+      String name, Operator<Cells<V>> input, Predicate<V> test, Shortcut<V> shortcut) {
     return Filter.of(
         name,
         List.of("cells"),
@@ -132,7 +149,10 @@ public final class Carrying {
           Cells<V> cells = frame.get(input);
           Bits.and(rows, cells.valid(), rows, scratch.rows());
           IntPredicate passes = row -> test.test(cells.values().apply(row));
-          if (CodedCells.representatives(scratch, cells, rows) instanceof Representatives few) {
+          if (shortcut.passing(scratch, cells, rows) instanceof long[] passing) {
+            Bits.and(rows, passing, rows, scratch.rows());
+          } else if (CodedCells.representatives(scratch, cells, rows)
+              instanceof Representatives few) {
             few.retain(passes);
           } else {
             scratch.retain(rows, passes);
@@ -147,6 +167,16 @@ public final class Carrying {
       Operator<Cells<V>> left,
       Operator<Cells<W>> right,
       BiPredicate<V, W> test) {
+    return test(name, parameters, left, right, test, (_, _, _, _) -> null);
+  }
+
+  public static <V, W> Operator<long[]> test(
+      String name,
+      List<?> parameters,
+      Operator<Cells<V>> left,
+      Operator<Cells<W>> right,
+      BiPredicate<V, W> test,
+      PairShortcut<V, W> shortcut) {
     return Filter.of(
         name,
         parameters,
@@ -159,6 +189,10 @@ public final class Carrying {
           if (!scratch.isEmpty(Bits.and(rows, first.valid(), rows, scratch.rows()))) {
             Cells<W> second = frame.get(right);
             var _ = Bits.and(rows, second.valid(), rows, scratch.rows());
+            if (shortcut.passing(scratch, first, second, rows) instanceof long[] passing) {
+              Bits.and(rows, passing, rows, scratch.rows());
+              return;
+            }
             scratch.retain(
                 rows,
                 second.values() instanceof CodedCells<W>
@@ -224,6 +258,15 @@ public final class Carrying {
   /** A count from each valid row's object, by a pure function that the name tells apart. */
   public static <V> Operator<Numbers> counts(
       String name, Operator<Cells<V>> input, ToIntFunction<V> body) {
+    return counts(name, input, body, (_, _) -> null);
+  }
+
+  /** The same. The shortcut gives them all, or null. */
+  public static <V> Operator<Numbers> counts(
+      String name,
+      Operator<Cells<V>> input,
+      ToIntFunction<V> body,
+      BiFunction<Scratch, Cells<V>, @Nullable Numbers> shortcut) {
     return Operator.local(
         name,
         List.of("counts of cells"),
@@ -231,6 +274,9 @@ public final class Carrying {
         Support.within(0),
         frame -> {
           Cells<V> cells = frame.get(input);
+          if (shortcut.apply(frame.scratch(), cells) instanceof Numbers all) {
+            return all;
+          }
           return NumberMath.counts(
               frame.scratch(), cells.valid(), row -> body.applyAsInt(cells.values().apply(row)));
         });

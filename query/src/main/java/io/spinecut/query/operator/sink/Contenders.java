@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntBinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Narrows a frame's rows to the first in some order, by the keys' columns and with no object for a
@@ -34,9 +35,17 @@ final class Contenders {
   private final List<Output.Order> order;
   private final List<Ordering.Direction> directions;
   private final boolean inDocument;
+  private final @Nullable Grouping grouping;
 
-  /** Rows that tie are in the order of their nodes if {@code inDocument}, and else in their own. */
-  Contenders(Frame frame, List<Output.Order> order, boolean inDocument) {
+  /** Rows that tie are in the order of their nodes. */
+  Contenders(Frame frame, List<Output.Order> order) {
+    this(frame, order, true, null);
+  }
+
+  /** Unless {@code inDocument}, they are in their own. They may be a grouping's groups. */
+  Contenders(
+      Frame frame, List<Output.Order> order, boolean inDocument, @Nullable Grouping grouping) {
+    this.grouping = grouping;
     this.frame = frame;
     this.scratch = frame.scratch();
     this.order = order;
@@ -45,11 +54,13 @@ final class Contenders {
   }
 
   /**
-   * Whether every row is later than an entry: in the document, or among groups. Frames of groups
-   * that share a list are numbered in the order of their keys.
+   * Whether every row is later than an entry: in the document, or among groups, of which a frame
+   * has its own in the order of their keys.
    */
   boolean areAllLater(Shortlist.Entry last) {
-    return (inDocument ? earliest() : frame.firstGroup()) > last.position();
+    return (inDocument ? earliest() : frame.firstGroup()) > last.position()
+        && (grouping == null
+            || Ordering.ASCENDING.compare(grouping.tieBreak(frame, 0), last.tieBreak()) > 0);
   }
 
   /** Whether the order is the reverse of the document's, and the whole tile precedes an entry. */

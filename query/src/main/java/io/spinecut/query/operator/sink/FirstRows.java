@@ -117,13 +117,13 @@ public final class FirstRows {
         frame ->
             Contenders.isReverse(part.order())
                 && frame.get(listing).isFull()
-                && new Contenders(frame, part.order(), true)
+                && new Contenders(frame, part.order())
                     .areAllEarlierInReverse(frame.get(listing).entries().getLast()),
         (frame, rows) -> {
           frame.retain(part.rows(), rows);
           Shortlist first = frame.get(listing);
           if (first.isFull()) {
-            new Contenders(frame, part.order(), true).dropAfter(first.entries().getLast(), rows);
+            new Contenders(frame, part.order()).dropAfter(first.entries().getLast(), rows);
           }
         });
   }

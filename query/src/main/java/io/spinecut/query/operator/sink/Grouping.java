@@ -205,11 +205,12 @@ public final class Grouping extends Partitioned {
     GroupTable groups = frame.get(this);
     Datum[] data = new Datum[keys.size()];
     for (int key = 0; key < data.length; key++) {
-      KeyList values = groups.values(key);
-      int id = groups.value(key, groups.sorted()[row]);
-      if (values.number(id) instanceof BigDecimal number) {
+      int group = groups.sorted()[row];
+      if (groups.number(key, group) instanceof BigDecimal number) {
         data[key] = new Datum.Decimal(number);
       } else {
+        KeyList values = groups.values(key);
+        int id = groups.value(key, group);
         Slice text = new Slice();
         values.text(id, text);
         data[key] = new Datum.Plain(values.type(id), text.toString());
@@ -240,6 +241,11 @@ public final class Grouping extends Partitioned {
 
   List<Field> keys() {
     return keys;
+  }
+
+  /** Whether any group may be in any partition. */
+  boolean isPartedByAllKeys() {
+    return bucketKeys == keys.size();
   }
 
   long[] members(Frame frame) {

@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first few rows of a part in its order: a page, a top ten, or the node that a check is about.
@@ -164,7 +165,7 @@ public final class Listing extends Sink<Shortlist> {
     Scratch scratch = frame.scratch();
     boolean inDocument = scope() == Scope.DOCUMENT;
     Entry last = partial.isFull() && keep > 0 ? partial.entries().getLast() : null;
-    Contenders contenders = new Contenders(frame, part.order(), inDocument);
+    Contenders contenders = new Contenders(frame, part.order(), inDocument, grouping());
     if (keep == 0
         || (last != null
             && (keys.isEmpty()
@@ -197,6 +198,10 @@ public final class Listing extends Sink<Shortlist> {
     return partial;
   }
 
+  private @Nullable Grouping grouping() {
+    return scope() == Scope.GROUPS ? Grouping.under(this) : null;
+  }
+
   /** A row, and its entry without values. */
   private record Candidate(int row, Entry entry) {}
 
@@ -204,7 +209,7 @@ public final class Listing extends Sink<Shortlist> {
     Scratch scratch = frame.scratch();
     boolean few = scratch.count(rows) <= MAX_LONE_POSITIONS;
     List<FieldReader> readers = FieldReader.all(frame, keys, rows);
-    Grouping grouping = scope() == Scope.GROUPS ? Grouping.under(this) : null;
+    Grouping grouping = grouping();
     List<Candidate> candidates = new ArrayList<>();
     for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
       long position =

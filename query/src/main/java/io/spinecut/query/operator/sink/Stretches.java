@@ -2,7 +2,9 @@ package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.group.CompoundStretch;
 import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.group.PlainStretch;
 import io.spinecut.query.group.Stretch;
 import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Scratch;
@@ -19,24 +21,28 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * One piece's groups by a count of ancestors or descendants. Along a spine each tile has a {@link
- * Stretch} of keys that hardly overlaps the next, so nearly all its groups are complete. All other
- * groups go to an ordinary table, the <i>rest</i>. Which those are doesn't depend on the order of
- * the tiles.
+ * One piece's groups by a count of ancestors or descendants, and perhaps by more, which is of no
+ * account below: "key" means that count. Along a spine each tile has a {@link Stretch} of keys that
+ * hardly overlaps the next, so nearly all its groups are complete. All other groups go to an
+ * ordinary table, the <i>rest</i>. Which those are doesn't depend on the order of the tiles.
  */
 public final class Stretches {
   /** No greater key is in a stretch. */
-  private static final long MAX_KEY = 1L << 53;
+  private static final long MAX_KEY = 1L << 39;
 
-  /** A piece whose stretches would have more totals than this has only a rest. */
+  /** No stretch that is kept has more groups than fit in so many bits. */
+  private static final int GROUP_BITS = 22;
+
+  /** A piece whose stretches would take more longs than this has only a rest. */
   private static final long MAX_TOTALS = 3_000_000;
 
   /** Groups whose keys start at {@code from}. */
   public record Complete(long from, GroupTable groups) {}
 
-  private record Keyed(Frame frame, Selection rows, long[] keys) {}
+  private record Keyed(Frame frame, Selection rows, long[] keys, int[] groups) {}
 
   private final Grouping grouping;
+  private final int level;
   private final Field.NumberCase key;
   private final int[] signs;
   private final int few;
@@ -56,19 +62,36 @@ public final class Stretches {
    */
   public Stretches(Grouping grouping, int few, UnaryOperator<GroupTable> trim) {
     this.grouping = grouping;
-    this.key = (Field.NumberCase) grouping.keys().getFirst().cases().getFirst();
+    this.level = levelOf(grouping);
+    this.key = (Field.NumberCase) grouping.keys().get(level).cases().getFirst();
     this.signs = grouping.signs();
     this.few = few;
     this.trim = trim;
   }
 
-  /** Whether the only key rises or falls along a spine by small steps. */
+  /** Whether a key rises or falls along a spine by small steps. */
   public static boolean suit(Grouping grouping) {
     return grouping.scope() == Operator.Scope.DOCUMENT
-        && grouping.keys().size() == 1
-        && grouping.keys().getFirst().cases().size() == 1
-        && grouping.keys().getFirst().cases().getFirst() instanceof Field.NumberCase key
-        && followsDepth(key.column());
+        && grouping.isPartedByAllKeys()
+        && levelOf(grouping) >= 0;
+  }
+
+  /** The first such key, or -1. */
+  private static int levelOf(Grouping grouping) {
+    for (int at = 0; at < grouping.keys().size(); at++) {
+      List<Field.Case> cases = grouping.keys().get(at).cases();
+      if (cases.size() == 1
+          && cases.getFirst() instanceof Field.NumberCase key
+          && followsDepth(key.column())) {
+        return at;
+      }
+    }
+    return -1;
+  }
+
+  /** Numbers the groups of a table whose keys start here apart from those of any other. */
+  public static long firstNumber(long key) {
+    return key << GROUP_BITS;
   }
 
   private static boolean followsDepth(Operator<?> numbers) {
@@ -111,7 +134,7 @@ public final class Stretches {
         long[] every = scratch.range(0, chosen.count());
         from = Math.min(from, keys.minimum(every));
         to = Math.max(to, keys.maximum(every) + 1);
-        keyed.add(new Keyed(frame, chosen, keys.longs()));
+        keyed.add(new Keyed(frame, chosen, keys.longs(), scratch.ints()));
       }
       grouping.collect(rest, frame, scratch.andNot(members, ranged));
     }
@@ -156,19 +179,37 @@ public final class Stretches {
   private void add(GroupTable rest, List<Keyed> keyed, long from, long to) {
     start = Math.min(start, from);
     end = Math.max(end, to);
-    totals += hasGivenUp ? 0 : (to - from) * Math.max(1, signs.length);
-    hasGivenUp |= totals > MAX_TOTALS;
+    boolean isPlain = grouping.keys().size() == 1;
+    take(isPlain ? (to - from) * Math.max(1, signs.length) : Math.ceilDiv(to - from, 2));
     if (hasGivenUp) {
       keyed.forEach(it -> grouping.collect(rest, it.frame, it.rows.mask()));
       return;
     }
-    Stretch stretch = new Stretch(from, to, signs);
+    Stretch stretch = isPlain ? plain(keyed, from, to) : compound(keyed, from, to);
     stretches.add(stretch);
+    keyed.forEach(it -> grouping.addTotals(stretch::totals, it.frame, it.rows.mask(), it.groups));
+  }
+
+  private void take(long longs) {
+    totals += hasGivenUp ? 0 : longs;
+    hasGivenUp |= totals > MAX_TOTALS;
+  }
+
+  private Stretch plain(List<Keyed> keyed, long from, long to) {
+    PlainStretch stretch = new PlainStretch(from, to, signs);
+    keyed.forEach(it -> stretch.add(it.keys, it.rows.count(), it.groups));
+    return stretch;
+  }
+
+  private Stretch compound(List<Keyed> keyed, long from, long to) {
+    List<CompoundStretch.Rows> parts = new ArrayList<>();
     for (Keyed each : keyed) {
-      int[] groups = each.frame.scratch().ints();
-      stretch.add(each.keys, each.rows.count(), groups);
-      grouping.addTotals(stretch::totals, each.frame, each.rows.mask(), groups);
+      RowKeys others = new RowKeys(each.frame, grouping.keys(), each.rows.mask());
+      parts.add(new CompoundStretch.Rows(each.rows.count(), each.keys, others, each.groups));
     }
+    var stretch = new CompoundStretch(from, to, grouping.keys().size(), level, signs, parts);
+    take(stretch.footprint() / Long.BYTES);
+    return stretch;
   }
 
   /** The piece's keys are from here up to {@link #end}, apart from any that no stretch can have. */

@@ -1,0 +1,71 @@
+package io.spinecut.reference.differential;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.reference.evaluator.TreeReader;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.tree.TileLimits;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** The sets of windows that slide down a spine and its side branches, against the evaluator. */
+final class AncestorWindowsTest {
+  private static final List<String> NODES =
+      List.of("//*", "//*[W]", "//*[W = 7]", "//*[not(*)]", "//W");
+  private static final List<String> AXES =
+      List.of("ancestor::*", "ancestor-or-self::*", "ancestor::*[W > 1]");
+
+  /** The last two have more values than a sliding set takes. */
+  private static final List<String> VALUES =
+      List.of(
+          "W",
+          "*/W",
+          "count(ancestor::*)",
+          "(count(.//*) mod 11)",
+          "(W, */W)",
+          "*//W",
+          "ancestor::*/count(ancestor::*)");
+
+  private static final List<String> USES =
+      List.of(
+          "NODES/count(distinct-values(WINDOW))",
+          "NODES/(W = WINDOW)",
+          "NODES/(WINDOW = count(ancestor::*) - 9)",
+          "NODES/(WINDOW = */W)",
+          "NODES/(WINDOW = ancestor::*[position() <= 2]/W)",
+          "sum(NODES[W = WINDOW]/count(distinct-values(WINDOW)))");
+
+  @Test
+  void giveTheEvaluatorsAnswer() {
+    Seeds.forCases(12 * Cases.QUERIES, 2, AncestorWindowsTest::check);
+  }
+
+  private static void check(long seed) {
+    var random = new SplittableRandom(seed);
+    Notation notation = seed % 3 == 2 ? Notation.JSON : Notation.XML;
+    byte[] text = GroupsByDepthTest.spine(random, notation, 60, (int) (seed % 4)).getBytes(UTF_8);
+    Cut whole = Cut.of(text, notation, text.length);
+    Cut cut = new Cut(text, notation, text.length / 3, new TileLimits(4 << random.nextInt(6), 64));
+    Trial trial = new Trial(TreeReader.read(text, notation), List.of(whole, cut), Cases.MAX_WORK);
+    for (String use : USES) {
+      int low = random.nextBoolean() ? 1 : random.nextInt(1, 6);
+      String window =
+          "%s[position() >= %d and position() <= %d]/%s"
+              .formatted(any(AXES, random), low, low + random.nextInt(1, 25), any(VALUES, random));
+      String query =
+          use.replace("NODES", any(NODES, random))
+              .replace("WINDOW", window)
+              .replace("W", notation == Notation.XML ? "@w" : "w");
+      assertThat(trial.judge(query))
+          .as("seed %d: %s", seed, query)
+          .matches(it -> !it.failed() && !it.name().startsWith(Trial.REFUSED));
+    }
+  }
+
+  private static String any(List<String> choices, RandomGenerator random) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
