@@ -1,6 +1,7 @@
 package io.spinecut.query.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
@@ -15,6 +16,7 @@ import io.spinecut.query.model.Reading;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.Piece;
 import io.spinecut.tree.Tile;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -186,6 +188,37 @@ class ChainWorkTest {
     long before = Heap.allocatedByThisThread();
     assertThat(run(document, query, Page.FIRST).firstRow()).isEqualTo("1000");
     assertThat(Heap.allocatedByThisThread() - before).isLessThan(10_000 * 15_000L);
+  }
+
+  /** Each row had a set of its own, of 100 KB, which was kept until the tile was done. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "count(//a[@v = ancestor::a[position() <= 10000]/@v]) | 9000",
+        "count(//a[@v = descendant::a[position() <= 10000]/@v]) | 9000",
+        "max(//a/count(distinct-values(descendant::a[position() <= 10000]/@v))) | 3000"
+      })
+  void soAreThoseOfAWindowWithMoreTargetsThanASetHasValues(String query, String answer) {
+    LocalDocument document =
+        xml(
+            IntStream.range(0, 12_000)
+                    .mapToObj(level -> "<a v='" + level % 3_000 + "'>")
+                    .collect(Collectors.joining())
+                + "</a>".repeat(12_000));
+    long before = Heap.allocatedByThisThread();
+    assertThat(run(document, query, Page.FIRST).firstRow()).isEqualTo(answer);
+    assertThat(Heap.allocatedByThisThread() - before).isLessThan(12_000 * 15_000L);
+  }
+
+  @Test
+  void aWindowWithTooManyValuesIsStillRefused() {
+    String query = "max(//a/count(distinct-values(ancestor::a[position() <= %d]/@w)))";
+    LocalDocument document = xml(chain(5_000));
+    assertThat(run(document, query.formatted(4_096), Page.FIRST).firstRow()).isEqualTo("4096");
+    assertThatThrownBy(() -> run(document, query.formatted(4_097), Page.FIRST))
+        .isInstanceOfSatisfying(
+            SpinecutException.class, it -> assertThat(it.code()).isEqualTo("TOO_MANY_ITEMS"));
   }
 
   @Test

@@ -8,8 +8,8 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The totals of a tile's windows of ancestors. From one row to the next such a window gains and
- * loses about one value, so a reader may follow those changes, and never have a total made.
+ * The totals of a tile's windows. From one row to the next a window mostly gains and loses about
+ * one value, so a reader may follow those changes, and never have a total made.
  */
 final class Sliding<V> implements IntFunction<V> {
   /** Is told what a window holds. Either test may end the slide, by returning false. */
@@ -22,30 +22,40 @@ final class Sliding<V> implements IntFunction<V> {
     boolean see(int row);
   }
 
+  /** Off the ancestors a window may jump for each row, which only wide totals make up for. */
+  private static final int WIDE = 64;
+
   private final IntFunction<V> totals;
   private final Scratch scratch;
+  private final Window window;
   private final Slots slots;
   private final Cells<V> cells;
   private final Stretch<V> outside;
-  private final int width;
+  private final Stretch<V> inside;
 
-  /** By row, those of the cells that have been read. */
-  private List<@Nullable V> read = List.of();
+  /** The cells that have been read, by row, and then the values of the two stretches. */
+  private List<@Nullable V> values = List.of();
 
-  /** {@code cells} are the targets' values, and {@code outside} those of the tile's ancestors. */
+  /** {@code cells} are the targets' values, and the stretches those around the tile and in it. */
   Sliding(
       IntFunction<V> totals,
       Scratch scratch,
+      Window window,
       Slots slots,
       Cells<V> cells,
       Stretch<V> outside,
-      int width) {
+      Stretch<V> inside) {
     this.totals = totals;
     this.scratch = scratch;
+    this.window = window;
     this.slots = slots;
     this.cells = cells;
     this.outside = outside;
-    this.width = width;
+    this.inside = inside;
+  }
+
+  static boolean suits(Window window) {
+    return window.width() > (window.line() == Window.Line.ANCESTORS ? 1 : WIDE);
   }
 
   @Override
@@ -55,26 +65,35 @@ final class Sliding<V> implements IntFunction<V> {
 
   /** The most values that a window has. */
   int width() {
-    return width;
+    return window.width();
   }
 
   /** Goes over the windows of some rows that have a total. Returns whether it got to the end. */
   boolean slide(long[] rows, Follower<V> follower) {
-    if (read.isEmpty()) {
-      read = Cells.slots(scratch.rows());
+    if (values.isEmpty()) {
+      values = Cells.slots(scratch.rows());
+      values.addAll(outside.totals());
+      values.addAll(inside.totals());
     }
+    int[] visited = scratch.ints();
+    var _ = Bits.list(slots.visited.mask(), scratch.rows(), visited);
     Slide slide = new Slide(follower);
-    int row = -1;
+    slide.push(outside, scratch.rows(), 0);
     for (int step = 0; step < slots.steps(); step++) {
-      row = scratch.next(slots.visited.mask(), row + 1);
-      if (slots.pushes(step) != 0) {
-        slide.push(slots.slot(step), row);
+      int place = slots.row(step);
+      int row = visited[place];
+      if (slots.pushes(place) != 0) {
+        slide.push(slots.slot(place), row);
       }
       if (Bits.get(rows, row)) {
-        int top = slots.top(step);
-        if (!slide.moveTo(slots.from(0, top), slots.to(0, top)) || !follower.see(row)) {
+        int floor = slots.floor(place);
+        int top = slots.top(place);
+        if (!slide.moveTo(slots.from(floor, top), slots.to(floor, top)) || !follower.see(row)) {
           return false;
         }
+      }
+      if (step == slots.holeStep()) {
+        slide.push(inside, scratch.rows() + outside.totals().size(), slots.slot(place));
       }
     }
     return true;
@@ -84,8 +103,8 @@ final class Sliding<V> implements IntFunction<V> {
   private final class Slide {
     private final Follower<V> follower;
 
-    /** By slot, its row, unless it is outside the tile. */
-    private final int[] rows = new int[slots.size()];
+    /** By slot, its index in the values, or -1. */
+    private final int[] entries = new int[slots.size()];
 
     private int from;
     private int to;
@@ -94,9 +113,16 @@ final class Sliding<V> implements IntFunction<V> {
       this.follower = follower;
     }
 
-    void push(int slot, int row) {
+    void push(int slot, int entry) {
       shrinkTo(from, slot);
-      rows[slot] = row;
+      entries[slot] = entry;
+    }
+
+    void push(Stretch<V> targets, int firstEntry, int firstSlot) {
+      for (int at = 0, count = targets.count(); at < count; at++) {
+        int distance = window.line() == Window.Line.LAST_DESCENDANTS ? at : count - 1 - at;
+        push(firstSlot + at, distance < targets.totals().size() ? firstEntry + distance : -1);
+      }
     }
 
     boolean moveTo(int first, int end) {
@@ -137,16 +163,11 @@ final class Sliding<V> implements IntFunction<V> {
     }
 
     private @Nullable V valueAt(int slot) {
-      int distance = outside.count() - 1 - slot;
-      if (distance >= 0) {
-        return distance < outside.totals().size() ? outside.totals().get(distance) : null;
+      int entry = entries[slot];
+      if (entry >= 0 && entry < scratch.rows() && values.get(entry) == null) {
+        values.set(entry, cells.get(entry));
       }
-      V value = read.get(rows[slot]);
-      if (value == null) {
-        value = cells.get(rows[slot]);
-        read.set(rows[slot], value);
-      }
-      return value;
+      return entry < 0 ? null : values.get(entry);
     }
   }
 }

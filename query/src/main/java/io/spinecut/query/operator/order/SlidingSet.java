@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers about the sets of {@link Sliding} windows, from one set that counts how often it has each
- * value. A row then costs the same in a full window as in one near the root. Where a target has
- * many values or long ones, each method gives null, and the rows' own sets have to be asked.
+ * value. A row then costs the same in a full window as in an empty one. Where a target has many
+ * values, each method gives null, and the rows' own sets have to be asked.
  */
 final class SlidingSet implements Sliding.Follower<ValueSet> {
   /** A target may enter and leave for each row. */
@@ -22,31 +22,58 @@ final class SlidingSet implements Sliding.Follower<ValueSet> {
     boolean ask(SlidingSet window, int row);
   }
 
-  private final Map<ValueTrie, int[]> counts = new HashMap<>();
-  private final int width;
-  private final @Nullable Question question;
+  /** Only checks that no window of so many targets can be past the limits. */
+  private record Fitting(int width) implements Sliding.Follower<ValueSet> {
+    @Override
+    public boolean enter(ValueSet set) {
+      return !set.tooLarge() && set.fitsTimes(width);
+    }
 
-  /** With no question, it only checks the targets. */
-  private SlidingSet(int width, @Nullable Question question) {
-    this.width = width;
+    @Override
+    public void leave(ValueSet set) {}
+
+    @Override
+    public boolean see(int row) {
+      return true;
+    }
+  }
+
+  private final Map<ValueTrie, int[]> counts = new HashMap<>();
+  private final Question question;
+  private long characters;
+
+  private SlidingSet(Question question) {
     this.question = question;
   }
 
-  private static boolean slide(Cells<ValueSet> cells, long[] rows, @Nullable Question question) {
+  private static boolean slide(Cells<ValueSet> cells, long[] rows, Question question) {
     return cells.values() instanceof Sliding<ValueSet> windows
-        && windows.slide(rows, new SlidingSet(windows.width(), question));
+        && windows.slide(rows, new SlidingSet(question));
   }
 
-  /** Whether it can tell that the sets of some valid rows are all within the limits. */
-  static boolean allFit(Cells<ValueSet> cells, long[] rows) {
-    return slide(cells, rows, null);
+  /** Those of some valid rows whose sets are past the limits. */
+  static long @Nullable [] tooLarge(Scratch scratch, Cells<ValueSet> cells, long[] rows) {
+    if (!(cells.values() instanceof Sliding<ValueSet> windows)) {
+      return null;
+    }
+    long[] found = scratch.emptyMask();
+    Question isTooLarge =
+        (window, row) -> {
+          if (!window.fits()) {
+            Bits.set(found, row);
+          }
+          return true;
+        };
+    return windows.slide(rows, new Fitting(windows.width())) || slide(cells, rows, isTooLarge)
+        ? found
+        : null;
   }
 
   static @Nullable Numbers sizes(Scratch scratch, Cells<ValueSet> cells) {
     int[] sizes = scratch.ints();
     Question size =
         (window, row) -> {
-          sizes[row] = window.counts.size();
+          sizes[row] = window.fits() ? window.counts.size() : 0;
           return true;
         };
     return slide(cells, cells.valid(), size)
@@ -64,7 +91,7 @@ final class SlidingSet implements Sliding.Follower<ValueSet> {
           if (!other.hasAtMost(MOST_VALUES)) {
             return false;
           }
-          if (other.trie().hasLeaf(window.counts::containsKey)) {
+          if (window.fits() && other.trie().hasLeaf(window.counts::containsKey)) {
             Bits.set(found, row);
           }
           return true;
@@ -72,34 +99,38 @@ final class SlidingSet implements Sliding.Follower<ValueSet> {
     return slide(cells, rows, meets) ? found : null;
   }
 
+  private boolean fits() {
+    return ValueSet.fits(counts.size(), characters);
+  }
+
   @Override
   public boolean enter(ValueSet set) {
-    if (!set.hasAtMost(MOST_VALUES) || !set.fitsTimes(width)) {
+    if (!set.hasAtMost(MOST_VALUES)) {
       return false;
     }
-    if (question != null) {
-      set.trie().forEachLeaf(this::add);
-    }
+    set.trie().forEachLeaf(this::add);
     return true;
   }
 
   @Override
   public void leave(ValueSet set) {
-    if (question != null) {
-      set.trie().forEachLeaf(this::remove);
-    }
+    set.trie().forEachLeaf(this::remove);
   }
 
   private void add(ValueTrie leaf) {
-    counts.computeIfAbsent(leaf, _ -> new int[1])[0]++;
+    if (counts.computeIfAbsent(leaf, _ -> new int[1])[0]++ == 0) {
+      characters += leaf.characters();
+    }
   }
 
   private void remove(ValueTrie leaf) {
-    counts.computeIfPresent(leaf, (_, count) -> --count[0] == 0 ? null : count);
+    if (counts.computeIfPresent(leaf, (_, count) -> --count[0] == 0 ? null : count) == null) {
+      characters -= leaf.characters();
+    }
   }
 
   @Override
   public boolean see(int row) {
-    return question == null || question.ask(this, row);
+    return question.ask(this, row);
   }
 }

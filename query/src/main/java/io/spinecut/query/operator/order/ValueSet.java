@@ -114,7 +114,7 @@ public final class ValueSet {
     return fits(1, value.characters()) ? of(new ValueTrie(value)) : TOO_LARGE;
   }
 
-  private static boolean fits(int size, long characters) {
+  static boolean fits(int size, long characters) {
     return size <= ItemSet.MAX_ITEMS && characters <= ItemSet.MAX_CHARACTERS;
   }
 
@@ -156,11 +156,7 @@ public final class ValueSet {
 
   /** The valid rows whose set is past the limits. */
   public static Operator<long[]> areTooLarge(Operator<Cells<ValueSet>> sets) {
-    return Carrying.test(
-        "too many",
-        sets,
-        ValueSet::tooLarge,
-        (scratch, cells, rows) -> SlidingSet.allFit(cells, rows) ? scratch.none() : null);
+    return Carrying.test("too many", sets, ValueSet::tooLarge, SlidingSet::tooLarge);
   }
 
   /** Each valid row's {@link #size}. */

@@ -90,12 +90,11 @@ final class WindowTile<V> {
       spans.visit(slots.holeStep() + 1, slots.steps(), entries);
     }
     Cells<V> totals = column(ledger, entries, wanted, slots.visited);
-    if (line != Line.ANCESTORS || window.width() == 1 || !(ledger instanceof Ledger.Deferred)) {
-      return totals;
-    }
-    return new Cells<>(
-        totals.valid(),
-        new Sliding<>(totals.values(), scratch, slots, cells, outside, window.width()));
+    return Sliding.suits(window) && ledger instanceof Ledger.Deferred
+        ? new Cells<>(
+            totals.valid(),
+            new Sliding<>(totals.values(), scratch, window, slots, cells, outside, inside))
+        : totals;
   }
 
   private Cells<V> valuesOn(long[] rows) {

@@ -12,11 +12,20 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 /** The sets of windows that slide down a spine and its side branches, against the evaluator. */
-final class AncestorWindowsTest {
+final class SlidingWindowsTest {
   private static final List<String> NODES =
       List.of("//*", "//*[W]", "//*[W = 7]", "//*[not(*)]", "//W");
   private static final List<String> AXES =
       List.of("ancestor::*", "ancestor-or-self::*", "ancestor::*[W > 1]");
+
+  /** Only wide windows slide on these. */
+  private static final List<String> OTHER_AXES =
+      List.of(
+          "descendant::*",
+          "descendant-or-self::*",
+          "following::*",
+          "following-sibling::*",
+          "preceding-sibling::*");
 
   /** The last two have more values than a sliding set takes. */
   private static final List<String> VALUES =
@@ -40,21 +49,24 @@ final class AncestorWindowsTest {
 
   @Test
   void giveTheEvaluatorsAnswer() {
-    Seeds.forCases(12 * Cases.QUERIES, 2, AncestorWindowsTest::check);
+    Seeds.forCases(12 * Cases.QUERIES, 2, SlidingWindowsTest::check);
   }
 
   private static void check(long seed) {
     var random = new SplittableRandom(seed);
     Notation notation = seed % 3 == 2 ? Notation.JSON : Notation.XML;
-    byte[] text = GroupsByDepthTest.spine(random, notation, 60, (int) (seed % 4)).getBytes(UTF_8);
+    byte[] text = GroupsByDepthTest.spine(random, notation, 100, (int) (seed % 4)).getBytes(UTF_8);
     Cut whole = Cut.of(text, notation, text.length);
     Cut cut = new Cut(text, notation, text.length / 3, new TileLimits(4 << random.nextInt(6), 64));
     Trial trial = new Trial(TreeReader.read(text, notation), List.of(whole, cut), Cases.MAX_WORK);
     for (String use : USES) {
       int low = random.nextBoolean() ? 1 : random.nextInt(1, 6);
+      boolean isWide = random.nextBoolean();
+      String axis = any(isWide ? OTHER_AXES : AXES, random);
+      int high = low + random.nextInt(1, 25) + (isWide ? 64 : 0);
       String window =
           "%s[position() >= %d and position() <= %d]/%s"
-              .formatted(any(AXES, random), low, low + random.nextInt(1, 25), any(VALUES, random));
+              .formatted(axis, low, high, any(VALUES, random));
       String query =
           use.replace("NODES", any(NODES, random))
               .replace("WINDOW", window)
