@@ -11,4 +11,4 @@ A word at a time gave 950. Applying the limit on overlap, as the finder suggeste
 
 **Cost.** None. The work still grows with the length asked for, up to 65,535 characters for each element.
 
-**Test.** `TextChangesTest.longTextsAreCutBetweenCharacters` checks the results. No test bounds the time.
+**Test.** `TextChangesTest.longTextsAreCutBetweenCharacters` checks the results. `TextChangesWorkTest` counts the branches that a long cut takes.

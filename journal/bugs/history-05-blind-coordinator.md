@@ -20,4 +20,4 @@ Simply not marking a worker twice would need no lease, but a worker that registe
 
 **Cost.** One more catalog write by each coordinator every 3 s, and a few more while it misses a worker.
 
-**Test.** `StandingTest`, `DisputesTest`.
+**Tests.** `StandingTest`, `DisputesTest`, and `ClusterWorkerHealthTest.aWorkerIsNotCalledDead…`, which shows that running coordinators heed both.

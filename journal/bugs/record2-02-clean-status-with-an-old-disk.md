@@ -17,4 +17,4 @@ A full inventory by every coordinator every time would cost five times the heale
 
 **Left.** Files that are deleted under a running worker show only at the healer's next pass.
 
-**Test.** `InspectorTest`.
+**Tests.** `InspectorTest`, `CensusTest`, and `ClusterWorkerHealthTest.statusIsNotClean…`. At first only the inspector had a test, and `status` could have ignored it.

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,12 +30,10 @@ class ClusterResultRepairTest {
           .map(words -> words.collect(Collectors.joining()))
           .toList();
 
-  private final Path dir;
   private final TestCluster cluster;
   private final ApiUser admin;
 
   ClusterResultRepairTest(@TempDir Path dir) {
-    this.dir = dir;
     System.setProperty(REPAIR_DELAY, "1000");
     System.setProperty(SCRUB_INTERVAL, "3600000");
     try {
@@ -106,9 +103,10 @@ class ClusterResultRepairTest {
 
   @Test
   void aCorruptCopyThatADownloadMeetsIsMadeAnew() throws IOException {
-    List<Path> before = heldFiles();
+    List<Path> before = cluster.heldFiles();
     admin.get(RESULT + "?wait=60000").expect(200);
-    Path copy = heldFiles().stream().filter(it -> !before.contains(it)).findFirst().orElseThrow();
+    Path copy =
+        cluster.heldFiles().stream().filter(it -> !before.contains(it)).findFirst().orElseThrow();
     byte[] zeros = new byte[(int) Files.size(copy)];
     Files.write(copy, zeros);
 
@@ -121,17 +119,6 @@ class ClusterResultRepairTest {
       }
     });
     await(() -> !isResultAtRisk());
-  }
-
-  private List<Path> heldFiles() {
-    return TestCluster.WORKERS.stream()
-        .flatMap(worker -> children(dir.resolve(worker + "/data/holdings")))
-        .flatMap(ClusterResultRepairTest::children)
-        .toList();
-  }
-
-  private static Stream<Path> children(Path folder) {
-    return Stream.ofNullable(folder.toFile().list()).flatMap(Stream::of).map(folder::resolve);
   }
 
   private boolean isResultAtRisk() {

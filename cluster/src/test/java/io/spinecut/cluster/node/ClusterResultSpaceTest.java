@@ -70,6 +70,7 @@ class ClusterResultSpaceTest {
           .put("/v1/queries/p?wait=60000", Map.of("document", "d", "query", groups, "limit", 1))
           .expect(200);
       await(() -> admin.get("/v1/queries/p?wait=0&offset=110000").status() == 200);
+      assertThat(firstColumn(admin, "p", 110_000)).isEqualTo(sorted.subList(50_000, 51_000));
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Real nodes in this process: a catalog node c1, a coordinator q1, and workers w1 to w4. */
 final class TestCluster implements AutoCloseable {
@@ -136,6 +137,18 @@ final class TestCluster implements AutoCloseable {
       }
     }
     return "";
+  }
+
+  /** The files in every worker's holdings. */
+  List<Path> heldFiles() {
+    return WORKERS.stream()
+        .flatMap(worker -> children(dir.resolve(worker + "/data/holdings")))
+        .flatMap(TestCluster::children)
+        .toList();
+  }
+
+  private static Stream<Path> children(Path folder) {
+    return Stream.ofNullable(folder.toFile().list()).flatMap(Stream::of).map(folder::resolve);
   }
 
   static void await(BooleanSupplier condition) {

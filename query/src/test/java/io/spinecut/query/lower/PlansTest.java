@@ -258,6 +258,7 @@ class PlansTest {
     assertTooComplex(
         "//*"
             + IntStream.range(0, 1500).mapToObj("[@a%d]"::formatted).collect(Collectors.joining()));
+    assertThat(Answers.of("1 + a" + " ! *".repeat(40), DOCUMENT)).isEqualTo("");
     assertTooComplex("1 + a" + " ! *".repeat(100));
     assertTooComplex(
         "let $v0 := string(/) " + repeat("let $v%d := $v%d || $v%2$d ") + "return $v40");
