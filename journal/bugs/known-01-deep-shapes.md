@@ -63,7 +63,8 @@ Settled tables are no longer in the order of their keys if the depth isn't the f
 
 One counting set follows the window from row to row (`Sliding`, `SlidingSet`), and answers `=`, the distinct count and the check of the limits. Counting references in the unmerged sets could not work: neighbouring windows of a doubling table share no node.
 
-Both changes are shown by counted work. They were not timed at 64 workers.
+In one run of `bench hunt` on 8 MB and a busy host, the worst deep shape took 1.1 times the balanced one's task time with a second key, and 1.6 for `=` in a window of 200 and for a distinct count in one of 20.
+The earlier 34, 3.5 and 3.3 were on 32 or 48 MB. None was timed at 64 workers.
 
 ## Still open
 
