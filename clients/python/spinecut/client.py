@@ -18,7 +18,7 @@ from urllib.parse import quote, urlencode
 from .activity import Activity, crc32c
 from .answers import Json, Node, Result, Row, Scalar, Table, Version, read_result, read_version
 from .coordinator import Coordinator, Request
-from .downloads import ResumingCopy, ranges, write_all
+from .downloads import ResumingCopy, file_of_scalar, ranges, write_all
 from .errors import SpinecutError
 from .failover import Failover
 from .parameters import Parameters, to_json
@@ -204,9 +204,11 @@ class Client:
         version: int | None = None,
         parameters: Parameters | None = None,
     ) -> None:
-        """Writes every row of a table to a binary file, however many there are."""
+        """Writes every row to a binary file, however many there are. A scalar is one row."""
         body = _body(document, text, version, parameters, 0)
         result = _under(None, lambda id: self._submit(id, body, store=True))
+        if not isinstance(result.answer, Table):
+            return write_all(out, file_of_scalar(result.answer, format))
         with self._stored(result.id) as stored:
             for part in self._download(stored, format):
                 write_all(out, part)
@@ -221,23 +223,32 @@ class Client:
         parameters: Parameters | None = None,
     ) -> None:
         """Writes a version to a binary file, or the elements that the query `path` selects."""
+        copy = ResumingCopy(out)
+
+        def wanted() -> int | None:
+            return copy.version if version is None else version
+
         if path is not None:
-            request = _with_json("POST", "/v1/export", _body(document, path, version, parameters))
+            request = _with_json("POST", "/v1/export", _body(document, path, None, parameters))
+            request = _with_member(request, "version", wanted)
             request = replace(request, silence=_SUBTREES_SILENCE_SECONDS)
         elif parameters:
             raise ValueError("parameters are for the query of path=")
         else:
-            content = _path("documents", document, "content", version=version)
-            request = Request("GET", content, silence=_DOWNLOAD_SILENCE_SECONDS)
-        copy = ResumingCopy(out)
+            request = Request(
+                "GET",
+                lambda: _path("documents", document, "content", version=wanted()),
+                silence=_DOWNLOAD_SILENCE_SECONDS,
+            )
         while True:
             copied = copy.size
             try:
                 return self._cluster.receive(request, copy)
             except SpinecutError as error:
-                # Patience is for failures with no progress between them.
-                if not error.retryable or copy.size == copied:
-                    raise
+                if error.code == "NO_SUCH_VERSION" and wanted() != version:
+                    copy.version = None  # The latest may still start the same.
+                elif not error.retryable or copy.size == copied:
+                    raise  # Patience is for failures with no progress between them.
 
     def page(self, id: str, offset: int, limit: int = 1000, *, whole: bool = False) -> Table:
         """Another page of a query's table. Large rows make it shorter than `limit`."""
@@ -400,13 +411,23 @@ def _path(collection: str, name: str, *below: str, **parameters: str | int | Non
 def _with_timeout(request: Request, seconds: float) -> Request:
     """Each attempt gives the cluster only what is left of the time."""
     end = time.monotonic() + seconds
-    members = cast(bytes, request.body()).removeprefix(b"{")
+
+    def millis() -> int:
+        return max(1, round((end - time.monotonic()) * 1000))
+
+    timed = _with_member(request, "timeoutMillis", millis)
+    return replace(timed, deadline=end + _TIMEOUT_GRACE_SECONDS)
+
+
+def _with_member(request: Request, name: str, value: Callable[[], int | None]) -> Request:
+    """Adds to a body of JSON what `value` gives at each attempt."""
+    plain = cast(bytes, request.body())
 
     def body() -> bytes:
-        millis = max(1, round((end - time.monotonic()) * 1000))
-        return b'{"timeoutMillis":%d,%b' % (millis, members)
+        now = value()
+        return plain if now is None else f'{{"{name}":{to_json(now)},'.encode() + plain[1:]
 
-    return replace(request, body=body, deadline=end + _TIMEOUT_GRACE_SECONDS)
+    return replace(request, body=body)
 
 
 def _with_json(method: str, path: str, body: Json) -> Request:

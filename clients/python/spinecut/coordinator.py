@@ -32,7 +32,7 @@ def read_json(response: HTTPResponse) -> Json:
 
 @dataclass(frozen=True)
 class Request:
-    """`body` is called for each attempt, and gives the bytes from their start.
+    """`body` is called for each attempt, and gives the bytes from their start. So may `path` be.
 
     After `silence` seconds without a reply, the connection is taken for lost, even if its
     coordinator is well; or sooner, if `has_stopped` says so. No attempt outlasts `deadline`, which
@@ -40,7 +40,7 @@ class Request:
     """
 
     method: str
-    path: str
+    path: str | Callable[[], str]
     headers: dict[str, str] = field(default_factory=dict)
     body: Callable[[], bytes | Iterable[bytes] | None] = lambda: None
     silence: float = 15.0
@@ -69,9 +69,10 @@ class Coordinator:
             with closing(connection), self._watched(connected := connection.sock, request):
                 connected.settimeout(request.within_deadline(request.silence))
                 headers = request.headers | self._authorization
+                path = request.path if isinstance(request.path, str) else request.path()
                 # A refusal may come, and the connection close, before the body has gone.
                 with suppress(ConnectionError, ssl.SSLEOFError):
-                    connection.request(request.method, request.path, request.body(), headers)
+                    connection.request(request.method, path, request.body(), headers)
                 connected.settimeout(request.within_deadline(request.silence))
                 with connection.getresponse() as response:
                     if not response.isclosed():

@@ -1,14 +1,16 @@
 """Replies that are too large to hold, or to ask for again from their start."""
 
+import json
 import zlib
 from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from decimal import Decimal
 from http.client import HTTPResponse, IncompleteRead
 from io import RawIOBase
 from typing import BinaryIO
 
-from .answers import Json
+from .answers import Json, Scalar
 from .errors import SpinecutError
 
 _RANGES_AHEAD = 4
@@ -26,6 +28,25 @@ def ranges(result: Json, fetch: Callable[[int, int], bytes]) -> Iterator[bytes]:
                 yield started.popleft().result()
         while started:
             yield started.popleft().result()
+
+
+def file_of_scalar(value: Scalar, format: str) -> bytes:
+    """One row with the column `value`, or none for the empty sequence, as the cluster writes it."""
+    if format == "arrow":
+        from .frames import of_scalar, write_stream
+
+        return write_stream(of_scalar(value))
+    if format not in ("csv", "jsonl"):
+        raise ValueError(f"{format!r} is not a format")
+    lines = ["value"] if format == "csv" else []
+    if isinstance(value, Decimal):
+        lines.append('"NaN"' if value.is_nan() and format == "jsonl" else f"{value:f}")
+    elif isinstance(value, str) and format == "csv":
+        is_plain = value and not any(mark in value for mark in ',"\r\n')
+        lines.append(value if is_plain else '"' + value.replace('"', '""') + '"')
+    elif value is not None:
+        lines.append(json.dumps(value, ensure_ascii=False))
+    return "".join(line + "\n" for line in lines).encode()
 
 
 def write_all(out: BinaryIO, block: bytes) -> None:
@@ -49,6 +70,8 @@ class ResumingCopy:
         self._out = out
         self._checksum = 0
         self.size = 0
+        self.version: int | None = None
+        """Of the bytes copied. Only a byte of the body shows that a header is whole."""
 
     def __call__(self, reply: HTTPResponse) -> None:
         checksum = 0
@@ -56,11 +79,15 @@ class ResumingCopy:
         while left > 0 and (block := reply.read(min(left, _BLOCK_BYTES))):
             checksum = zlib.crc32(block, checksum)
             left -= len(block)
+        if left > 0 and reply.length:
+            raise IncompleteRead(b"", reply.length)
         if left > 0 or checksum != self._checksum:
             message = "the export broke off, and the document has a new version since"
             raise SpinecutError("CUT_SHORT", message, False)
         while block := reply.read(_BLOCK_BYTES):
             self._write(block)
+            version = reply.getheader("Spinecut-Version")
+            self.version = int(version) if version else None
         if reply.length:
             raise IncompleteRead(b"", reply.length)
 

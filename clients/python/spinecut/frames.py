@@ -16,6 +16,13 @@ def read_stream(stream: bytes) -> pa.Table:
     return pa.ipc.open_stream(stream).read_all()
 
 
+def write_stream(table: pa.Table) -> bytes:
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, table.schema) as writer:
+        writer.write_table(table)
+    return bytes(sink.getvalue())
+
+
 def of_scalar(value: Scalar) -> pa.Table:
     """One row with the column `value`, or none for the empty sequence."""
     plain: object = value
@@ -54,8 +61,9 @@ def _series(field: pa.Field, column: pa.ChunkedArray, kind: str, decimals: bool)
 
 
 def _long_numbers(column: pa.ChunkedArray, decimals: bool) -> pd.Series:
-    """JSON has no NaN, so it comes as a string."""
-    numbers = [text and Decimal(text.strip('"')) for text in column.to_pylist()]
+    """JSON has no NaN, so it comes as a string. A JSON leaf may come as its node."""
+    cells = map(_cell, column.to_pylist())
+    numbers = [None if cell is None else Decimal(str(cell)) for cell in cells]
     if decimals or all(each is None or each == each.to_integral_value() for each in numbers):
         return pd.Series(numbers, dtype=object)
     return pd.Series([None if each is None else float(each) for each in numbers], dtype="float64")

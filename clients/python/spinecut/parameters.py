@@ -14,7 +14,7 @@ Parameters = Mapping[str, object]
 def to_json(value: object) -> str:
     """Unlike `json.dumps`, keeps every digit of a Decimal, and takes sets and pandas columns."""
     if hasattr(value, "__array__") and "numpy" in sys.modules:
-        value = _checked(value, sys.modules["numpy"].asarray(value))
+        value = _checked(value, sys.modules["numpy"].asanyarray(value))
     for conversion in ("tolist", "to_pylist", "as_py"):
         if hasattr(value, conversion):
             value = getattr(value, conversion)()
@@ -51,6 +51,22 @@ def _checked(value: object, array: Any) -> object:
         raise TypeError("a parameter can't be a time: give strings, and cast them in the query")
     if array.dtype.name not in ("float16", "float32"):
         return value
-    # As a double, a float32's 0.1 would be 0.10000000149011612, and equal nothing.
-    numbers = [int(each) if float(each).is_integer() else Decimal(str(each)) for each in array.flat]
+    digits = sys.modules["numpy"].finfo(array.dtype).precision
+    flat = array.ravel()
+    # In a list, a masked value is None.
+    numbers = [
+        None if plain is None else _as_meant(each, digits)
+        for each, plain in zip(flat, flat.tolist(), strict=True)
+    ]
     return numbers if array.ndim else numbers[0]
+
+
+def _as_meant(short: Any, digits: int) -> int | Decimal:
+    """As a double, a float32's 0.1 would be 0.10000000149011612, and equal nothing.
+
+    Its type keeps any number of so many `digits`. A whole number with more may print rounded.
+    """
+    printed = Decimal(str(short))
+    if not float(short).is_integer():
+        return printed
+    return int(printed if len(printed.normalize().as_tuple().digits) <= digits else short)

@@ -26,6 +26,7 @@ class Server:
     url: str = ""
     planned: list[bytes | None] = field(default_factory=list)
     requests: list[bytes] = field(default_factory=list)
+    targets: list[bytes] = field(default_factory=list)
 
 
 @contextmanager
@@ -40,6 +41,7 @@ def serving(usual: bytes | None) -> Iterator[Server]:
                 return
             lengths = (int(line[15:]) for line in head if line.startswith(b"Content-Length:"))
             server.requests.append(lines.read(next(lengths, 0)))
+            server.targets.append(head[0].split()[1])
             text = server.planned.pop(0) if server.planned else server.usual
             if text is None:
                 lines.read()
@@ -55,6 +57,10 @@ def serving(usual: bytes | None) -> Iterator[Server]:
         server.url = f"http://127.0.0.1:{listener.getsockname()[1]}"
         threading.Thread(target=accept, daemon=True).start()
         yield server
+
+
+def of_version(number: int, reply: bytes) -> bytes:
+    return reply.replace(b"\r\n\r\n", b"\r\nSpinecut-Version: %d\r\n\r\n" % number, 1)
 
 
 class SmallFile(io.RawIOBase):
@@ -93,6 +99,34 @@ class BrokenRepliesTest(unittest.TestCase):
                     server.planned = [whole[:cut]]
                     client.export("d", out := io.BytesIO())
                     self.assertEqual(out.getvalue(), BODY, cut)
+
+    def test_an_export_that_breaks_while_it_skips_goes_on(self) -> None:
+        with serving(SIZED) as server:
+            server.planned = [SIZED[:-2], SIZED[:-9]]
+            Client(server.url, "token").export("d", out := io.BytesIO())
+            self.assertEqual(out.getvalue(), BODY)
+
+    def test_an_export_goes_on_with_the_version_that_it_began_with(self) -> None:
+        whole = of_version(12, SIZED)
+        with serving(whole) as server:
+            client = Client([server.url] * 2, "token")
+            for cut in range(len(whole)):
+                has_bytes = cut > len(whole) - len(BODY)
+                server.planned = [whole[:cut]]
+                client.export("d", io.BytesIO())
+                self.assertEqual(server.targets[-1].split(b"?")[1], b"version=12" * has_bytes)
+                server.planned = [whole[:cut]]
+                client.export("d", io.BytesIO(), path="/r")
+                asked = json.loads(server.requests[-1]).get("version")
+                self.assertEqual(asked, 12 if has_bytes else None)
+
+    def test_an_export_whose_version_is_gone_is_cut_short(self) -> None:
+        error = b'{"error":{"code":"NO_SUCH_VERSION","message":"why","retryable":false}}'
+        gone = b"HTTP/1.1 404 Not Found\r\nContent-Length: %d\r\n\r\n%b" % (len(error), error)
+        with serving(of_version(2, SIZED.replace(b"doc", b"new"))) as server:
+            server.planned = [of_version(1, SIZED)[:-2], gone]
+            with self.assertRaisesRegex(SpinecutError, "CUT_SHORT"):
+                Client(server.url, "token").export("d", io.BytesIO())
 
     def test_a_short_write_is_finished_or_reported(self) -> None:
         with serving(SIZED) as server:

@@ -6,8 +6,10 @@ import json
 import unittest
 import uuid
 from decimal import Decimal
+from typing import Literal, get_args
 
 from spinecut import Client, Node
+from spinecut.frames import read_stream
 
 from .cluster import cluster
 from .proxy import proxy_to
@@ -65,6 +67,28 @@ class DownloadTest(unittest.TestCase):
         self.assertEqual((exact[0], exact.count()), (Decimal("0.333333333333333333"), 2))
         tiny = self.client.frame("scores", "sum(//@s) + 1e-80", decimals=True)
         self.assertEqual(tiny.iloc[0, 0], Decimal("3." + "0" * 79 + "1"))
+
+    def test_json_leaves_too_long_for_arrow_are_still_numbers(self) -> None:
+        self.client.ingest("tiny", b"[0.5, 1.2345678901234567e-70, null]", format="json")
+        floats = self.client.frame("tiny", "/json/_").iloc[:, 0]
+        self.assertEqual(list(floats.dropna()), [0.5, 1.2345678901234567e-70])
+        self.assertEqual((str(floats.dtype), len(floats)), ("float64", 3))
+        exact = self.client.frame("tiny", "/json/_", decimals=True).iloc[:, 0]
+        self.assertEqual(list(exact), [Decimal("0.5"), Decimal("1.2345678901234567e-70"), None])
+
+    def test_a_scalar_downloads_as_a_table_of_one_row_does(self) -> None:
+        self.client.ingest("one", b"<r><v/></r>")
+        for value in "count(//v)", "1e-9", "number('x')", "true()", "''", "'é, \"b\"\n'":
+            for format in get_args(Literal["csv", "jsonl", "arrow"]):
+                scalar, table = io.BytesIO(), io.BytesIO()
+                self.client.download("one", value, scalar, format=format)
+                rows = f"for $v in //v let $value := {value} return [$value]"
+                self.client.download("one", rows, table, format=format)
+                if format == "arrow":
+                    cells = [read_stream(each.getvalue()).to_pylist() for each in (scalar, table)]
+                    self.assertEqual(str(cells[0]), str(cells[1]))
+                else:
+                    self.assertEqual(scalar.getvalue(), table.getvalue())
 
     def test_a_scalar_and_no_rows(self) -> None:
         self.assertEqual(list(self.client.frame("many", "count(/json/_)")["value"]), [COUNT])

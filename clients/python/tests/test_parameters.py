@@ -1,5 +1,7 @@
 """Values of pandas, NumPy and Arrow as parameters."""
 
+import importlib
+import json
 import unittest
 from decimal import Decimal
 from fractions import Fraction
@@ -23,6 +25,18 @@ class ParametersTest(unittest.TestCase):
         for column in series.convert_dtypes(), pa.array(series), pd.Index(series):
             self.assertEqual(to_json(column), "[0.1]")
         self.assertEqual(to_json(pd.Series([123456792], dtype="float32")), "[123456792]")
+
+    def test_a_large_short_float_gains_no_digits(self) -> None:
+        series = pd.Series([1e20, -3e10], dtype="float32")
+        self.assertEqual(
+            json.loads(to_json(series), parse_float=Decimal), [10**20, -3 * 10**10]
+        )
+
+    def test_a_masked_value_is_never_sent(self) -> None:
+        masked = importlib.import_module("numpy.ma")
+        for kind in "float16", "float32", "float64":
+            column = masked.array([0.5, 2.5], mask=[False, True], dtype=kind)
+            self.assertEqual(to_json(column), "[0.5,null]")
 
     def test_a_fraction_is_sent_exactly_or_not_at_all(self) -> None:
         self.assertEqual(Decimal(to_json(Fraction(-3, 8))), Decimal("-0.375"))

@@ -29,6 +29,7 @@ final class Attempt {
   private volatile boolean aborted;
   private volatile boolean replying;
   private volatile boolean readingSource;
+  private volatile long version;
   private volatile long movedNanos = startNanos;
   private final AtomicLong sentBytes = new AtomicLong();
 
@@ -61,6 +62,7 @@ final class Attempt {
       }
       if (!isJson) {
         requireFraming(http);
+        version = http.getHeaderFieldLong("Spinecut-Version", 0);
       }
       return reader.read(watched(http.getInputStream()));
     } catch (IOException e) {
@@ -197,6 +199,11 @@ final class Attempt {
     return replying;
   }
 
+  /** The version that a download is of, or 0. */
+  long version() {
+    return version;
+  }
+
   long sentBytes() {
     return sentBytes.get();
   }
@@ -210,11 +217,11 @@ final class Attempt {
     return connected;
   }
 
-  /** Closes the connection, which may block. */
+  /** Closes the connection, even in its handshake. That may block. */
   void abort() {
     aborted = true;
     HttpURLConnection http = connection;
-    if (http != null && connected) {
+    if (http != null) {
       http.disconnect();
     }
   }

@@ -35,6 +35,9 @@ public final class Request {
   /** Who answered it last, and so is asked first if it is sent again. */
   @Nullable Endpoint answeredBy;
 
+  /** The version that its last download was of, or 0. */
+  long answeredVersion;
+
   /** A request for /v1/SEGMENT/SEGMENT...; the segments are escaped here. */
   public Request(String method, String... segments) {
     this.method = method;

@@ -3,7 +3,7 @@ package io.spinecut.client;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
@@ -12,21 +12,32 @@ final class ResumingStream extends InputStream {
   /** With no new byte between them. */
   private static final int MOST_BREAKS = 3;
 
-  private final Supplier<InputStream> request;
+  /** The version is 0 if the reply doesn't say. */
+  record Reply(InputStream body, long version) {}
+
+  private final LongFunction<Reply> request;
   private CheckedInputStream reply;
+  private long replyVersion;
+
+  /** Of the bytes read. Only a byte of the body shows that a header is whole. */
+  private long version;
+
   private long position;
   private long checksum;
 
   /** Whether {@link #reply} is known to go on where the caller has got to. */
   private boolean inStep = true;
 
-  ResumingStream(Supplier<InputStream> request) {
+  /** {@code request} is given the version to go on with, or 0 if there is none yet. */
+  ResumingStream(LongFunction<Reply> request) {
     this.request = request;
     reply = open();
   }
 
   private CheckedInputStream open() {
-    return new CheckedInputStream(request.get(), new CRC32C());
+    Reply next = request.apply(version);
+    replyVersion = next.version();
+    return new CheckedInputStream(next.body(), new CRC32C());
   }
 
   @Override
@@ -45,7 +56,10 @@ final class ResumingStream extends InputStream {
         inStep = false;
         int count = reply.read(into, offset, length);
         inStep = true;
-        position += Math.max(0, count);
+        if (count > 0) {
+          position += count;
+          version = replyVersion;
+        }
         checksum = reply.getChecksum().getValue();
         return count;
       } catch (IOException e) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,19 +170,41 @@ public final class SpinecutClient {
 
   /** The text of a version, or of the latest. If the reply breaks off, it goes on elsewhere. */
   public InputStream export(String document, @Nullable Long version) {
-    return resuming(
-        new Request("GET", "documents", document, "content").parameter("version", version));
+    return resuming(content(document, version), number -> content(document, number));
+  }
+
+  private static Request content(String document, @Nullable Long version) {
+    return new Request("GET", "documents", document, "content").parameter("version", version);
   }
 
   /**
    * The elements that a query selects, each whole and then a newline. Its ID and limit aren't used.
    */
   public InputStream exportSubtrees(QueryRequest query) {
-    return resuming(new Request("POST", "export").json(body(query)));
+    return resuming(subtrees(query), number -> subtrees(query.withVersion(number)));
   }
 
-  private InputStream resuming(Request request) {
-    return new ResumingStream(() -> download(request));
+  private static Request subtrees(QueryRequest query) {
+    return new Request("POST", "export").json(body(query));
+  }
+
+  /** If the version that it began with is gone, the latest may still start the same. */
+  private InputStream resuming(Request asGiven, LongFunction<Request> ofVersion) {
+    return new ResumingStream(begun -> {
+      try {
+        return reply(begun == 0 ? asGiven : ofVersion.apply(begun));
+      } catch (ApiException e) {
+        if (begun == 0 || !e.code().equals("NO_SUCH_VERSION")) {
+          throw e;
+        }
+        return reply(asGiven);
+      }
+    });
+  }
+
+  private ResumingStream.Reply reply(Request request) {
+    InputStream body = download(request);
+    return new ResumingStream.Reply(body, request.answeredVersion);
   }
 
   /** Removes every version. It never removes one that is stored after it has returned or thrown. */

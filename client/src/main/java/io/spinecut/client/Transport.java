@@ -184,6 +184,7 @@ final class Transport {
             try {
               T result = outcome.result().get();
               request.answeredBy = outcome.attempt().endpoint;
+              request.answeredVersion = outcome.attempt().version();
               return result;
             } catch (ApiException e) {
               fail(outcome.attempt(), e);

@@ -2,6 +2,7 @@ package io.spinecut.client;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,12 +110,62 @@ class BrokenRepliesTest {
     broken.close();
     AtomicInteger requests = new AtomicInteger();
     InputStream old = new SequenceInputStream(bytes("old"), broken);
-    try (var in =
-        new ResumingStream(() -> requests.getAndIncrement() == 0 ? old : bytes("newer"))) {
+    try (var in = resuming(() -> requests.getAndIncrement() == 0 ? old : bytes("newer"))) {
       assertThat(in.readNBytes(3)).asString(US_ASCII).isEqualTo("old");
       assertThatThrownBy(in::read).hasMessageContaining("new version");
       assertThatThrownBy(in::read).hasMessageContaining("new version");
     }
+  }
+
+  @Test
+  void anExportGoesOnWithTheVersionThatItBeganWith() throws IOException {
+    String whole = ofVersion(12, SIZED);
+    try (Server server = new Server(whole)) {
+      var client = new SpinecutClient(server.settings());
+      for (int cut = 0; cut < whole.length(); cut++) {
+        boolean hasBytes = cut > whole.length() - BODY.length();
+        server.next(new Reply(whole.substring(0, cut), true));
+        assertThat(client.export("d", null)).hasContent(BODY);
+        assertThat(server.last).contains(hasBytes ? "/content?version=12 " : "/content ");
+        server.next(new Reply(whole.substring(0, cut), true));
+        assertThat(client.exportSubtrees(QueryRequest.of("d", "/r"))).hasContent(BODY);
+        assertThat(server.last).endsWith(hasBytes ? "\"version\":12}" : "\"/r\"}");
+      }
+    }
+  }
+
+  @Test
+  void anExportWhoseVersionIsGoneSaysThatThereIsANewOne() throws IOException {
+    String error =
+        "{\"error\":{\"code\":\"NO_SUCH_VERSION\",\"message\":\"why\",\"retryable\":false}}";
+    try (Server server = new Server(ofVersion(2, SIZED.replace("ok", "no")))) {
+      server.next(new Reply(ofVersion(1, SIZED).replace("e}", ""), true));
+      server.next(new Reply("HTTP/1.1 404 Not Found\r\nConnection: close\r\n\r\n" + error, true));
+      try (InputStream in = new SpinecutClient(server.settings()).export("d", null)) {
+        assertThatThrownBy(in::readAllBytes).hasMessageContaining("new version");
+      }
+    }
+  }
+
+  @Test
+  void aHandshakeThatIsGivenUpIsClosed() throws IOException {
+    try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      var settings = ClientSettings.of(List.of("https://127.0.0.1:" + paused.getLocalPort()), "t");
+      var transport = new Transport(settings.withPatience(Duration.ofSeconds(2)));
+      assertThatExceptionOfType(ApiException.class).isThrownBy(() -> transport.call(request()));
+      try (Socket first = paused.accept()) {
+        first.setSoTimeout(20_000);
+        assertThatCode(first.getInputStream()::readAllBytes).doesNotThrowAnyException();
+      }
+    }
+  }
+
+  private static String ofVersion(int number, String reply) {
+    return reply.replace("\r\n\r\n", "\r\nSpinecut-Version: " + number + "\r\n\r\n");
+  }
+
+  private static InputStream resuming(Supplier<InputStream> request) {
+    return new ResumingStream(_ -> new ResumingStream.Reply(request.get(), 0));
   }
 
   private static InputStream bytes(String text) {
@@ -121,7 +173,7 @@ class BrokenRepliesTest {
   }
 
   private static String export(Transport transport) throws IOException {
-    try (InputStream in = new ResumingStream(() -> transport.download(request()))) {
+    try (InputStream in = resuming(() -> transport.download(request()))) {
       return new String(in.readAllBytes(), US_ASCII);
     }
   }
@@ -132,6 +184,10 @@ class BrokenRepliesTest {
   private static final class Server implements AutoCloseable {
     final AtomicInteger requests = new AtomicInteger();
     volatile Reply usual;
+
+    /** The first line and the body of the last request. */
+    volatile String last = "";
+
     private final Queue<Reply> planned = new ConcurrentLinkedQueue<>();
     private final Queue<Socket> held = new ConcurrentLinkedQueue<>();
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -159,6 +215,7 @@ class BrokenRepliesTest {
           Reply reply = new Reply(SIZED, true);
           if (!head.isEmpty() && !head.getFirst().contains("/health")) {
             requests.incrementAndGet();
+            last = head.getFirst() + body(head, lines);
             reply = Objects.requireNonNullElse(planned.poll(), usual);
           }
           caller.getOutputStream().write(reply.text().getBytes(US_ASCII));
@@ -169,6 +226,18 @@ class BrokenRepliesTest {
           // The next one is served.
         }
       }
+    }
+
+    private static String body(List<String> head, BufferedReader rest) throws IOException {
+      StringBuilder body = new StringBuilder();
+      for (String line : head) {
+        if (line.startsWith("Content-Length: ")) {
+          for (int left = Integer.parseInt(line.substring(16)); left > 0; left--) {
+            body.append((char) rest.read());
+          }
+        }
+      }
+      return body.toString();
     }
 
     @Override
