@@ -14,6 +14,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -56,6 +57,7 @@ public final class ClusterSecrets {
   /** Its hash, which a new catalog starts with. */
   public static final String ADMIN_TOKEN_HASH = "admin.hash";
 
+  private static final String AUTHORITY_PREFIX = "CN=Spinecut authority ";
   private static final Duration VALIDITY = Duration.ofDays(3_650);
 
   private ClusterSecrets() {}
@@ -75,20 +77,14 @@ public final class ClusterSecrets {
     try {
       Files.createDirectories(dir);
       KeyPair keys = newKeys();
-      X500Principal name = new X500Principal("CN=Spinecut authority " + serial().toString(36));
-      byte[] authority =
-          sign(
-              builder(name, name, keys)
-                  .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                  .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
-              keys.getPrivate());
+      X500Principal name = new X500Principal(AUTHORITY_PREFIX + serial().toString(36));
       writePem(dir.resolve(AUTHORITY_KEY), "PRIVATE KEY", keys.getPrivate().getEncoded());
       String token = Tokens.generate();
       write(dir.resolve(ADMIN_TOKEN), token + "\n");
       write(dir.resolve(ADMIN_TOKEN_HASH), Tokens.hash(token) + "\n");
       issueLeaves(dir, name, keys, apiHosts);
       // Last, because its presence says that the folder is complete.
-      writePem(dir.resolve(AUTHORITY), "CERTIFICATE", authority);
+      issueAuthority(dir, name, keys);
       return token;
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw unwritable(dir, e);
@@ -97,18 +93,24 @@ public final class ClusterSecrets {
 
   /**
    * Replaces the node and API certificates with new ones from the same authority. The API keeps its
-   * host names, beside these.
+   * host names, beside these. The authority gets new dates under its old name and key, unless an
+   * operator has supplied or added to its file.
    */
   public static void renew(Path dir, List<String> apiHosts) {
     try {
-      X509Certificate authority =
-          (X509Certificate) KeyFiles.certificates(dir.resolve(AUTHORITY))[0];
+      Certificate[] trusted = KeyFiles.certificates(dir.resolve(AUTHORITY));
+      X509Certificate authority = (X509Certificate) trusted[0];
+      X500Principal name = authority.getSubjectX500Principal();
       PrivateKey key = KeyFiles.privateKey(dir.resolve(AUTHORITY_KEY), authority);
+      KeyPair keys = new KeyPair(authority.getPublicKey(), key);
       issueLeaves(
           dir,
-          authority.getSubjectX500Principal(),
-          new KeyPair(authority.getPublicKey(), key),
+          name,
+          keys,
           Stream.concat(hostsOf(dir.resolve(API_CERTIFICATE)), apiHosts.stream()).toList());
+      if (trusted.length == 1 && name.getName().startsWith(AUTHORITY_PREFIX)) {
+        issueAuthority(dir, name, keys);
+      }
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw unwritable(dir, e);
     }
@@ -120,6 +122,18 @@ public final class ClusterSecrets {
     }
     var names = ((X509Certificate) KeyFiles.certificates(file)[0]).getSubjectAlternativeNames();
     return names == null ? Stream.empty() : names.stream().map(name -> name.get(1).toString());
+  }
+
+  private static void issueAuthority(Path dir, X500Principal name, KeyPair keys)
+      throws IOException, GeneralSecurityException, OperatorCreationException {
+    writePem(
+        dir.resolve(AUTHORITY),
+        "CERTIFICATE",
+        sign(
+            builder(name, name, keys)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
+            keys.getPrivate()));
   }
 
   private static void issueLeaves(

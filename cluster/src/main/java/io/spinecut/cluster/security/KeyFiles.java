@@ -6,15 +6,19 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.Date;
@@ -98,8 +102,26 @@ public final class KeyFiles {
       throws IOException, GeneralSecurityException {
     byte[] encoded =
         Base64.getMimeDecoder().decode(Files.readString(file).replaceAll("-----[A-Z ]+-----", ""));
-    return KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
-        .generatePrivate(new PKCS8EncodedKeySpec(encoded));
+    PrivateKey key =
+        KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
+            .generatePrivate(new PKCS8EncodedKeySpec(encoded));
+    if (!arePair(key, certificate.getPublicKey())) {
+      throw new InvalidKeyException(
+          file.getFileName() + " is not the key of its certificate: copy the two together");
+    }
+    return key;
+  }
+
+  private static boolean arePair(PrivateKey key, PublicKey known) throws GeneralSecurityException {
+    if (key instanceof RSAKey ours && known instanceof RSAKey theirs) {
+      return ours.getModulus().equals(theirs.getModulus());
+    }
+    String kind = key.getAlgorithm();
+    Signature signature = Signature.getInstance(kind.equals("EC") ? "SHA256withECDSA" : kind);
+    signature.initSign(key);
+    byte[] signed = signature.sign();
+    signature.initVerify(known);
+    return signature.verify(signed);
   }
 
   /**

@@ -1,11 +1,13 @@
 package io.spinecut.cluster.security;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
@@ -35,6 +37,36 @@ class CertificatesTest {
         .<Object>map(name -> name.get(1))
         .contains("c1.example.org", "192.0.2.1", "c2.example.org", "localhost")
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aRenewalRenewsTheAuthorityAndOldAndNewTrustEachOther() throws Exception {
+    ClusterSecrets.create(dir, List.of());
+    X509Certificate old = read(dir, ClusterSecrets.AUTHORITY);
+    X509Certificate[] oldApi = {read(dir, ClusterSecrets.API_CERTIFICATE)};
+    X509TrustManager oldTrust = KeyFiles.trustManager(dir.resolve(ClusterSecrets.AUTHORITY));
+    ClusterSecrets.renew(dir, List.of());
+    X509Certificate renewed = read(dir, ClusterSecrets.AUTHORITY);
+    X509Certificate[] api = {read(dir, ClusterSecrets.API_CERTIFICATE)};
+
+    assertThat(renewed.getSerialNumber()).isNotEqualTo(old.getSerialNumber());
+    assertThat(renewed.getNotAfter()).isAfterOrEqualTo(api[0].getNotAfter());
+    oldTrust.checkServerTrusted(api, "ECDHE_ECDSA");
+    KeyFiles.trustManager(dir.resolve(ClusterSecrets.AUTHORITY))
+        .checkServerTrusted(oldApi, "ECDHE_ECDSA");
+  }
+
+  @Test
+  void aKeyOfAnotherCertificateIsRefused() throws IOException {
+    ClusterSecrets.create(dir, List.of());
+    for (String key : List.of(ClusterSecrets.NODE_KEY, ClusterSecrets.AUTHORITY_KEY)) {
+      Files.copy(dir.resolve(ClusterSecrets.API_KEY), dir.resolve(key), REPLACE_EXISTING);
+    }
+
+    assertThatThrownBy(() -> NodeIdentity.load(dir))
+        .hasMessageContaining("node.key is not the key of");
+    assertThatThrownBy(() -> ClusterSecrets.renew(dir, List.of()))
+        .hasMessageContaining("ca.key is not the key of");
   }
 
   /** A certificate for another time stands in for a wrong clock. */
