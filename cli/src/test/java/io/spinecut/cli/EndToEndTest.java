@@ -177,6 +177,23 @@ class EndToEndTest {
   }
 
   @Test
+  void statusNamesTheVersionsThatAreOutOfReach() throws IOException, InterruptedException {
+    shell().withInput("<r/>").output("ingest", "unreached", "-");
+    assertThat(shell().output("status")).doesNotContain("unreached");
+    try {
+      for (String worker : List.of("w1", "w2", "w3")) {
+        new NodeGroup(dir()).node(worker).kill();
+      }
+      while (shell().output("status").matches("(?s).*w[123] +worker +up.*")) {
+        Thread.sleep(100);
+      }
+      assertThat(shell().output("status")).contains("out of reach: unreached version 1\n");
+    } finally {
+      shell().output("up", QUICK_START);
+    }
+  }
+
+  @Test
   void upNeverStartsANodeBesideOneOfAnotherBuild() throws IOException, InterruptedException {
     var group = new NodeGroup(dir());
     String commandLine = Files.readString(Path.of("/proc/" + group.node("w2").pid() + "/cmdline"));

@@ -4,8 +4,10 @@ import io.spinecut.cli.option.ByteSize;
 import io.spinecut.cli.output.Counts;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
+import io.spinecut.client.ApiException;
 import io.spinecut.client.ClusterStatus;
 import io.spinecut.client.JsonObject;
+import io.spinecut.client.Request;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -24,7 +26,7 @@ final class StatusCommand extends ClientCommand {
 
   @Override
   protected void run() throws IOException {
-    ClusterStatus status = client().status();
+    ClusterStatus status = withNames(client().status());
     if (json) {
       terminal.println(status.json().toString());
       return;
@@ -42,7 +44,7 @@ final class StatusCommand extends ClientCommand {
                     ? "; it keeps an earlier format until every voter runs this release"
                     : ""));
     terminal.println(
-        "%s in %s: %d short of copies, %d out of reach%s%s\n"
+        "%s in %s: %d short of copies, %d out of reach%s%s"
             .formatted(
                 Counts.of(status.json().count("versions"), "version"),
                 Counts.of(chunks.count("total"), "chunk"),
@@ -52,6 +54,14 @@ final class StatusCommand extends ClientCommand {
                 status.json().has("conversion")
                     ? conversion(status.json().object("conversion"))
                     : ""));
+    if (status.json().has("unavailableVersions")) {
+      for (JsonObject version : status.json().objects("unavailableVersions")) {
+        terminal.println(
+            "out of reach: %s version %d"
+                .formatted(version.text("document"), version.count("version")));
+      }
+    }
+    terminal.println("");
     TextTable table = new TextTable("node", "role", "state", "machine", "address", "free");
     for (JsonObject node : status.json().objects("nodes")) {
       table.row(
@@ -67,6 +77,19 @@ final class StatusCommand extends ClientCommand {
         .anyMatch(node -> node.text("state").equals("down"))) {
       terminal.hint(
           "start the nodes that are down, even if their folders are lost; on a local cluster 'spinecut up' does that");
+    }
+  }
+
+  /** Only the catalog can name what is out of reach, and the rest is wanted most without it. */
+  private ClusterStatus withNames(ClusterStatus status) throws IOException {
+    if (status.json().object("chunks").count("unavailable") == 0 || status.leader().isEmpty()) {
+      return status;
+    }
+    try {
+      return new ClusterStatus(
+          client().call(new Request("GET", "status").parameter("names", true)));
+    } catch (ApiException catalogIsAway) {
+      return status;
     }
   }
 

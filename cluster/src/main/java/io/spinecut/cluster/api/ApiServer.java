@@ -11,10 +11,18 @@ import io.javalin.util.JavalinException;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
+import jakarta.servlet.DispatcherType;
+import jakarta.servlet.FilterChain;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletRequestWrapper;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.security.GeneralSecurityException;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -118,6 +126,8 @@ public final class ApiServer implements AutoCloseable {
     config.http.compressionStrategy = CompressionStrategy.NONE;
     config.jetty.addConnector(this::connector);
     config.jetty.modifyServer(server -> server.setErrorHandler(ErrorReplies::sendMalformed));
+    config.jetty.modifyServletContextHandler(handler ->
+        handler.addFilter(ApiServer::serveBlocking, "/*", EnumSet.of(DispatcherType.REQUEST)));
     config.routes.before(context ->
         context
             .header("X-Content-Type-Options", "nosniff")
@@ -140,6 +150,23 @@ public final class ApiServer implements AutoCloseable {
     }
     config.routes.exception(Exception.class, ErrorReplies::send);
     config.routes.exception(HttpResponseException.class, guard::refuse);
+  }
+
+  /**
+   * No route is asynchronous. Jetty says that an aborted request is, and Javalin would then log its
+   * failure to complete it.
+   */
+  private static void serveBlocking(
+      ServletRequest request, ServletResponse response, FilterChain chain)
+      throws IOException, ServletException {
+    chain.doFilter(
+        new HttpServletRequestWrapper((HttpServletRequest) request) {
+          @Override
+          public boolean isAsyncStarted() {
+            return false;
+          }
+        },
+        response);
   }
 
   private ServerConnector connector(Server server, HttpConfiguration http) {

@@ -23,8 +23,14 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** What a coordinator says about the cluster and itself. None of it needs a catalog leader. */
+/**
+ * What a coordinator says about the cluster and itself. Only the names of versions need a catalog
+ * leader.
+ */
 public final class StatusRoutes {
+  /** Each costs a request to the catalog. */
+  private static final int MOST_NAMED = 100;
+
   private final CatalogView view;
   private final CatalogAdmin voters;
   private final Function<Member, Optional<Heartbeat>> heartbeats;
@@ -99,6 +105,14 @@ public final class StatusRoutes {
         .put("total", status.storage().chunks())
         .put("underReplicated", status.storage().underReplicated())
         .put("unavailable", status.storage().unavailable());
+    if (Requests.flag(context, "names")) {
+      ArrayNode named = body.putArray("unavailableVersions");
+      status.storage().unavailableUploads().stream()
+          .flatMap(upload -> view.versionOf(upload).stream())
+          .limit(MOST_NAMED)
+          .forEach(it ->
+              named.addObject().put("document", it.getDocument()).put("version", it.getNumber()));
+    }
     Backlog backlog = Backlog.of(view);
     ArrayNode older =
         body.putObject("conversion")

@@ -4,6 +4,7 @@ import io.spinecut.cluster.catalog.proto.Changes;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.Refusals;
@@ -198,6 +199,14 @@ public final class CatalogView {
     return catalog
         .placement(version.getUploadId())
         .orElseThrow(() -> Refusals.noSuchVersion(version.getDocument(), version.getNumber()));
+  }
+
+  /** The version that a placement is of, unless it is removed. This asks the catalog. */
+  public Optional<Version> versionOf(String uploadId) {
+    return catalog
+        .upload(uploadId)
+        .filter(upload -> upload.getState() == Upload.State.COMMITTED)
+        .map(Upload::getVersion);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -16,12 +17,14 @@ import java.util.function.Predicate;
  *
  * @param underReplicated chunks that are on fewer than three machines that are up
  * @param unavailable those of them that are on none
+ * @param unavailableUploads the uploads that those belong to
  * @param disksInUse the disks that some placement names; a draining worker is drained without one
  */
 public record Health(
     long chunks,
     long underReplicated,
     long unavailable,
+    Set<String> unavailableUploads,
     boolean acceptsIngest,
     Set<Long> disksInUse) {
 
@@ -34,6 +37,7 @@ public record Health(
     long chunks = 0;
     long underReplicated = 0;
     long unavailable = 0;
+    Set<String> unavailableUploads = new TreeSet<>();
     Set<Long> disksInUse = new HashSet<>();
     for (Placement placement : view.placements()) {
       for (int at = 0; at < placement.getGroupsCount(); at++) {
@@ -49,7 +53,10 @@ public record Health(
                 .count();
         chunks += group.getChunks();
         underReplicated += machines < Conventions.COPIES ? group.getChunks() : 0;
-        unavailable += machines == 0 ? group.getChunks() : 0;
+        if (machines == 0 && group.getChunks() > 0) {
+          unavailable += group.getChunks();
+          unavailableUploads.add(placement.getUploadId());
+        }
         disksInUse.addAll(group.getDisksList());
         // One that is being filled becomes a holder when that ends, even if it is draining by then.
         for (long disk : group.getJoinedMap().keySet()) {
@@ -67,6 +74,11 @@ public record Health(
             .distinct()
             .count();
     return new Health(
-        chunks, underReplicated, unavailable, writable >= Conventions.COPIES, disksInUse);
+        chunks,
+        underReplicated,
+        unavailable,
+        unavailableUploads,
+        writable >= Conventions.COPIES,
+        disksInUse);
   }
 }

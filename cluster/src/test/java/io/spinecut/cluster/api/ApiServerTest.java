@@ -10,8 +10,10 @@ import io.spinecut.cluster.security.AuditLog;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.tree.error.SpinecutException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PrintStream;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
@@ -84,6 +86,19 @@ class ApiServerTest {
     String reply = exchange("GET /x", "");
     assertThat(reply).contains("Transfer-Encoding: chunked", "<a>");
     assertThat(reply.endsWith("\r\n0\r\n\r\n")).isEqualTo(failure.equals("nothing"));
+  }
+
+  @Test
+  void aStreamThatBreaksOffIsNotLoggedAsAFault() throws IOException {
+    PrintStream usual = System.err;
+    var log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, US_ASCII));
+    try {
+      aStreamEndsInOrderOnlyIfItIsWhole("an exception");
+    } finally {
+      System.setErr(usual);
+    }
+    assertThat(log.toString(US_ASCII)).doesNotContain("os=ABORTED");
   }
 
   @Test
