@@ -26,7 +26,8 @@ describe("the console, on a real cluster", () => {
     await cluster.call("PUT", "documents/chain", "<v>".repeat(1000) + "</v>".repeat(1000));
     const escaped = MARKUP.replaceAll("&", "&amp;").replaceAll("<", "&lt;");
     await cluster.call("PUT", "documents/markup", `<r><a t='${escaped}'>${escaped}</a><a/></r>`);
-    await cluster.call("PUT", "documents/keys?format=json", JSON.stringify({ [MARKUP]: [1, 2] }));
+    const keys = { [MARKUP]: [1, 2], alike: [null, "", [], {}, 1, "1"] };
+    await cluster.call("PUT", "documents/keys?format=json", JSON.stringify(keys));
     browser = await launchBrowser();
   });
 
@@ -195,6 +196,25 @@ describe("the console, on a real cluster", () => {
     await tab.card("History").getByText("count(//v)").click();
     assert.equal(await tab.scalar(), "1000");
     assert.equal(await tab.editor.inputValue(), "count(//v)");
+  });
+
+  test("an answer that came without a first page is shown from its first row", async () => {
+    const headers = { Authorization: `Bearer ${reader.token}` };
+    const body = JSON.stringify({ document: "markup", query: "/r/a", limit: 0 });
+    const path = `${cluster.url}/v1/queries/no-first-page`;
+    while ((await fetch(path, { method: "PUT", headers, body })).status === 202);
+    await tab.page.reload();
+    await tab.card("History").getByText("/r/a").click();
+    const place = tab.card("Result").getByText(/^Rows /);
+    assert.equal(await place.textContent(), "Rows 1 to 2 of 2");
+    assert.ok(await tab.page.getByRole("button", { name: "Previous" }).isDisabled());
+  });
+
+  test("JSON values that have the same text look different", async () => {
+    await tab.run("keys", "/json/alike/_");
+    const values = tab.card("Result").locator(".node .value");
+    await values.first().waitFor();
+    assert.deepEqual(await values.allTextContents(), ["null", '""', "[…]", "{…}", "1", '"1"']);
   });
 
   test("text from a document or a query is never markup", async () => {

@@ -21,7 +21,8 @@
  *   summaryBytes: number, millis: number, queuedMillis: number, timeline: Superstep[]}} Stats
  *
  * @typedef {{position: number, depth: number, kind: string, name: string,
- *   attributes: Record<string, string>, text: string, cut?: boolean}} NodeCell
+ *   attributes: Record<string, string>, text: string, jsonType?: string,
+ *   cut?: boolean}} NodeCell
  * @typedef {string | NodeCell | null} Cell
  * @typedef {{columns: string[], types: string[], cellTypes?: string[][], rows: Cell[][],
  *   offset: number, total: number}} Table

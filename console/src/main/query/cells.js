@@ -6,3 +6,15 @@ export function startTag({ kind, name, attributes }) {
   const pairs = Object.entries(attributes).map(([key, text]) => ` ${key}=${JSON.stringify(text)}`);
   return `<${name}${pairs.join("")}>`;
 }
+
+/**
+ * A JSON value is shown as JSON, since its text alone doesn't tell null from "" or 1 from "1".
+ *
+ * @param {import("../types.js").NodeCell} node
+ */
+export function shownValue({ jsonType, text }) {
+  if (jsonType === "string") return `"${text}"`;
+  if (jsonType === "array") return "[…]";
+  if (jsonType === "object") return "{…}";
+  return jsonType === "null" ? "null" : text;
+}

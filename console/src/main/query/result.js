@@ -1,7 +1,7 @@
 import { element, show } from "../dom.js";
 import { count } from "../format.js";
 import { button, card, note, placeholder, problem, retrying, table } from "../widgets.js";
-import { startTag } from "./cells.js";
+import { shownValue, startTag } from "./cells.js";
 import { PAGE_ROWS, pageOf } from "./requests.js";
 
 /** @import { Api } from "../api.js" */
@@ -60,10 +60,8 @@ function pager(api, id, first, signal) {
       const trouble = view.appendChild(element("div"));
       try {
         const rows = { offset: end, limit: PAGE_ROWS };
-        draw(await pageOf(api, id, rows, signal, (cause) => show(trouble, retrying(cause))), [
-          ...earlier,
-          page,
-        ]);
+        const more = await pageOf(api, id, rows, signal, (cause) => show(trouble, retrying(cause)));
+        draw(more, page.rows.length > 0 ? [...earlier, page] : earlier);
       } catch (error) {
         draw(page, earlier);
         view.append(problem(error));
@@ -71,13 +69,16 @@ function pager(api, id, first, signal) {
     };
     const back = button("Previous", goBack, { disabled: !previous });
     const next = button("Next", goOn, { disabled: end >= page.total });
-    const place = note(`Rows ${count(page.offset + 1)} to ${count(end)} of ${count(page.total)}`);
+    const range = `Rows ${count(page.offset + 1)} to ${count(end)}`;
+    const place = note(`${page.rows.length > 0 ? range : "No rows yet"} of ${count(page.total)}`);
     const numeric = page.types.flatMap((type, i) => (type === "number" ? [i] : []));
     const rows = page.rows.map((row) => row.map(cellView));
     show(view, table(page.columns, numeric, rows), element("footer", {}, place, back, next));
+    return goOn;
   };
   // A query from another client may have a first page of any size.
-  draw({ ...first, rows: first.rows.slice(0, PAGE_ROWS) }, []);
+  const goOn = draw({ ...first, rows: first.rows.slice(0, PAGE_ROWS) }, []);
+  if (first.rows.length === 0) goOn();
   return view;
 }
 
@@ -90,6 +91,6 @@ function cellView(cell) {
     { class: "node" },
     element("code", {}, startTag(cell)),
     note(`position ${count(cell.position)} · depth ${count(cell.depth)}`),
-    element("span", { class: "value" }, cell.text),
+    element("span", { class: "value" }, shownValue(cell)),
   );
 }
