@@ -12,3 +12,6 @@ fixes have changed answers since. Comparing a recomputed first page would prove 
 **Cost.** For up to 24 hours after an upgrade, such an ID must be asked again under a new one. The revision is raised by hand. It is the coordinator's, so it doesn't notice workers of another release, or an older coordinator that computes a later page.
 
 **Test.** `QueryServiceTest.noMoreRowsAreComputed…`.
+
+**The fault checker** was not told of this, and `check faults --from` with 65baa26b counted 16 such replies as final errors without a cause. CI doesn't run that form. It now excuses `QUERY_EXPIRED`
+only for an ID that the earlier release answered, and only for rows that are neither a first page nor stored. The earlier release stores two tables of three, so stored rows are checked across the upgrade too. `VerifierTest` has the cases.

@@ -1,5 +1,6 @@
 package io.spinecut.checker;
 
+import io.spinecut.checker.history.Event;
 import io.spinecut.checker.history.History;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.load.Api;
@@ -134,12 +135,15 @@ final class FaultsCommand extends RecordingCommand {
   }
 
   private boolean upgrade(Rig rig, Shelf shelf) throws IOException, InterruptedException {
-    if (!Inheritance.leave(rig.api(), shelf, Math.min(count, MOST_OLD_VERSIONS), seed, scale)) {
+    String url = rig.machines().getFirst().url();
+    // A release that knows of conversion writes today's chunk format, and stores results.
+    boolean sameFormat = rig.api().unconverted(url).isEmpty();
+    if (!Inheritance.leave(
+        rig.api(), shelf, Math.min(count, MOST_OLD_VERSIONS), seed, scale, sameFormat)) {
       return false;
     }
-    String url = rig.machines().getFirst().url();
-    // A release that knows of conversion writes today's chunk format.
-    boolean sameFormat = rig.api().unconverted(url).isEmpty();
+    History history = rig.api().history();
+    history.add(new Event.Upgrade(history.now()));
     rig.upgrade(CONVERT_BYTES_PER_SECOND * scale);
     return awaitStart(rig)
         && (sameFormat

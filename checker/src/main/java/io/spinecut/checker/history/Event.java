@@ -23,6 +23,7 @@ import io.spinecut.checker.model.Trap;
   @JsonSubTypes.Type(Event.Remove.class),
   @JsonSubTypes.Type(Event.Listing.class),
   @JsonSubTypes.Type(Event.Injection.class),
+  @JsonSubTypes.Type(Event.Upgrade.class),
   @JsonSubTypes.Type(Event.Observation.class)
 })
 public sealed interface Event {
@@ -105,6 +106,9 @@ public sealed interface Event {
   record Injection(
       String fault, String target, long start, long end, boolean fired, String evidence)
       implements Event {}
+
+  /** All that came before this time was done by an earlier release. */
+  record Upgrade(long time) implements Event {}
 
   /** Something seen on the machines, or waited for, that bears directly on a promise. */
   record Observation(Promise promise, long time, boolean kept, String detail) implements Event {}

@@ -11,8 +11,13 @@ import java.util.Random;
 public final class Inheritance {
   private Inheritance() {}
 
-  /** Returns whether it ended in time. The versions and the query IDs go on the shelf. */
-  public static boolean leave(Api api, Shelf shelf, int versions, long seed, int scale)
+  /**
+   * Returns whether it ended in time. The versions and the query IDs go on the shelf.
+   *
+   * @param storesResults whether the release can, in which case it stores two tables of three
+   */
+  public static boolean leave(
+      Api api, Shelf shelf, int versions, long seed, int scale, boolean storesResults)
       throws InterruptedException {
     Random random = new Random(seed);
     Client client = new Client(api, random);
@@ -34,6 +39,9 @@ public final class Inheritance {
             var table =
                 new Api.Paging(saved, Client.newId(), new Table(Table.Kind.SORTED, 0), 5, false);
             client.persist(url -> api.page(url, table, 0));
+            if (storesResults && i % 3 != 0) {
+              client.persist(url -> api.result(url, table));
+            }
             shelf.inherit(table);
             var question = new Question(Question.Kind.UP_AND_DOWN, random.nextInt(100));
             Ask ask = Client.newAsk(document, json, question, 0);

@@ -82,7 +82,8 @@ final class ContentChecks {
       boolean failedOnData,
       Predicate<Event.Ingest> matches) {
     Reply reply = read.reply();
-    Verifier.requireExplained(verdict, read, Verifier.saysMissing(reply) || failedOnData);
+    Verifier.requireExplained(
+        verdict, read, Verifier.saysMissing(reply) || failedOnData || wentWithItsRelease(read));
     if (Verifier.saysMissing(reply)) {
       verdict.require(
           Promise.DURABLE,
@@ -98,6 +99,21 @@ final class ContentChecks {
           "it differs from its version",
           read);
     }
+  }
+
+  /** No release computes more rows of another's answer. A first page and stored rows remain. */
+  private boolean wentWithItsRelease(Event.Exchange read) {
+    String id =
+        switch (read) {
+          case Event.Page page when page.offset() > 0 -> page.id();
+          case Event.Result result -> result.id();
+          case Event.Download download -> download.id();
+          default -> null;
+        };
+    return id != null
+        && read.reply().code().equals("QUERY_EXPIRED")
+        && facts.wasAnsweredByEarlierRelease(id)
+        && !facts.isStoredThroughout(id, read.reply());
   }
 
   private static boolean names(Reply reply, OptionalLong culprit) {

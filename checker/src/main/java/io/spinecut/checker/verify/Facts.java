@@ -28,6 +28,10 @@ final class Facts {
   private final List<Event.Retain> retentions;
   private final List<Event.Injection> injections;
   private final Map<String, List<Event.Ingest>> unacknowledged = new HashMap<>();
+  private final Map<String, Long> answered = new HashMap<>();
+  private final Map<String, Long> stored = new HashMap<>();
+  private final Map<String, Long> released = new HashMap<>();
+  private final long upgraded;
   private final Map<Recipe, Tree> trees =
       new LinkedHashMap<>(16, 0.75f, true) {
         @Override
@@ -56,6 +60,24 @@ final class Facts {
     for (Event.Remove remove : all(Event.Remove.class)) {
       removals(remove.document()).add(remove);
     }
+    for (Event.Page page : all(Event.Page.class)) {
+      if (page.reply().succeeded()) {
+        answered.putIfAbsent(page.id(), page.reply().end());
+      }
+    }
+    for (Event.Result result : all(Event.Result.class)) {
+      if (result.reply().succeeded()) {
+        stored.putIfAbsent(result.id(), result.reply().end());
+      }
+    }
+    for (Event.Release release : all(Event.Release.class)) {
+      released.merge(release.id(), release.reply().start(), Math::min);
+    }
+    upgraded =
+        events.stream()
+            .mapToLong(event -> event instanceof Event.Upgrade(long time) ? time : Long.MIN_VALUE)
+            .max()
+            .orElse(Long.MIN_VALUE);
   }
 
   /** In the order of their replies. */
@@ -170,6 +192,20 @@ final class Facts {
                 && retain.reply().succeeded()
                 && retain.reply().end() < time
                 && fewestNewer(document, version, time) >= retain.keep());
+  }
+
+  /** When a table's rows were first described as stored, or {@link Long#MAX_VALUE}. */
+  long storedAt(String id) {
+    return stored.getOrDefault(id, Long.MAX_VALUE);
+  }
+
+  /** Whether a table's rows were stored before the request, and not released before its end. */
+  boolean isStoredThroughout(String id, Reply reply) {
+    return storedAt(id) < reply.start() && reply.end() < released.getOrDefault(id, Long.MAX_VALUE);
+  }
+
+  boolean wasAnsweredByEarlierRelease(String id) {
+    return answered.getOrDefault(id, Long.MAX_VALUE) < upgraded;
   }
 
   /** Whether a fault was in force at some moment of the request. */

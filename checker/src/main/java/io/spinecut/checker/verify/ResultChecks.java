@@ -3,8 +3,6 @@ package io.spinecut.checker.verify;
 import io.spinecut.checker.history.Event;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.history.Reply;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * Checks that a result, once it is described, stays until it is released. A download meets at most
@@ -13,8 +11,6 @@ import java.util.Map;
 final class ResultChecks {
   private final Facts facts;
   private final Verdict verdict;
-  private final Map<String, Long> stored = new HashMap<>();
-  private final Map<String, Long> released = new HashMap<>();
 
   ResultChecks(Facts facts, Verdict verdict) {
     this.facts = facts;
@@ -22,16 +18,11 @@ final class ResultChecks {
   }
 
   void run() {
-    for (Event.Result result : facts.all(Event.Result.class)) {
-      if (result.reply().succeeded()) {
-        stored.putIfAbsent(result.id(), result.reply().end());
-      }
-    }
     for (Event.Release release : facts.all(Event.Release.class)) {
-      released.merge(release.id(), release.reply().start(), Math::min);
       // The ID is unknown if its version was removed before it was asked.
       boolean unknown =
-          release.reply().code().equals("NO_SUCH_QUERY") && !stored.containsKey(release.id());
+          release.reply().code().equals("NO_SUCH_QUERY")
+              && facts.storedAt(release.id()) == Long.MAX_VALUE;
       Verifier.requireExplained(verdict, release, unknown);
     }
     for (Event.Page page : facts.all(Event.Page.class)) {
@@ -44,12 +35,11 @@ final class ResultChecks {
 
   private void check(Event.Exchange read, String id, long version) {
     Reply reply = read.reply();
-    if (stored.getOrDefault(id, Long.MAX_VALUE) < reply.start()
-        && reply.end() < released.getOrDefault(id, Long.MAX_VALUE)) {
+    if (facts.isStoredThroughout(id, reply)) {
       verdict.require(
           Promise.RESULTS_LAST,
           reply.status() != 404 && !reply.code().equals("RESULT_LOST"),
-          "its rows were stored at " + stored.get(id),
+          "its rows were stored at " + facts.storedAt(id),
           read);
       if (reply.succeeded() && facts.wasRemoved(read.document(), version, reply.start())) {
         verdict.count("rows read after their version's removal");

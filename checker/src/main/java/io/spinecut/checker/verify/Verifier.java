@@ -42,6 +42,7 @@ public final class Verifier {
           verdict.require(
               Promise.RUN_IS_MEANINGFUL, injection.fired(), "a fault did not fire", injection);
         }
+        case Event.Upgrade _ -> verdict.count("upgrades");
         case Event.Observation seen ->
             verdict.require(seen.promise(), seen.kept(), "at " + seen.time(), seen.detail());
       }

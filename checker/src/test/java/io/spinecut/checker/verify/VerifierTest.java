@@ -288,6 +288,33 @@ class VerifierTest {
   }
 
   @Test
+  void acceptsExpiryOnlyOfRowsThatAnEarlierReleaseDidNotStore() {
+    page(0, 0);
+    events.add(new Event.Upgrade(time + 6));
+    download(0, 10, error(410, "QUERY_EXPIRED", false));
+    assertBroken();
+    events.add(new Event.Page("d", 1, "table", TABLE, 0, 3, error(410, "QUERY_EXPIRED", false)));
+    assertBroken(Promise.ONLY_RETRYABLE_ERRORS);
+  }
+
+  @Test
+  void findsStoredRowsThatExpiredWithAnUpgrade() {
+    page(0, 0);
+    store();
+    events.add(new Event.Upgrade(time + 6));
+    download(0, 10, error(410, "QUERY_EXPIRED", false));
+    assertBroken(Promise.ONLY_RETRYABLE_ERRORS);
+  }
+
+  @Test
+  void findsExpiryOfATableAnsweredAfterTheUpgrade() {
+    events.add(new Event.Upgrade(time + 6));
+    page(0, 0);
+    download(0, 10, error(410, "QUERY_EXPIRED", false));
+    assertBroken(Promise.ONLY_RETRYABLE_ERRORS);
+  }
+
+  @Test
   void findsAResultWithTooFewRows() {
     events.add(new Event.Result("d", 1, "table", TABLE, reply(200, "'version': 1, 'rows': 3")));
     assertBroken(Promise.EXACT);
