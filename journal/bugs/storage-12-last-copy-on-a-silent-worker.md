@@ -16,5 +16,5 @@ A result that was lost and is stored again drops its old files, so the warning e
 **Cost.** A dead worker can't be forgotten while it may have such a file: until a copy returns, or the result or upload ends. Each asking costs a log entry for each open upload and each result with files, and storing a result two or three more.
 Results of an earlier release have no list, and a list ends at 60,000 files.
 
-**Tests.** `DraftRepairTest`: `aWorkerThatIsDownWithTheLastCopyIsNeededUntilTheUploadEnds`, `aCoordinatorThatStartsLaterKnowsThatToo` and `aDraftWithNoCopyAnywhereIsARiskUntilTheUploadEnds`.
+**Tests.** `DraftRepairTest`: `aWorkerThatIsDownWithTheLastCopyIsNeededUntilTheUploadEnds`, `draftsThatWereSeenAreRememberedWhileTheirHoldersAreDown`, `aCoordinatorThatStartsLaterKnowsThatToo` and `aDraftWithNoCopyAnywhereIsARiskUntilTheUploadEnds`.
 `StoredResultsTest`: `aResultTellsTheCatalogItsFiles` and `filesThatWereLostGoOnceTheRowsAreStoredAgain`.

@@ -15,4 +15,4 @@ Checking the holders before the result is recorded would also have saved the row
 
 **Left.** A worker that restarts is unfenced until the next inventory, within a second.
 
-**Tests.** `DraftRepairTest.aDrainedWorkerTakesNoMoreUntilItsDrainIsUndone` and `norDoesItConfirmAFileThatWasOnItsWay`.
+**Tests.** `DraftRepairTest.aDrainedWorkerTakesNoMoreUntilItsDrainIsUndone`, `norDoesItConfirmAFileThatWasOnItsWay` and `norDoesACoordinatorWithAnOlderViewLiftTheFence`. Each fails without its part of the fix.

@@ -46,6 +46,15 @@ class LongConditionsTest {
   }
 
   @Test
+  void childElementsAreTestedLikeMembers() {
+    String fields = each(29, "<f%1$d>2</f%1$d>", "");
+    String xml = "<r><p>%1$s<f29>2</f29></p><p>%1$s<f29>1</f29></p><p/></r>".formatted(fields);
+    LocalDocument document = LocalIngest.inMemory(xml, IngestOptions.of(Format.XML));
+    String query = "count(//p[%s])".formatted(each(30, "f%d > 1", " and "));
+    assertThat(Answers.of(query, document)).isEqualTo("1");
+  }
+
+  @Test
   void choicesFollowOneAnother() {
     String query =
         "/json/_/(%s 0)".formatted(each(40, "if (f%1$d = 41 - %1$d) then %1$d else", " "));

@@ -9,6 +9,7 @@ import io.spinecut.cluster.ingest.UploadStatus;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.WorkerStore;
+import io.spinecut.cluster.storage.proto.InventoryRequest;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
 import io.spinecut.synthetic.Notation;
@@ -118,6 +119,17 @@ final class DraftRepairTest {
     assertRefused(WorkerStore.DRAINING, () -> writeRows(worker, drain));
   }
 
+  @Test
+  void norDoesACoordinatorWithAnOlderViewLiftTheFence() {
+    Worker worker = workers.getFirst();
+    Member before = member(worker);
+    worker.setState(Member.State.DRAINING);
+    stage.heal();
+    var stale = InventoryRequest.newBuilder().setMemberRevision(before.getRevision()).build();
+    var _ = stage.coordinator.run(() -> stage.coordinator.peers().storage(before).inventory(stale));
+    assertRefused(WorkerStore.DRAINING, () -> writeRows(worker, () -> {}));
+  }
+
   private void writeRows(Worker worker, Runnable meanwhile) {
     Target target = Holdings.target(worker.store().diskId(), Holdings.drafts(upload.upload()));
     var _ = worker.store().write(target, FileName.Kind.ROWS, 1, _ -> meanwhile.run());
@@ -135,6 +147,18 @@ final class DraftRepairTest {
     stage.heal();
     assertThat(stage.coordinator.openFiles().canSpare(last)).isTrue();
     assertThat(stage.coordinator.openFiles().underReplicated(_ -> true)).isZero();
+  }
+
+  /** The catalog names only the last checkpoint, and that is out of reach too. */
+  @Test
+  void draftsThatWereSeenAreRememberedWhileTheirHoldersAreDown() {
+    stage.heal();
+    var _ = stage.send("later", SAMPLE);
+    stage.healPatiently();
+    var seen = stage.coordinator.openFiles().files().keySet();
+    workers.forEach(Worker::kill);
+    stage.healPatiently();
+    assertThat(stage.coordinator.openFiles().files().keySet()).isNotEmpty().isEqualTo(seen);
   }
 
   @Test
