@@ -22,6 +22,7 @@ import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.input.TeeInputStream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,13 @@ public final class Splitter {
   private static final int MARGIN = Limits.NAME_BYTES + Bytes.PADDING;
 
   private static final int OVERFLOW_BYTES = Limits.MARKUP_BYTES + (1 << 20);
+
+  /** How often a long token is in memory: the window is copied as it grows. */
+  private static final int COPIES = 2;
+
+  /** The same with the original's doubling buffer, and the copies that measure it. */
+  private static final int TRANSCODED_COPIES = 10;
+
   private static final int FIRST_READ_BYTES = 4 << 10;
 
   /** Memory and work go by nodes, so a source denser than this gets shorter slices. */
@@ -216,7 +224,9 @@ public final class Splitter {
     // Failing to find a cut means skimming again, so a large slice looks further at once.
     int firstLook = Math.clamp(size / 8, FIRST_READ_BYTES, 2 * Limits.UNCUT_VALUE_BYTES);
     for (int beyond = firstLook; ; beyond = further(beyond)) {
-      heap.accept(2L * beyond); // The window is copied as it grows.
+      if (beyond > firstLook) {
+        heap.accept((long) beyond * (window.original == null ? COPIES : TRANSCODED_COPIES));
+      }
       window.fill(size + beyond + MARGIN);
       int start = window.start;
       int limit = window.ended ? window.limit : window.limit - MARGIN;
@@ -249,7 +259,9 @@ public final class Splitter {
   }
 
   private int counted(int from, int to) {
-    return prolog.format() == Format.XML ? Limits.countedBytes(window.bytes, from, to) : to - from;
+    return prolog.format() == Format.XML && window.original == null
+        ? Limits.countedBytes(window.bytes, from, to)
+        : to - from;
   }
 
   /** Ends a slice early once its entities expand to as much again, to keep workers' memory flat. */
@@ -307,23 +319,25 @@ public final class Splitter {
                 window.source instanceof Transcoder decoded && decoded.isConfirmedBefore(offset));
     window.start = end;
     if (window.original != null) {
-      byte[] original = window.original.take(offset - from.offset());
-      transcodedChecksum = crc32c(original, 0, original.length);
-      transcodedDigest =
-          new SourceDigest(from.offset()).update(original, 0, original.length).toBytes();
+      window.original.take(
+          offset - from.offset(),
+          (original, length) -> {
+            transcodedChecksum = crc32c(original, 0, length);
+            transcodedDigest =
+                new SourceDigest(from.offset()).update(original, 0, length).toBytes();
+          });
     }
     return new SourceSlice(bytes, start, end, from, boundary, ending, overdrawnAt);
   }
 
   /** A window's bytes as they were before transcoding. */
   private static final class Original extends ByteArrayOutputStream {
-    /** Removes the first bytes. After an error there may be too few. */
-    synchronized byte[] take(long wanted) {
+    /** Shows the first bytes, and drops them. After an error there may be too few. */
+    synchronized void take(long wanted, ObjIntConsumer<byte[]> reader) {
       int length = (int) Math.min(wanted, count);
-      byte[] taken = Arrays.copyOf(buf, length);
+      reader.accept(buf, length);
       count -= length;
       System.arraycopy(buf, length, buf, 0, count);
-      return taken;
     }
   }
 

@@ -3,6 +3,7 @@ package io.spinecut.formats;
 import static io.spinecut.formats.Format.JSON;
 import static io.spinecut.formats.Format.XML;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -214,6 +215,13 @@ class SourceLimitsTest {
     anExportKeepsTheLimitsThatItsSourceKept(XML, source);
     byte[] exported = Outcome.exported(source.getBytes(UTF_8), Outcome.whole(XML));
     assertThat(Arrays.mismatch(Outcome.exported(exported, IN_SLICES), exported)).isNegative();
+  }
+
+  /** No export is, and such a source takes several times the memory. */
+  @Test
+  void aTagInAnotherEncodingCountsAsItIsSpelled() {
+    byte[] source = ("<r a='" + "&amp;".repeat(7 * MIB / 2) + "'/>").getBytes(UTF_16);
+    assertThat(Outcome.of(source, IN_SLICES).substring(0, 9)).isEqualTo("!" + TOO_LONG);
   }
 
   /** The references come last, so a splitter that stops before them must be right to. */

@@ -42,7 +42,7 @@ public final class Limits {
 
   private Limits() {}
 
-  /** How many bytes of a tag count toward {@link #MARKUP_BYTES}. */
+  /** How many bytes of a tag in UTF-8, as exports are, count toward {@link #MARKUP_BYTES}. */
   public static int countedBytes(byte[] bytes, int from, int to) {
     int counted = 0;
     for (int at = from; at < to; at++, counted++) {

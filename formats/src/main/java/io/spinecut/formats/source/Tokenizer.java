@@ -1,5 +1,7 @@
 package io.spinecut.formats.source;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.write.RowCursor;
@@ -26,11 +28,15 @@ public abstract class Tokenizer {
   /** Elements or brackets of earlier slices that this slice has closed. */
   protected int closedOuter;
 
+  /** Whether the source itself is in UTF-8. */
+  protected final boolean isUtf8;
+
   private int lentLevel;
 
   protected Tokenizer(SourceSlice slice, Charset charset, TokenSink sink) {
     this.slice = slice;
     this.sink = sink;
+    isUtf8 = charset.equals(UTF_8);
     locator = new Locator(slice.bytes(), slice.start(), slice.end(), slice.from(), charset);
     pending = new PendingValue(sink);
   }

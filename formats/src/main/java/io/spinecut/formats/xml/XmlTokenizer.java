@@ -305,9 +305,9 @@ public final class XmlTokenizer extends Tokenizer {
     return end;
   }
 
-  private static boolean isTooLong(byte[] in, int open, int end) {
+  private boolean isTooLong(byte[] in, int open, int end) {
     return end - open > Limits.MARKUP_BYTES
-        && Limits.countedBytes(in, open, end) > Limits.MARKUP_BYTES;
+        && (!isUtf8 || Limits.countedBytes(in, open, end) > Limits.MARKUP_BYTES);
   }
 
   private static Malformed tagTooLong(int open) {
