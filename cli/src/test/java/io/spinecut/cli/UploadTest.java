@@ -300,6 +300,12 @@ final class UploadTest {
   }
 
   @Test
+  void aSourceWhoseFirstTagOutrunsEveryRangeGoesByOneConnection() {
+    byte[] source = ("<r a='" + "&amp;".repeat(11 * MB) + "'>" + ITEMS + "</r>").getBytes(UTF_8);
+    assertThat(again(new Counted(source, _ -> {}), new Parts(0, 1, 2)).version()).isEqualTo(1);
+  }
+
+  @Test
   void aDtdWithTheSameChecksumIsAnother() {
     List<byte[]> dtds = twins("<!ATTLIST r a CDATA '", "'>", UTF_8);
     Source source = new Counted("<r/>".getBytes(UTF_8), _ -> {});

@@ -293,7 +293,8 @@ final class Uploader {
     if (!saved.open()) {
       return saved;
     }
-    if (parts.equals(Parts.WHOLE) || !saved.splittable()) {
+    // Other ranges need the head, which a very long token may have kept from being saved.
+    if (parts.equals(Parts.WHOLE) || !saved.splittable() || saved.resumePoint(HEAD) == 0) {
       return parts.index() == 0 ? advance(steer(saved), ALL, sentBytes) : saved;
     }
     List<Range> ranges = IntStream.range(0, parts.connections()).mapToObj(this::range).toList();

@@ -46,10 +46,13 @@ record UnpackedSource(Source packed, LongConsumer position) implements Source {
     return unpacked;
   }
 
+  /** A pipe that ends too soon may only have lost its producer. */
   @Override
   public boolean isHopeless(RuntimeException failure) {
     return packed.isHopeless(failure)
-        || failure instanceof SpinecutException refusal && refusal.code().equals("BAD_COMPRESSION");
+        || packed.repeatable()
+            && failure instanceof SpinecutException refusal
+            && refusal.code().equals("BAD_COMPRESSION");
   }
 
   @Override
