@@ -34,6 +34,13 @@ final class Shelves implements Shelf.Opener {
   /** How one call ended. */
   record Reply<T>(Keeper keeper, @Nullable T value, @Nullable SpinecutException failure) {}
 
+  /** A worker between two restarts. */
+  private record Life(long disk, long revision) {
+    Life(Keeper keeper) {
+      this(keeper.getDisk(), keeper.getRevision());
+    }
+  }
+
   /** What one node may have asked a worker for, and not yet received. */
   private static final long READING_BYTES = 8 << 20;
 
@@ -43,7 +50,7 @@ final class Shelves implements Shelf.Opener {
   private final Ticker clock;
 
   /** Since when each worker has been out of reach, for as long as it keeps being called. */
-  private final Cache<Long, Long> unreachedSinceNanos;
+  private final Cache<Life, Long> unreachedSinceNanos;
 
   private final Map<Long, Room> readingByDisk = new ConcurrentHashMap<>();
   private final Function<String, Channel> channels;
@@ -96,7 +103,7 @@ final class Shelves implements Shelf.Opener {
   }
 
   boolean hasLongFailed(Keeper keeper) {
-    return unreachedSinceNanos.getIfPresent(keeper.getDisk()) instanceof Long since
+    return unreachedSinceNanos.getIfPresent(new Life(keeper)) instanceof Long since
         && clock.read() - since >= LONG_FAILURE.toNanos();
   }
 
@@ -154,7 +161,7 @@ final class Shelves implements Shelf.Opener {
               ? own
               : new RemoteKeeping(channels.apply(keeper.getAddress()));
       T value = call.apply(keeper, worker);
-      unreachedSinceNanos.invalidate(keeper.getDisk());
+      unreachedSinceNanos.invalidate(new Life(keeper));
       return new Reply<>(keeper, value, null);
     } catch (RuntimeException | Error e) {
       SpinecutException failure = RpcErrors.fromStatus(e);
@@ -162,7 +169,7 @@ final class Shelves implements Shelf.Opener {
         doubted.put(keeper.getDisk(), true);
       }
       if (failure.code().equals("NODE_UNREACHABLE")) {
-        var _ = unreachedSinceNanos.get(keeper.getDisk(), _ -> clock.read());
+        var _ = unreachedSinceNanos.get(new Life(keeper), _ -> clock.read());
       }
       return new Reply<>(keeper, null, failure);
     }

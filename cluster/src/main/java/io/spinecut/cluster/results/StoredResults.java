@@ -338,6 +338,7 @@ public final class StoredResults {
             .setAddress(member.getAddress())
             .setMachine(member.getMachine())
             .setCores(member.getCores())
+            .setRevision(member.getRevision())
             .setThoughtDead(MemberStates.isDead(member))
             .setTakesFiles(Spread.takesCopies(member));
       }

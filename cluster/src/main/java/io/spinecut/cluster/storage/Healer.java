@@ -30,6 +30,10 @@ public final class Healer {
   private final Peers peers;
   private final Manifests manifests;
   private final Fills fills;
+
+  /** Apart from the others, whose backlog may last hours. */
+  private final Fills openFileFills;
+
   private Setbacks setbacks;
   private Map<String, Assignment> assignments = Map.of();
   private volatile boolean leads;
@@ -43,6 +47,7 @@ public final class Healer {
     this.peers = peers;
     this.manifests = manifests;
     this.fills = new Fills(peers.concurrency());
+    this.openFileFills = new Fills(peers.concurrency());
     this.setbacks = new Setbacks(peers);
     this.passedNanos = peers.concurrency().nanoTime() - peers.settings().healInterval().toNanos();
   }
@@ -79,7 +84,11 @@ public final class Healer {
   }
 
   private boolean isDue(long sinceLastNanos) {
-    boolean wanted = busy || fills.hasNews() || peers.view().revision() != seenRevision;
+    boolean wanted =
+        busy
+            || fills.hasNews()
+            || openFileFills.hasNews()
+            || peers.view().revision() != seenRevision;
     return sinceLastNanos >= peers.settings().healInterval().toNanos()
         || wanted && sinceLastNanos >= Survey.REST_NANOS_PER_MEMBER * peers.view().members().size();
   }
@@ -109,7 +118,8 @@ public final class Healer {
     new Sweeper(peers, survey, placements).run();
     changed |= repairs.run(fills);
     OpenFiles open = peers.census().take(members, survey, peers);
-    return new OpenFileRepairs(peers, survey, setbacks, receivers).run(open, fills) || changed;
+    return new OpenFileRepairs(peers, survey, setbacks, receivers).run(open, openFileFills)
+        || changed;
   }
 
   private void readAssignments() {

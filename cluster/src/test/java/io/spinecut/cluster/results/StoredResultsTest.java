@@ -282,6 +282,19 @@ class StoredResultsTest {
   }
 
   @Test
+  void workersThatRestartedAndFailAgainAreNotTakenToHaveRefusedAllAlong() {
+    var shelves = new Shelves(channels::get, 0, null, () -> millis.get() * 1_000_000);
+    keeper.failure = "NODE_UNREACHABLE";
+    for (int crash = 0; crash < 2; crash++) {
+      Shelf shelf = shelves.open(results.shelfOf(files).address());
+      assertRefused("RESULT_UNAVAILABLE", () -> shelf.put(ROWS, true));
+      millis.addAndGet(25_000);
+      view.members().forEach(catalog::register);
+      view.refresh();
+    }
+  }
+
+  @Test
   void aResultLastsAnHourFromItsLastUseAndCanThenBeStoredAgain() {
     for (int use = 0; use < 3; use++) {
       millis.addAndGet(Duration.ofMinutes(59).toMillis());

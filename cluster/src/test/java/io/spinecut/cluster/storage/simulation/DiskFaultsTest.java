@@ -194,6 +194,16 @@ final class DiskFaultsTest {
         .isLessThan(15);
     assertThat(Stage.paths(workers.get(1), ".corrupt")).isEmpty();
     assertThat(hung).hasValue(1);
+
+    stage.send("open", SAMPLE);
+    Worker busy = workers.getFirst();
+    busy.disk.flipBit(Stage.paths(busy, "/draft-").getFirst(), stage.cluster.scheduler.random);
+    busy.scrub();
+    for (int pass = 0; pass < 3; pass++) {
+      stage.coordinator.run(healer::pass);
+      stage.cluster.sleep(SimulatedCluster.SETTINGS.repairDelay());
+    }
+    assertThat(hung).as("a draft doesn't wait for that worker's chunks").hasValue(2);
   }
 
   @Test
