@@ -1,0 +1,56 @@
+package io.spinecut.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+final class ParameterValuesTest {
+  @AutoClose
+  private final FakeCoordinator coordinator =
+      new FakeCoordinator((_, _) -> FakeCoordinator.error(400, "WAS_SENT", false));
+
+  private final SpinecutClient client =
+      new SpinecutClient(ClientSettings.of(List.of(coordinator.url()), "token"));
+
+  ParameterValuesTest() throws IOException {}
+
+  @Test
+  @SuppressWarnings("JavaUtilDate") // It is what a user may pass.
+  void aValueThatWouldArriveAsAStringIsNeverSent() {
+    List<Object> values =
+        List.of(
+            Double.NEGATIVE_INFINITY,
+            Double.NaN,
+            Float.POSITIVE_INFINITY,
+            Set.of(1.5, Double.NaN),
+            new Double[] {Double.NaN},
+            new double[] {Double.NaN},
+            new float[] {Float.NaN},
+            new Date(0),
+            new byte[] {1});
+    values.forEach(value -> assertRefused("BAD_PARAMETER", value));
+  }
+
+  @Test
+  void otherValuesAreSentAsTheyAre() {
+    assertRefused("WAS_SENT", Arrays.asList(0.1, 0.1f, new BigDecimal("1e400"), "NaN", true, null));
+    assertThat(coordinator.requests.getFirst().body())
+        .contains("[0.1,0.1,1E+400,\"NaN\",true,null]");
+  }
+
+  private void assertRefused(String code, Object value) {
+    QueryRequest request = QueryRequest.of("d", "$v").withParameters(Map.of("v", value));
+    assertThatThrownBy(() -> client.query(request))
+        .as("%s", value)
+        .isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.code()).isEqualTo(code));
+  }
+}
