@@ -4,12 +4,15 @@ import io.spinecut.cli.option.ByteSize;
 import io.spinecut.cli.output.Counts;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
-import io.spinecut.client.ApiException;
 import io.spinecut.client.ClusterStatus;
 import io.spinecut.client.JsonObject;
 import io.spinecut.client.Request;
+import io.spinecut.client.SpinecutClient;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -26,7 +29,7 @@ final class StatusCommand extends ClientCommand {
 
   @Override
   protected void run() throws IOException {
-    ClusterStatus status = withNames(client().status());
+    ClusterStatus status = withNames(client());
     if (json) {
       terminal.println(status.json().toString());
       return;
@@ -80,17 +83,31 @@ final class StatusCommand extends ClientCommand {
     }
   }
 
-  /** Only the catalog can name what is out of reach, and the rest is wanted most without it. */
-  private ClusterStatus withNames(ClusterStatus status) throws IOException {
-    if (status.json().object("chunks").count("unavailable") == 0 || status.leader().isEmpty()) {
+  /**
+   * Only the catalog can name what is out of reach, and the rest is wanted most without it. So the
+   * names are waited for only while it has a leader.
+   */
+  private static ClusterStatus withNames(SpinecutClient client) {
+    ClusterStatus status = client.status();
+    if (!hasNames(status)) {
       return status;
     }
-    try {
-      return new ClusterStatus(
-          client().call(new Request("GET", "status").parameter("names", true)));
-    } catch (ApiException catalogIsAway) {
-      return status;
+    Request request = new Request("GET", "status").parameter("names", true);
+    var named =
+        CompletableFuture.supplyAsync(
+            () -> new ClusterStatus(client.call(request)), Thread::startVirtualThread);
+    for (boolean failed = false; !failed && hasNames(status); status = client.status()) {
+      try {
+        return named.copy().orTimeout(1, TimeUnit.SECONDS).join();
+      } catch (CompletionException lateOrFailed) {
+        failed = named.isCompletedExceptionally();
+      }
     }
+    return status;
+  }
+
+  private static boolean hasNames(ClusterStatus status) {
+    return status.json().object("chunks").count("unavailable") > 0 && status.leader().isPresent();
   }
 
   private static String conversion(JsonObject left) {
