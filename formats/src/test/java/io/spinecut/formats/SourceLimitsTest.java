@@ -207,11 +207,12 @@ class SourceLimitsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {14, 63})
-  void aTagThatEntitiesFilledReadsBack(int quarterMebibytes) {
+  @CsvSource({"14, true", "63, true", "14, false", "63, false"})
+  void aTagThatEntitiesFilledReadsBack(int quarterMebibytes, boolean isRoot) {
+    String tag = "<c a='" + "&e;".repeat(quarterMebibytes) + "'/>";
     String source =
-        "<!DOCTYPE r [<!ENTITY e '%s'>]><r><b/><c a='%s'/><b/></r>"
-            .formatted("&amp;".repeat(MIB / 4), "&e;".repeat(quarterMebibytes));
+        "<!DOCTYPE r [<!ENTITY e '%s'>]>%s"
+            .formatted("&amp;".repeat(MIB / 4), isRoot ? tag : "<r><b/>" + tag + "<b/></r>");
     anExportKeepsTheLimitsThatItsSourceKept(XML, source);
     byte[] exported = Outcome.exported(source.getBytes(UTF_8), Outcome.whole(XML));
     assertThat(Arrays.mismatch(Outcome.exported(exported, IN_SLICES), exported)).isNegative();
