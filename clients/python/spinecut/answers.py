@@ -47,7 +47,7 @@ class Table:
 
 @dataclass(frozen=True)
 class Result:
-    """A finished query. `stats` is as the API gives it."""
+    """A finished query. `stats` is as the API gives it, as is a scalar date's `column_type`."""
 
     id: str
     document: str
@@ -55,6 +55,7 @@ class Result:
     answer: Scalar | Table
     hints: list[str]
     stats: Json
+    column_type: str = ""
 
 
 @dataclass(frozen=True)
@@ -87,6 +88,7 @@ def read_result(reply: Json) -> Result:
         _table(answer) if kind == "table" else _scalar(answer, kind),
         reply["hints"],
         reply["stats"],
+        reply.get("columnType", ""),
     )
 
 

@@ -208,7 +208,7 @@ class Client:
         body = _body(document, text, version, parameters, 0)
         result = _under(None, lambda id: self._submit(id, body, store=True))
         if not isinstance(result.answer, Table):
-            return write_all(out, file_of_scalar(result.answer, format))
+            return write_all(out, file_of_scalar(result.answer, result.column_type, format))
         with self._stored(result.id) as stored:
             for part in self._download(stored, format):
                 write_all(out, part)
@@ -315,7 +315,7 @@ class Client:
         body = _body(document, text, version, parameters, 0)
         result = _under(None, lambda id: self._submit(id, body, store=True))
         if not isinstance(result.answer, Table):
-            return of_scalar(result.answer), ["decimal"]
+            return of_scalar(result.answer, result.column_type), ["decimal"]
         with self._stored(result.id) as stored:
             table = read_stream(b"".join(self._download(stored, "arrow")))
             return table, [column["type"] for column in stored["columns"]]

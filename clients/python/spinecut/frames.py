@@ -10,6 +10,11 @@ from .answers import Cell, Json, Scalar, read_node
 
 _JSON = {b"spinecut.encoding": b"json"}
 _INT64 = range(-(2**63), 2**63)
+_TIMES = {
+    "date": pa.date32(),
+    "date-time": pa.timestamp("us"),
+    "instant": pa.timestamp("us", "UTC"),
+}
 
 
 def read_stream(stream: bytes) -> pa.Table:
@@ -23,15 +28,19 @@ def write_stream(table: pa.Table) -> bytes:
     return bytes(sink.getvalue())
 
 
-def of_scalar(value: Scalar) -> pa.Table:
+def of_scalar(value: Scalar, column_type: str) -> pa.Table:
     """One row with the column `value`, or none for the empty sequence."""
+    if value is None:
+        return pa.table({"value": pa.array([], pa.string())})
+    if column_type in _TIMES:
+        return pa.table({"value": pa.array([value]).cast(_TIMES[column_type])})
     plain: object = value
     if isinstance(value, Decimal) and value.is_nan():
         plain = float(value)
     elif isinstance(value, Decimal) and value == int(value) and int(value) in _INT64:
         plain = int(value)
     try:
-        return pa.table({"value": [] if value is None else [plain]})
+        return pa.table({"value": [plain]})
     except pa.ArrowInvalid:  # It has more digits than Arrow's decimals.
         schema = pa.schema([pa.field("value", pa.string(), metadata=_JSON)])
         return pa.table({"value": [str(value)]}, schema)

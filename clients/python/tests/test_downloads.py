@@ -90,6 +90,19 @@ class DownloadTest(unittest.TestCase):
                 else:
                     self.assertEqual(scalar.getvalue(), table.getvalue())
 
+    def test_a_scalar_date_has_the_type_of_its_column(self) -> None:
+        times = ["2020-01-02T03:04:05" + end for end in ("", ".25Z", "-05:30", ".1234567")]
+        cases = [("date", day) for day in ("2020-01-02", "2020-01-02Z", "0001-01-01")]
+        cases += [("dateTime", time) for time in times] + [("string", "2020-01-02")]
+        for cast, text in cases:
+            self.client.ingest("time", f"<r><v>{text}</v></r>".encode())
+            value = f"xs:{cast}(.)" if cast != "string" else "string(.)"
+            scalar = self.client.arrow("time", f"max(//v/{value})")
+            table = self.client.arrow("time", f"//v/{value}")
+            self.assertEqual(scalar.column(0), table.column(0), text)
+        none = self.client.arrow("time", "max(//v[. = '']/xs:date(.))")
+        self.assertEqual((str(none.column(0).type), len(none)), ("string", 0))
+
     def test_a_scalar_and_no_rows(self) -> None:
         self.assertEqual(list(self.client.frame("many", "count(/json/_)")["value"]), [COUNT])
         least = self.client.frame("many", f"count(/json) - {2**63 + 1}")["value"]

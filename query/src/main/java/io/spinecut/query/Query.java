@@ -23,6 +23,7 @@ import io.spinecut.query.physical.Assumptions;
 import io.spinecut.query.physical.Output;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.query.syntax.Parser;
+import io.spinecut.results.rows.CellKind;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.Layout;
@@ -34,13 +35,27 @@ import org.jspecify.annotations.Nullable;
 
 /** An accepted query, which can run on any document. It is immutable. */
 public final class Query {
-  /** An answer, what it took, advice for the user, and every row if the page had a shelf. */
+  /**
+   * An answer, what it took, advice for the user, and every row if the page had a shelf.
+   *
+   * @param stringKind whether a scalar that is a string is a date or a time as it prints
+   */
   public record Result(
       Answer answer,
       int supersteps,
       Reading reading,
       List<String> hints,
-      @Nullable StoredTable table) {}
+      @Nullable StoredTable table,
+      CellKind stringKind) {
+    public Result(
+        Answer answer,
+        int supersteps,
+        Reading reading,
+        List<String> hints,
+        @Nullable StoredTable table) {
+      this(answer, supersteps, reading, hints, table, CellKind.STRING);
+    }
+  }
 
   private static final Planner PLANNER = new Planner();
 
@@ -153,7 +168,13 @@ public final class Query {
           table != null && page.shelf() instanceof Shelf shelf
               ? StoredCells.page(table, shelf, page.offset(), page.limit())
               : driver.answer();
-      return new Result(answer, driver.supersteps(), driver.reading(), prepared.hints, table);
+      return new Result(
+          answer,
+          driver.supersteps(),
+          driver.reading(),
+          prepared.hints,
+          table,
+          prepared.plan.stringKind());
     } catch (Driver.Mistaken _) {
       return run(layout, page, executor, driver.supersteps(), general, false);
     }

@@ -7,6 +7,7 @@ import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.queries.QueryState;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
+import io.spinecut.results.rows.Column;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -54,6 +55,9 @@ final class QueryJson {
   private static void addOutcome(ObjectNode body, QueryOutcome outcome) {
     body.putRawValue("answer", new RawValue(outcome.getAnswer().toStringUtf8()));
     body.put("type", outcome.getType());
+    if (!outcome.getColumnType().isEmpty()) {
+      body.put("columnType", Json.word(Column.Type.valueOf(outcome.getColumnType())));
+    }
     ArrayNode hints = body.putArray("hints");
     outcome.getHintsList().forEach(hints::add);
     List<SuperstepStats> timeline = outcome.getTimelineList();

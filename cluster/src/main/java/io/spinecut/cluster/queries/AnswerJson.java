@@ -3,8 +3,13 @@ package io.spinecut.cluster.queries;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
+import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.Datum;
+import io.spinecut.results.rows.Buffer;
+import io.spinecut.results.rows.CellKind;
+import io.spinecut.results.rows.Cells;
+import io.spinecut.results.rows.ColumnSurvey;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.io.IOException;
@@ -30,6 +35,20 @@ final class AnswerJson {
 
   static String type(Answer answer) {
     return answer instanceof Answer.Scalar scalar ? type(scalar.value()) : "table";
+  }
+
+  /** For a scalar date or time, the type of a column that holds it. Otherwise this is empty. */
+  static String columnType(Query.Result result) {
+    if (result.stringKind() == CellKind.STRING
+        || !(result.answer() instanceof Answer.Scalar(Answer.Atom value))
+        || value.type() != Answer.Type.STRING) {
+      return "";
+    }
+    Buffer cell = new Buffer(64);
+    Cells.write(cell, result.stringKind(), value.text());
+    var survey = new ColumnSurvey();
+    survey.add(new Cells().open(cell).next());
+    return survey.column("").type().name();
   }
 
   /**

@@ -163,6 +163,7 @@ final class Evaluation {
                   ? AnswerJson.encodeForLedger(result.answer())
                   : AnswerJson.encode(result.answer()))
           .setType(AnswerJson.type(result.answer()))
+          .setColumnType(AnswerJson.columnType(result))
           .setRows(result.answer() instanceof Answer.Table table ? table.total() : 0)
           .addAllHints(result.hints())
           .setSupersteps(result.supersteps())

@@ -20,6 +20,7 @@ import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Output;
+import io.spinecut.results.rows.CellKind;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.LabelTest;
@@ -27,8 +28,10 @@ import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -214,6 +217,19 @@ public final class Plan {
         table.columns(),
         spools.stream().map(run -> run.stream().map(spool -> frame.get(spool)).toList()).toList(),
         frame.arguments().attached(Shelf.class));
+  }
+
+  /** The kind that every string has which the query can give as its scalar. */
+  public CellKind stringKind() {
+    Set<CellKind> kinds = EnumSet.noneOf(CellKind.class);
+    if (output.result() instanceof Output.Scalar(Field value)) {
+      for (Field.Case each : value.cases()) {
+        if (each instanceof Field.StringCase strings) {
+          kinds.add(strings.kind());
+        }
+      }
+    }
+    return kinds.size() == 1 ? kinds.iterator().next() : CellKind.STRING;
   }
 
   /** The answer or the error, once every pass has run, unless the rows are stored. */
