@@ -117,6 +117,11 @@ public final class ResultWorker implements Keeping, BindableService, AutoCloseab
           }
 
           @Override
+          public void ping(Bytes request, StreamObserver<Bytes> reply) {
+            Replies.unary(reply, Bytes::getDefaultInstance);
+          }
+
+          @Override
           public void merge(MergeRequest request, StreamObserver<Bytes> reply) {
             Replies.unary(reply, () -> wrap(ResultWorker.this.merge(request)));
           }
