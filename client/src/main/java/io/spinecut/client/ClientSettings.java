@@ -23,8 +23,12 @@ public record ClientSettings(
     Consumer<ApiException> onDelay) {
   public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
 
+  /** Waits are counted in nanoseconds. */
+  private static final Duration LONGEST_PATIENCE = Duration.ofNanos(Long.MAX_VALUE);
+
   public ClientSettings {
     urls = List.copyOf(urls);
+    patience = patience.compareTo(LONGEST_PATIENCE) > 0 ? LONGEST_PATIENCE : patience;
     if (urls.isEmpty()) {
       throw new IllegalArgumentException("no coordinator's URL was given");
     }

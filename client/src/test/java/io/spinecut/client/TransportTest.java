@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -91,6 +92,18 @@ class TransportTest {
       assertThatExceptionOfType(ApiException.class)
           .isThrownBy(() -> transport.call(request()))
           .matches(e -> e.code().equals("OVERLOADED") && e.retryable());
+    }
+  }
+
+  @Test
+  void patienceMayBeEndless() throws IOException {
+    try (var server =
+        new FakeCoordinator(
+            (self, _) -> self.requests.size() == 1 ? error(429, "OVERLOADED", true) : OK)) {
+      var settings = ClientSettings.of(List.of(server.url()), "token");
+      var _ =
+          new Transport(settings.withPatience(ChronoUnit.FOREVER.getDuration())).call(request());
+      assertThat(server.requests).hasSize(2);
     }
   }
 
