@@ -14,6 +14,8 @@ import io.spinecut.query.model.Page;
 import io.spinecut.results.rows.Column;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -262,13 +264,15 @@ public final class ResultService {
             .build());
   }
 
-  /** Stops the storing of a query's rows here, and has those that are stored deleted. */
+  /** Has a query's stored rows deleted and, unless that is refused, stops their storing here. */
   public void release(QueryEntry entry, Catalog mandated) {
-    for (boolean whole : new boolean[] {false, true}) {
-      queries.stopStoring(entry, storing(whole));
-      for (int engine = 0; engine <= Outcomes.ENGINE; engine++) {
-        results.release(ResultName.of(entry, engine, whole), mandated);
-      }
+    List<ResultName> names = new ArrayList<>();
+    for (int engine = 0; engine <= Outcomes.ENGINE; engine++) {
+      names.add(ResultName.of(entry, engine, false));
+      names.add(ResultName.of(entry, engine, true));
     }
+    results.release(names, mandated);
+    queries.stopStoring(entry, storing(false));
+    queries.stopStoring(entry, storing(true));
   }
 }

@@ -20,6 +20,7 @@ import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,6 +28,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A coordinator's way to the results that are stored. In the catalog a result is an upload that
@@ -272,24 +274,36 @@ public final class StoredResults {
     return new Temporary(shelf(lease.upload(), lease.upload(), () -> false), lease::end);
   }
 
-  /** Has a result's files deleted now. Whoever asks for it later has it computed again. */
-  public void release(ResultName name, Catalog mandated) {
-    known.invalidate(name);
-    String upload = present(name);
-    List<String> attempts =
-        catalog.progress(upload).keySet().stream()
-            .filter(part -> part.startsWith(ATTEMPT))
-            .map(part -> part.substring(ATTEMPT.length()))
-            .toList();
-    // The list goes last, so that a retry still finds it.
-    attempts.forEach(attempt -> end(attempt, mandated));
-    end(upload, mandated);
+  /**
+   * Has the files of results deleted now. Whoever asks for one later has it computed again. The one
+   * that was used last goes first, so a use that overtakes the mandate saves them all.
+   */
+  public void release(List<ResultName> names, Catalog mandated) {
+    known.invalidateAll(names);
+    names.stream()
+        .map(this::uploadsOf)
+        .sorted(Comparator.comparingLong(StoredResults::lastUse).reversed())
+        .flatMap(List::stream)
+        .forEachOrdered(upload -> mandated.abortUpload(upload.getId(), 1, ByteString.EMPTY));
   }
 
-  private void end(String upload, Catalog mandated) {
-    if (catalog.upload(upload).isPresent()) {
-      mandated.abortUpload(upload, 1, ByteString.EMPTY);
-    }
+  /** Its attempts, the last used first. Their list comes last, so that a retry still finds it. */
+  private List<Upload> uploadsOf(ResultName name) {
+    String upload = present(name);
+    Stream<Upload> attempts =
+        catalog.progress(upload).keySet().stream()
+            .filter(part -> part.startsWith(ATTEMPT))
+            .flatMap(part -> catalog.upload(part.substring(ATTEMPT.length())).stream())
+            .sorted(Comparator.comparingLong(Upload::getUsedRevision).reversed());
+    return Stream.concat(attempts, catalog.upload(upload).stream()).toList();
+  }
+
+  private static long lastUse(List<Upload> uploads) {
+    return uploads.stream()
+        .filter(upload -> upload.getState() == Upload.State.OPEN)
+        .mapToLong(Upload::getUsedRevision)
+        .max()
+        .orElse(0);
   }
 
   /**

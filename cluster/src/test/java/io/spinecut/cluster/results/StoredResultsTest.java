@@ -11,7 +11,9 @@ import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.InProcessCatalog;
+import io.spinecut.cluster.catalog.proto.Mandate;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.results.proto.Bytes;
 import io.spinecut.cluster.results.proto.GetRequest;
@@ -21,6 +23,7 @@ import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.security.TestIdentity;
+import io.spinecut.cluster.security.Tokens;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.proto.FileNames;
 import io.spinecut.query.Query;
@@ -161,13 +164,34 @@ class StoredResultsTest {
 
   @Test
   void aVoterThatLagsNeitherHidesAResultThatWasStoredAgainNorKeepsIt() {
-    results.release(NAME, catalog);
+    results.release(List.of(NAME), catalog);
     store();
     var elsewhere = new StoredResults(lagging(), view, channels::get);
 
     assertThat(elsewhere.find(NAME)).isPresent();
-    elsewhere.release(NAME, catalog);
+    elsewhere.release(List.of(NAME), catalog);
     assertThat(catalog.uploadStates(List.of(NAME.upload(1)))).containsExactly(Upload.State.ABORTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aDeletionThatTheUseOfOneFormOvertookDeletesNeither(int used) {
+    List<ResultName> forms = List.of(NAME, new ResultName(USER, "q", "pin", 1, false));
+    var _ = results.store(forms.getLast(), () -> false, StoredResultsTest::emptyTable);
+    Token token = catalog.addToken(USER, Token.Role.ADMIN, Tokens.hash(Tokens.generate()));
+    Mandate.Builder mandate =
+        Mandate.newBuilder()
+            .setTokenId(token.getId())
+            .setRevision(catalog.changes(0, 0).getRevision());
+    assertThat(results.confirm(forms.get(used))).isPresent();
+
+    assertRefused(
+        "REQUEST_OVERTAKEN", () -> results.release(forms, catalog.under(mandate.build())));
+    assertThat(forms).allMatch(form -> results.confirm(form).isPresent());
+
+    mandate.setRevision(catalog.changes(0, 0).getRevision());
+    results.release(forms, catalog.under(mandate.build()));
+    assertThat(forms).noneMatch(form -> results.confirm(form).isPresent());
   }
 
   @Test
