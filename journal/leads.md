@@ -12,8 +12,6 @@ Suspicions that models testing the system had no time for. None has a script. Th
 - *Seen:* 5 of 819 runs had no reply within 25 s of continuous resets. One cause is fixed, and the symptom isn't shown to be gone.
 - Without room, each page of a download costs several runs (`SiftedPages`).
 
-## Storage and ingest
-
 ## Catalog and operations
 - A leader that only coordinators can't call stays leader.
 - `catalog status` may list a drill's voters.
@@ -23,9 +21,6 @@ Suspicions that models testing the system had no time for. None has a script. Th
 - Revoking one's own token gives 401 if the first reply is lost.
 - Each renewal of a pin carries the query's parameters, and 100,000 UUIDs in many queries have overloaded the catalog.
 - Local clusters: `up --port` on a copy ignores the original's port; a copy whose original is then moved keeps its URLs; `catalog --config` on a copy reaches the original; `down` after `mv` stops nothing. `up` has not been tried under a power cut.
-
-## Clients
-- *Seen:* `frame` gives a scalar date as a string.
 
 ## Not covered
 The console and HTTPS since their fixes; torn writes; a power cut in a snapshot's transfer; expiry; the systemd unit; patterns on very long values; hang-ups over TLS.

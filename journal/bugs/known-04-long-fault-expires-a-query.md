@@ -24,3 +24,4 @@ on disk for ever, against the promise that its files go, or some fault is long e
 and a long export a minute later. A hold that names its files is now renewed for as long as those exist.
 
 **Test.** `QueryServiceTest.aFaultOfAnyLength…`, and four in `LedgerTest`. The checker had stopped abandoning IDs when the hold grew to ten minutes. `check abandoned` waits that out, and checks both that the one query is answered and that the other's files go.
+`QueryServiceTest.aLongFault…` shows what remains after `rm`, and is expected to fail.

@@ -39,4 +39,4 @@ A saved slice grows by about 1.5 KiB. Versions and clients of earlier releases h
 The version is exactly the bytes that were sent. To refuse it is to refuse every released client of that kind.
 
 **Tests.** `RivalRequestsTest.rangesOfTwoClientsCommitOnlyWithTheChecksumOfWhatTheyMake` and `aSourceWithTheSameChecksumIsStillAnother`, `SourceDigestTest`,
-`UploadTest.aSourceWithTheSameLengthAndChecksumIsAnother` and `aDtdWithTheSameChecksumIsAnother`, and `Twins` in the fault checker.
+`UploadTest.aSourceWithTheSameLengthAndChecksumIsAnother` and `aDtdWithTheSameChecksumIsAnother`, and `Twins` in the fault checker. `RivalRequestsTest.rangesOfTwoFilesAfterOneBeginning…` is expected to fail.

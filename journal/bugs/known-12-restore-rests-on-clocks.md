@@ -31,3 +31,4 @@ Clients that made an ID which their caller never sees try once more with the pre
 The console, an ingest from a pipe, and Java's `QueryRequest.of` and `Upload.of` don't retry with the prefix.
 
 **Test.** `RollbackTest.aRestoredCatalogLearns…`, `IdSpansTest`, and two in `CatalogStateTest`. One of those was the expected failure. It had no witness, so that only the first two rejected fixes could pass it, and it now has one. `RollbackTest.anIdThatNoWitness…`, `IdsTest`, and `test_only_an_id_of_its_own…` in Python.
+`RollbackTest.anIdFromAClockThatRanAhead…` loses every witness, and is expected to fail.

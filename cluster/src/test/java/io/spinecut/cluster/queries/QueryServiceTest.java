@@ -37,6 +37,7 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A coordinator shows no final outcome but the ledger's. Its attempts here get as far as looking
@@ -114,6 +115,17 @@ class QueryServiceTest {
     assertRetryable(() -> submit(TEXT));
     catalog.removeDocument("doc");
     pause(Duration.ofMinutes(9));
+
+    meanwhile = this::answerElsewhere;
+    assertAnswered(submit(TEXT));
+  }
+
+  @Test
+  @ExpectedToFail("known/4: a removed version waits only ten minutes for a client that is cut off")
+  void aLongFaultCostsOnlyARetryThoughTheDocumentWasRemoved() {
+    pinElsewhere(TEXT);
+    catalog.removeDocument("doc");
+    pause();
 
     meanwhile = this::answerElsewhere;
     assertAnswered(submit(TEXT));

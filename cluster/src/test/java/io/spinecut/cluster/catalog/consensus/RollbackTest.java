@@ -223,6 +223,27 @@ class RollbackTest {
   }
 
   @Test
+  @ExpectedToFail("known/12: with no witness left, an ID from a fast clock is new after a restore")
+  void anIdFromAClockThatRanAheadIsKnownThoughEveryWitnessIsLost() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      Catalog catalog = voters.catalog();
+      voters.awaitFormat();
+      registerWorkers(catalog, 3);
+      ingest(catalog, "doc");
+      Path backup = dir.resolve("backup");
+      voters.admin().backup(backup);
+      String id = idFromAhead(Duration.ofHours(1));
+      catalog.pin(query(id, "doc"), LEASE);
+      voters.stopAll();
+      voters.wipe(ALL);
+      IntStream.of(ALL).forEach(voter -> Voter.restore(voters.config(voter), backup));
+      voters.start(ALL);
+
+      assertRefused("ID_PREDATES_RESTORE", () -> catalog.pin(query(id, "doc"), LEASE));
+    }
+  }
+
+  @Test
   void anIdThatNoWitnessHasHeardOfIsNotedBeforeItsAnswerIsShown() {
     try (Voters voters = Voters.found(dir)) {
       Catalog catalog = voters.catalog();

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What happens between the status "complete" and the commit changes nothing of the version. */
 final class RivalRequestsTest {
@@ -131,6 +132,14 @@ final class RivalRequestsTest {
     assertFinal("CHECKSUM_REQUIRED", this::commit);
     assertFinal("SOURCE_CHANGED", () -> commit(FIRST));
     assertThat(cluster.catalog.documents()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("known/11: one client that names no checksum can join two files")
+  void rangesOfTwoFilesAfterOneBeginningAreNotCommitted() {
+    int saved = (int) send(FIRST, 0, OptionalLong.of(50_000)).saved().getFirst().end();
+    send(withOddValueAt(19_000), saved);
+    assertThatThrownBy(this::commit).isInstanceOf(SpinecutException.class);
   }
 
   @Test
