@@ -1,7 +1,9 @@
 package io.spinecut.cluster.catalog.consensus;
 
 import io.spinecut.cluster.catalog.PeerIds;
+import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.proto.Mark;
+import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.io.DurableFiles;
 import io.spinecut.tree.bits.Bytes;
@@ -14,10 +16,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,14 +50,18 @@ final class Objection {
 
   private final LogApplier applier;
   private final Path file;
-  private final AtomicReference<Testimony> furthest =
-      new AtomicReference<>(Testimony.getDefaultInstance());
+  private final Supplier<List<Peer>> voters;
+
+  /** By the voters that each names. A voter that has applied nothing can't yet tell a stranger. */
+  private final Map<List<Integer>, Testimony> furthest = new ConcurrentHashMap<>();
+
   private Mark saved = Mark.getDefaultInstance();
   private volatile @Nullable Raised raised;
   private volatile long waivedUntilNanos = System.nanoTime();
 
   /** The file has the testimony behind the last objection and its CRC-32C, for after a restart. */
-  Objection(LogApplier applier, Path file) throws IOException {
+  Objection(LogApplier applier, Supplier<List<Peer>> voters, Path file) throws IOException {
+    this.voters = voters;
     this.applier = applier;
     this.file = file;
     byte[] bytes = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
@@ -71,14 +79,17 @@ final class Objection {
   }
 
   void note(Testimony testimony) {
-    furthest.accumulateAndGet(testimony, BinaryOperator.maxBy(PROGRESS));
+    furthest.merge(testimony.getVotersList(), testimony, BinaryOperator.maxBy(PROGRESS));
   }
 
   /**
-   * The furthest entry that a witness has shown this voter while it didn't lead. Votes carry it.
+   * The furthest entry that a witness has shown this voter while it didn't lead, except those that
+   * it knows by now for strangers. Votes carry it.
    */
   Testimony furthest() {
-    return furthest.get();
+    return furthest.values().stream()
+        .filter(testimony -> !Witness.isStranger(testimony, applier.lastMark(), voters))
+        .reduce(Testimony.getDefaultInstance(), BinaryOperator.maxBy(PROGRESS));
   }
 
   /** Whether this voter must not win, though all but the absent have found its log the best. */

@@ -112,7 +112,7 @@ final class Replica implements AutoCloseable {
     }
     applier = new LogApplier(folder, this::applied, failure -> logFailure = failure);
     guard = new VoterListGuard(applier);
-    objection = new Objection(applier, folder.objection());
+    objection = new Objection(applier, this::voters, folder.objection());
     probe = new LeaderProbe(channels);
     Forks forks = new Forks(applier, this::report);
     rpc =
