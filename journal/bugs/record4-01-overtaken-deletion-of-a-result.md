@@ -8,7 +8,7 @@
 
 **Fix.** The result that was used last goes first: if its use didn't overtake the ticket, no other did. The storing is stopped afterwards. One command for all would be exact, but would change the catalog's log.
 
-**Left.** A use that falls between two of the commands, or a ticket taken between the last two writes of a storing, can still leave a deletion half done. A repeat after the rows were stored again gets 409, not the first reply, and deletes nothing.
+**Left.** A use that falls between two of the commands, or a ticket taken between the last two writes of a storing, can still leave a deletion half done. A repeat after the rows were stored again gets 409, not the first reply, and deletes nothing. [Format 4 ends both](catalog-23-deletion-of-a-result-in-steps.md).
 
 **Cost.** None.
 

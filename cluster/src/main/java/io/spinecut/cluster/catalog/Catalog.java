@@ -125,6 +125,13 @@ public interface Catalog extends AutoCloseable {
    */
   Upload abortUpload(String uploadId, int attempt, ByteString reason);
 
+  /**
+   * Aborts those of these uploads of results that are open, or none if the use of one has overtaken
+   * the mandate. Returns false, and does nothing, if it was done before for this subject under the
+   * same ticket. Before format 4 each is checked and aborted by itself, in order.
+   */
+  boolean endResults(String subject, List<String> uploadIds);
+
   Optional<Upload> upload(String uploadId);
 
   /**

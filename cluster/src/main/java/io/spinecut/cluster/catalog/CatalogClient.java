@@ -14,11 +14,13 @@ import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.Limits;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.security.Tokens;
+import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -161,6 +163,22 @@ final class CatalogClient implements Catalog {
   @Override
   public Upload abortUpload(String uploadId, int attempt, ByteString reason) {
     return send(command().setAbortUpload(attempt(uploadId, attempt).setRecord(reason))).getUpload();
+  }
+
+  @Override
+  public boolean endResults(String subject, List<String> uploadIds) {
+    var ids = Command.UploadIds.newBuilder().addAllIds(uploadIds);
+    // A repeat finds other uploads, so it is known by its subject.
+    var named = command().setEndResults(Command.UploadIds.newBuilder().addIds(subject));
+    try {
+      return send(once().setEndResults(ids), named).getGranted();
+    } catch (SpinecutException e) {
+      if (!e.code().equals("OLDER_VOTERS") && !e.code().equals("UNKNOWN_COMMAND")) {
+        throw e;
+      }
+    }
+    uploadIds.forEach(id -> abortUpload(id, 1, ByteString.EMPTY));
+    return true;
   }
 
   @Override
@@ -363,11 +381,18 @@ final class CatalogClient implements Catalog {
   }
 
   private Result send(Command.Builder builder) {
+    return send(builder, builder);
+  }
+
+  /** Under a ticket, commands with the same {@code identity} are copies of one. */
+  private Result send(Command.Builder builder, Command.Builder identity) {
     if (mandate != null) {
-      builder.setMandate(mandate).clearRequestId();
-      builder.setRequestId(mandate.getTicket().isEmpty() ? newId() : digest(builder.build()));
+      Command same = identity.setMandate(mandate).clearRequestId().build();
+      builder
+          .setMandate(mandate)
+          .setRequestId(mandate.getTicket().isEmpty() ? newId() : digest(same));
     }
-    Command command = builder.build();
+    Command command = builder.setSenderFormat(CatalogState.FORMAT).build();
     Limits.check(command);
     return Refusals.orThrow(transport.send(command));
   }

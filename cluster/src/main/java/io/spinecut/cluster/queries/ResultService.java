@@ -264,15 +264,19 @@ public final class ResultService {
             .build());
   }
 
-  /** Has a query's stored rows deleted and, unless that is refused, stops their storing here. */
+  /**
+   * Has a query's stored rows deleted and, unless that is refused or a repeat, stops their storing
+   * here.
+   */
   public void release(QueryEntry entry, Catalog mandated) {
     List<ResultName> names = new ArrayList<>();
     for (int engine = 0; engine <= Outcomes.ENGINE; engine++) {
       names.add(ResultName.of(entry, engine, false));
       names.add(ResultName.of(entry, engine, true));
     }
-    results.release(names, mandated);
-    queries.stopStoring(entry, storing(false));
-    queries.stopStoring(entry, storing(true));
+    if (results.release(names, mandated)) {
+      queries.stopStoring(entry, storing(false));
+      queries.stopStoring(entry, storing(true));
+    }
   }
 }

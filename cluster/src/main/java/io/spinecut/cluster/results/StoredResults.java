@@ -275,16 +275,20 @@ public final class StoredResults {
   }
 
   /**
-   * Has the files of results deleted now. Whoever asks for one later has it computed again. The one
-   * that was used last goes first, so a use that overtakes the mandate saves them all.
+   * Has the files of results deleted now. Whoever asks for one later has it computed again. A use
+   * that overtakes the mandate saves them all. Returns false for a repeat, which deletes nothing.
    */
-  public void release(List<ResultName> names, Catalog mandated) {
+  public boolean release(List<ResultName> names, Catalog mandated) {
     known.invalidateAll(names);
-    names.stream()
-        .map(this::uploadsOf)
-        .sorted(Comparator.comparingLong(StoredResults::lastUse).reversed())
-        .flatMap(List::stream)
-        .forEachOrdered(upload -> mandated.abortUpload(upload.getId(), 1, ByteString.EMPTY));
+    List<String> lastUsedFirst =
+        names.stream()
+            .map(this::uploadsOf)
+            .sorted(Comparator.comparingLong(StoredResults::lastUse).reversed())
+            .flatMap(List::stream)
+            .map(Upload::getId)
+            .toList();
+    // An older catalog checks each abort by itself, so the likeliest to be refused goes first.
+    return mandated.endResults(names.getFirst().upload(0), lastUsedFirst);
   }
 
   /** Its attempts, the last used first. Their list comes last, so that a retry still finds it. */

@@ -44,14 +44,18 @@ class StoredLogTest {
 
   @BeforeEach
   void unpack() throws IOException {
-    Path file = Path.of("src/test/resources/stored/catalog-2.zip");
+    unpack("catalog-2", dir);
+    BackupFile.read(dir.resolve("backup"), backup);
+  }
+
+  static void unpack(String name, Path dir) throws IOException {
+    Path file = Path.of("src/test/resources/stored", name + ".zip");
     try (FileSystem zip = FileSystems.newFileSystem(file);
         Stream<Path> entries = Files.walk(zip.getPath("/"))) {
       for (Path entry : entries.skip(1).toList()) {
         Files.copy(entry, dir.resolve(entry.toString().substring(1)));
       }
     }
-    BackupFile.read(dir.resolve("backup"), backup);
   }
 
   @Test

@@ -29,10 +29,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiConsumer;
 
 /**
  * Saves a catalog's history, with each case that a later format treats differently. It ran on the
  * classes of the release that wrote format 2, and what it saved is {@code stored/catalog-2.zip}.
+ * The files {@code stored/every-command-*.zip} have {@link EveryCommand} in place of those cases,
+ * each from the build that its name gives.
  *
  * <p>{@code log-1} leads to {@code snapshot}. That is restored, and {@code log-2} leads on to
  * {@code backup}. A log has each command and then its result.
@@ -49,18 +52,24 @@ final class StoredLogWriter {
     this.state = state;
   }
 
-  /** Takes a folder to work in, and one to fill. */
+  /** Takes a folder to work in, one to fill, and {@code every-command} if that is wanted. */
   public static void main(String[] arguments) throws IOException {
     RocksStore.loadLibrary(Path.of(arguments[0], "lib"));
     Path saved = Files.createDirectories(Path.of(arguments[1]));
     try (RocksStore store = RocksStore.open(Path.of(arguments[0], "store"))) {
       var writer = new StoredLogWriter(new CatalogState(store));
+      BiConsumer<String, String> history = writer::play;
+      if (arguments.length > 2) {
+        writer.catalog.tokens(); // As a coordinator does when it starts.
+        history =
+            new EveryCommand(writer.catalog, writer::apply, time -> writer.millis += time)::play;
+      }
       writer.apply(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT).build());
-      writer.play("1", "");
+      history.accept("1", "");
       writer.saveLog(saved.resolve("log-1"));
       store.checkpoint(saved.resolve("snapshot"));
       writer.state.markRestored();
-      writer.play("2", "r" + writer.catalog.changes(0, 0).getEpoch() + "-");
+      history.accept("2", "r" + writer.catalog.changes(0, 0).getEpoch() + "-");
       writer.saveLog(saved.resolve("log-2"));
       List<BackupPage> pages = new ArrayList<>();
       BackupFile.pages(store, pages::add);

@@ -76,6 +76,20 @@ class LateDeletionsTest {
     user.get("/v1/queries/table/rows").expect(404);
   }
 
+  @Test
+  void aRepeatedDeletionOfAResultGetsItsFirstReplyAndSparesWhatWasStoredSince() {
+    user.ingest("again", "<r><a k='1'/><a k='2'/></r>");
+    user.query("twice", "again", "//a/string(@k)").expect(200);
+    String rows = user.get("/v1/queries/twice/rows").body();
+    String deletion = ticketed("/v1/queries/twice/result");
+    user.delete(deletion).expect(200);
+    assertThat(user.get("/v1/queries/twice/rows").body()).isEqualTo(rows);
+    user.delete("/v1/documents/again").expect(200);
+
+    cluster.admin("q1").delete(deletion).expect(200);
+    assertThat(user.get("/v1/queries/twice/rows").body()).isEqualTo(rows);
+  }
+
   private String begin(String document) {
     var begun = user.send("POST", "/v1/uploads?format=xml&document=" + document, "").expect(200);
     return "/v1/uploads/" + begun.path("upload").asText();

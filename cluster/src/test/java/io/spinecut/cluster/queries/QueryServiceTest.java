@@ -16,13 +16,16 @@ import io.grpc.Channel;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.InProcessCatalog;
+import io.spinecut.cluster.catalog.proto.Mandate;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.results.ResultName;
 import io.spinecut.cluster.results.StoredResult;
 import io.spinecut.cluster.results.StoredResults;
+import io.spinecut.cluster.security.Tokens;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.syntax.Parameters;
@@ -37,6 +40,8 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -340,6 +345,30 @@ class QueryServiceTest {
 
     assertRetryable(() -> queries.store(recorded(), storing, WAIT));
     over.complete(true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"new, RESULT_LOST", "repeated, WENT_ON", "refused, WENT_ON"})
+  void onlyADeletionThatIsCarriedOutStopsAStoring(String ticket, String ending) {
+    pinElsewhere(TEXT);
+    answerElsewhere();
+    var results = new ResultService(queries, storedResults());
+    String token = catalog.addToken(USER, Token.Role.READ, Tokens.hash("secret")).getId();
+    var mandate = Mandate.newBuilder().setTokenId(token).setTicket("repeated");
+    results.release(recorded(), catalog.under(mandate.build()));
+    Catalog late = catalog.under(mandate.setTicket(ticket).build());
+    meanwhile =
+        () -> {
+          if (ticket.equals("refused")) {
+            catalog.revokeToken(token);
+            assertRefused("TOKEN_INVALID", () -> results.release(recorded(), late));
+          } else {
+            results.release(recorded(), late);
+          }
+          throw SpinecutException.unavailable("WENT_ON", "the storing was not stopped");
+        };
+
+    assertRefused(ending, () -> queries.store(recorded(), results.storing(true), WAIT));
   }
 
   private static Channel noChannel(String address) {

@@ -37,11 +37,14 @@ import io.spinecut.results.store.Run;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.error.SpinecutException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -192,6 +195,30 @@ class StoredResultsTest {
     mandate.setRevision(catalog.changes(0, 0).getRevision());
     results.release(forms, catalog.under(mandate.build()));
     assertThat(forms).noneMatch(form -> results.confirm(form).isPresent());
+  }
+
+  @Test
+  void norDoesOneThatAUseOvertakesOnItsWayToTheCatalog() {
+    List<ResultName> forms = List.of(NAME, new ResultName(USER, "q", "pin", 1, false));
+    var _ = results.store(forms.getLast(), () -> false, StoredResultsTest::emptyTable);
+    Token token = catalog.addToken(USER, Token.Role.ADMIN, Tokens.hash(Tokens.generate()));
+    long revision = catalog.changes(0, 0).getRevision();
+    Catalog mandated =
+        catalog.under(Mandate.newBuilder().setTokenId(token.getId()).setRevision(revision).build());
+    InvocationHandler usingFirst =
+        (_, method, arguments) -> {
+          var _ = results.confirm(NAME);
+          try {
+            return method.invoke(mandated, arguments);
+          } catch (InvocationTargetException e) {
+            throw Objects.requireNonNull(e.getCause());
+          }
+        };
+    Class<?>[] types = {Catalog.class};
+    var slow = (Catalog) Proxy.newProxyInstance(getClass().getClassLoader(), types, usingFirst);
+
+    assertRefused("REQUEST_OVERTAKEN", () -> results.release(forms, slow));
+    assertThat(forms).allMatch(form -> results.confirm(form).isPresent());
   }
 
   @Test

@@ -23,9 +23,10 @@ public final class CatalogState {
   /**
    * The newest format that this release reads. Format 2 adds the {@link History}, and answers that
    * come with their pin. Format 3 adds {@link Mandates}, and the other rules that ask {@link
-   * Timeline#isGuarded}.
+   * Timeline#isGuarded} or the {@link Dialect}. Format 4 adds those that ask {@link
+   * Timeline#isBinding}. The rules of a format that has been published never change.
    */
-  public static final int FORMAT = 3;
+  public static final int FORMAT = 4;
 
   /** How long a request's result is kept for its repeats. Clients give up far sooner. */
   private static final long REQUEST_MILLIS = 3_600_000;
@@ -34,6 +35,7 @@ public final class CatalogState {
   private static final int PAGE_CHANGES = 10_000;
 
   private final Timeline timeline;
+  private final Dialect dialect;
   private final History history;
   private final ChangeFeed feed;
   private final Members members;
@@ -48,15 +50,16 @@ public final class CatalogState {
   public CatalogState(Store store) {
     Table<Upload> uploadRecords = new Table<>(store, "upload", Upload.parser());
     timeline = new Timeline(store);
+    dialect = new Dialect(store, timeline, uploadRecords);
     history = new History(store);
     feed = new ChangeFeed(store, timeline);
     members = new Members(store, timeline, feed);
     placements = new Placements(store, timeline, members, feed);
-    documents = new Documents(store, timeline, placements, uploadRecords);
-    uploads = new Uploads(store, timeline, placements, documents, uploadRecords);
-    ledger = new Ledger(store, timeline, documents);
+    documents = new Documents(store, timeline, dialect, placements, uploadRecords);
+    uploads = new Uploads(store, timeline, dialect, placements, documents, uploadRecords);
+    ledger = new Ledger(store, timeline, dialect, documents);
     tokens = new TokenTable(store, timeline, feed);
-    mandates = new Mandates(timeline, members, placements, documents, uploads, tokens);
+    mandates = new Mandates(timeline, dialect, members, placements, documents, uploads, tokens);
     requests = new Table<>(store, "request", Result.parser());
   }
 
@@ -68,13 +71,14 @@ public final class CatalogState {
   /** Applies the next entry of the log. */
   public synchronized Result apply(Command command, long index) {
     timeline.advance(command.getStamp());
+    dialect.hear(command);
     if (timeline.isRestored()) {
       beginEpoch();
     }
     if (lacks(command.getTestimony().getMark())) {
       history.stop(command.getTestimony());
     }
-    timeline.noteUsed(command.getTestimony().getUsedList());
+    timeline.noteUsed(command.getTestimony().getUsedList(), dialect.isRevised());
     Result result;
     if (history.lost().isEmpty()) {
       timeline.takeDue().forEach(this::fire);
@@ -87,6 +91,7 @@ public final class CatalogState {
     if (timeline.format() > 1) {
       history.append(index, command.getStamp().getClockId(), timeline.epoch());
     }
+    dialect.save();
     timeline.save();
     return marked(result);
   }
@@ -96,7 +101,8 @@ public final class CatalogState {
    * other command must enter the log.
    */
   public synchronized Optional<Result> read(Command command) {
-    if (command.hasConvert() && timeline.format() == 1) {
+    if (command.hasConvert() && timeline.format() == 1
+        || command.hasEndResults() && !timeline.isBinding()) {
       // It must stay out of the log, where a voter of the earlier release would stop at it.
       return Optional.of(
           Refusals.toResult(
@@ -145,7 +151,8 @@ public final class CatalogState {
 
   /** Whether a witness knows something that must enter the log. */
   public synchronized boolean isNews(Testimony testimony) {
-    return lacks(testimony.getMark()) || timeline.isNews(testimony.getUsedList());
+    return lacks(testimony.getMark())
+        || timeline.isNews(testimony.getUsedList(), dialect.isRevised());
   }
 
   /** Whether the entry is from before the latest restore or accepted loss. */
@@ -208,7 +215,7 @@ public final class CatalogState {
               .build());
     }
     if (first.isPresent()) {
-      return first.get();
+      return command.hasEndResults() ? first.get().toBuilder().clearGranted().build() : first.get();
     }
     Result result = attempt(command);
     // A placement is large, so a repeat reads it again instead.
@@ -245,6 +252,10 @@ public final class CatalogState {
       case GET_PROGRESS -> result.addAllParts(uploads.progress(command.getGetProgress()));
       case COMMIT -> result.addVersions(uploads.commit(command.getCommit()));
       case ABORT_UPLOAD -> result.setUpload(uploads.abort(command.getAbortUpload()));
+      case END_RESULTS -> {
+        uploads.endResults(command.getEndResults().getIdsList());
+        result.setGranted(true);
+      }
       case GET_UPLOAD -> {
         if (!command.getShownTo().isEmpty()) {
           uploads.show(command.getGetUpload(), command.getShownTo());

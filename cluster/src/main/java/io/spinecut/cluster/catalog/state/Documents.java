@@ -30,6 +30,7 @@ final class Documents {
   private static final long HANDOVER_MILLIS = 30_000;
 
   private final Timeline timeline;
+  private final Dialect dialect;
   private final Placements placements;
   private final Table<Upload> uploads;
   private final Table<Document> documents;
@@ -46,8 +47,14 @@ final class Documents {
   /** When each hold ends, by upload ID and holder. */
   private final Table<Int64Value> holds;
 
-  Documents(Store store, Timeline timeline, Placements placements, Table<Upload> uploads) {
+  Documents(
+      Store store,
+      Timeline timeline,
+      Dialect dialect,
+      Placements placements,
+      Table<Upload> uploads) {
     this.timeline = timeline;
+    this.dialect = dialect;
     this.placements = placements;
     this.uploads = uploads;
     documents = new Table<>(store, "document", Document.parser());
@@ -221,7 +228,7 @@ final class Documents {
     List<Version> removed = versions.values(name).stream().map(this::version).toList();
     removed.forEach(this::withdraw);
     trim(changed(document(name)).clearKeepVersions());
-    return timeline.isGuarded()
+    return dialect.isRevised()
         ? removed.stream()
             .map(it -> Version.newBuilder().setNumber(it.getNumber()).build())
             .toList()

@@ -47,6 +47,35 @@ public final class IdSpans {
     return List.copyOf(union);
   }
 
+  /** As the first {@link Dialect} joins the spans of earlier epochs. It drops all but a few. */
+  static List<IdSpan> lossyUnion(List<IdSpan> some, List<IdSpan> others, long wallMillis) {
+    List<IdSpan> apart = apart(Stream.concat(some.stream(), others.stream()).toList());
+    while (apart.size() > FEW) {
+      int best = 1;
+      for (int next = 2; next < apart.size(); next++) {
+        if (gapBefore(apart, next) < gapBefore(apart, best)) {
+          best = next;
+        }
+      }
+      if (gapBefore(apart, best) <= LONGEST_GAP_MILLIS) {
+        closeGap(apart, best);
+      } else if (apart.getFirst().getLast() < wallMillis) {
+        apart.removeFirst();
+      } else {
+        apart.removeLast();
+      }
+    }
+    return apart;
+  }
+
+  private static long gapBefore(List<IdSpan> apart, int next) {
+    return apart.get(next).getFirst() - apart.get(next - 1).getLast();
+  }
+
+  private static void closeGap(List<IdSpan> apart, int next) {
+    apart.set(next - 1, join(apart.get(next - 1), apart.remove(next)));
+  }
+
   /** The spans of earlier epochs, which need not be told apart. */
   static List<IdSpan> before(long epoch, List<IdSpan> spans) {
     return spans.stream()
@@ -60,7 +89,7 @@ public final class IdSpans {
         .anyMatch(span -> span.getFirst() <= part.getFirst() && part.getLast() <= span.getLast());
   }
 
-  private static List<IdSpan> joined(List<IdSpan> spans, long wallMillis) {
+  private static List<IdSpan> apart(List<IdSpan> spans) {
     List<IdSpan> apart = new ArrayList<>();
     for (IdSpan span : spans.stream().sorted(Comparator.comparingLong(IdSpan::getFirst)).toList()) {
       if (!apart.isEmpty() && span.getFirst() <= apart.getLast().getLast()) {
@@ -69,12 +98,17 @@ public final class IdSpans {
         apart.add(span);
       }
     }
+    return apart;
+  }
+
+  private static List<IdSpan> joined(List<IdSpan> spans, long wallMillis) {
+    List<IdSpan> apart = apart(spans);
     while (apart.size() > FEW) {
       int next = cheapestGap(apart, wallMillis);
       if (next == 0) {
         break;
       }
-      apart.set(next - 1, join(apart.get(next - 1), apart.remove(next)));
+      closeGap(apart, next);
     }
     return apart;
   }

@@ -12,6 +12,7 @@ import io.spinecut.cluster.catalog.proto.Upload;
  */
 final class Mandates {
   private final Timeline timeline;
+  private final Dialect dialect;
   private final Members members;
   private final Placements placements;
   private final Documents documents;
@@ -20,12 +21,14 @@ final class Mandates {
 
   Mandates(
       Timeline timeline,
+      Dialect dialect,
       Members members,
       Placements placements,
       Documents documents,
       Uploads uploads,
       TokenTable tokens) {
     this.timeline = timeline;
+    this.dialect = dialect;
     this.members = members;
     this.placements = placements;
     this.documents = documents;
@@ -50,17 +53,22 @@ final class Mandates {
         String name = command.getSetRetention().getDocument();
         checkUnchanged(mandate, name, documents.changedRevision(name));
       }
-      case ABORT_UPLOAD ->
-          uploads
-              .get(command.getAbortUpload().getUploadId())
-              .filter(upload -> upload.getState() == Upload.State.OPEN)
-              .ifPresent(open -> checkUnchanged(mandate, open.getId(), open.getUsedRevision()));
+      case ABORT_UPLOAD -> checkUnused(mandate, command.getAbortUpload().getUploadId());
+      case END_RESULTS ->
+          command.getEndResults().getIdsList().forEach(id -> checkUnused(mandate, id));
       case SET_MEMBER_STATE -> unchangedMember(mandate, command.getSetMemberState().getId());
       case REMOVE_MEMBER ->
           MemberStates.checkRetired(
               unchangedMember(mandate, command.getRemoveMember()), placements.list());
       default -> {}
     }
+  }
+
+  private void checkUnused(Mandate mandate, String uploadId) {
+    uploads
+        .get(uploadId)
+        .filter(upload -> dialect.isRevised() && upload.getState() == Upload.State.OPEN)
+        .ifPresent(open -> checkUnchanged(mandate, open.getId(), open.getUsedRevision()));
   }
 
   private void checkRemoval(Mandate mandate, Command.VersionName removal) {

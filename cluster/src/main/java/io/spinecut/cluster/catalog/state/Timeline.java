@@ -29,6 +29,9 @@ final class Timeline {
   /** Every catalog begins in this format, and is raised by a command. */
   private static final int FIRST_FORMAT = 1;
 
+  /** From this one on, a key keeps its condition, and a result is deleted in one command. */
+  private static final int BINDING_FORMAT = 4;
+
   /** Bounds the work that one command does for timers. */
   private static final int TIMERS_PER_COMMAND = 64;
 
@@ -76,6 +79,11 @@ final class Timeline {
     return format() >= Conventions.GUARDED_FORMAT;
   }
 
+  /** The same for the rules of format 4. */
+  boolean isBinding() {
+    return format() >= BINDING_FORMAT;
+  }
+
   void raiseFormat(int format) {
     if (format > CatalogState.FORMAT) {
       throw new IllegalStateException(
@@ -98,6 +106,10 @@ final class Timeline {
 
   long nextRevision() {
     return counters.setRevision(revision() + 1).getRevision();
+  }
+
+  void skipRevisions(long count) {
+    counters.setRevision(revision() + count);
   }
 
   /** Rises with each call, whatever the wall clock does, and follows that where it can. */
@@ -131,19 +143,22 @@ final class Timeline {
   }
 
   /** Whether {@link #noteUsed} would add anything. */
-  boolean isNews(List<IdSpan> told) {
-    return isGuarded() && !told.isEmpty() && !usedWith(told).equals(used());
+  boolean isNews(List<IdSpan> told, boolean revised) {
+    return isGuarded() && !told.isEmpty() && !usedWith(told, revised).equals(used());
   }
 
-  void noteUsed(List<IdSpan> told) {
-    if (isNews(told)) {
-      List<IdSpan> union = usedWith(told);
+  void noteUsed(List<IdSpan> told, boolean revised) {
+    if (isNews(told, revised)) {
+      List<IdSpan> union = usedWith(told, revised);
       counters.clearUsed().addAllUsed(union);
     }
   }
 
-  private List<IdSpan> usedWith(List<IdSpan> told) {
-    return IdSpans.union(used(), IdSpans.before(epoch(), told), wallMillis());
+  private List<IdSpan> usedWith(List<IdSpan> told, boolean revised) {
+    List<IdSpan> earlier = IdSpans.before(epoch(), told);
+    return revised
+        ? IdSpans.union(used(), earlier, wallMillis())
+        : IdSpans.lossyUnion(used(), earlier, wallMillis());
   }
 
   void schedule(long due, Purpose purpose, String... subject) {

@@ -13,6 +13,7 @@ import java.util.Optional;
 /** Uploads while they are open: keys, attempts, leases, progress, and the checks at commit. */
 final class Uploads {
   private final Timeline timeline;
+  private final Dialect dialect;
   private final Placements placements;
   private final Documents documents;
   private final Table<Upload> uploads;
@@ -28,10 +29,12 @@ final class Uploads {
   Uploads(
       Store store,
       Timeline timeline,
+      Dialect dialect,
       Placements placements,
       Documents documents,
       Table<Upload> uploads) {
     this.timeline = timeline;
+    this.dialect = dialect;
     this.placements = placements;
     this.documents = documents;
     this.uploads = uploads;
@@ -47,7 +50,7 @@ final class Uploads {
   /** What a user is shown as stored overtakes every deletion of it that was asked for before. */
   void show(String id, String user) {
     Upload upload = get(id).filter(found -> found.getUser().equals(user)).orElse(null);
-    if (upload == null || !timeline.isGuarded()) {
+    if (upload == null || !dialect.isRevised()) {
       return;
     }
     if (upload.hasVersion()) {
@@ -98,7 +101,7 @@ final class Uploads {
       return former.get();
     }
     if (former.isPresent() && isOpen(former.get())) {
-      if (!timeline.isGuarded() || matches(former.get())) {
+      if (!dialect.isRevised() || matches(former.get())) {
         return resume(former.get(), wanted);
       }
       // Under another condition, an earlier attempt would commit past its own.
@@ -110,12 +113,20 @@ final class Uploads {
     if (!request.getKey().isEmpty()) {
       RestoreFence.check(timeline, request.getKey());
     }
-    checkMatch(wanted);
+    Upload fresh = former.map(ended -> boundBy(ended, wanted)).orElse(wanted);
+    checkMatch(fresh);
     if (!request.getKey().isEmpty()) {
       keys.put(StringValue.of(wanted.getId()), key);
     }
     open.put(StringValue.of(wanted.getId()), wanted.getDocument(), wanted.getId());
-    return renew(begun(wanted.toBuilder().setState(Upload.State.OPEN).setAttempt(1)));
+    return renew(begun(fresh.toBuilder().setState(Upload.State.OPEN).setAttempt(1)));
+  }
+
+  /** A client that resumes may count on its key's condition, and not know that the upload ended. */
+  private Upload boundBy(Upload ended, Upload wanted) {
+    return timeline.isBinding() && ended.hasIfMatch() && !wanted.hasIfMatch()
+        ? wanted.toBuilder().setIfMatch(ended.getIfMatch()).build()
+        : wanted;
   }
 
   private Upload lengthened(Upload known, Upload wanted) {
@@ -171,9 +182,24 @@ final class Uploads {
 
   Upload abort(Command.Progress request) {
     Upload upload = existing(request.getUploadId());
-    return upload.getState() == Upload.State.OPEN && upload.getAttempt() == request.getAttempt()
-        ? close(upload.toBuilder().setReason(request.getRecord()).build(), Upload.State.ABORTED)
-        : upload;
+    if (upload.getState() != Upload.State.OPEN || upload.getAttempt() != request.getAttempt()) {
+      return upload;
+    }
+    Upload.Builder aborted = upload.toBuilder().setReason(request.getRecord());
+    if (timeline.isBinding() && request.getRecord().isEmpty()) {
+      // Its user has given it up, and the condition with it.
+      aborted.clearIfMatch();
+    }
+    return close(aborted.build(), Upload.State.ABORTED);
+  }
+
+  void endResults(List<String> ids) {
+    for (String id : ids) {
+      get(id)
+          .filter(upload -> upload.getState() == Upload.State.OPEN)
+          .filter(upload -> upload.getDocument().equals(Conventions.RESULTS))
+          .ifPresent(upload -> close(upload, Upload.State.ABORTED));
+    }
   }
 
   void leaseEnded(String id) {
@@ -235,7 +261,7 @@ final class Uploads {
 
   private Upload.Builder used(Upload upload) {
     Upload.Builder next = upload.toBuilder();
-    return timeline.isGuarded() ? next.setUsedRevision(timeline.nextRevision()) : next;
+    return dialect.countsUse() ? next.setUsedRevision(timeline.nextRevision()) : next;
   }
 
   private Upload close(Upload upload, Upload.State state) {

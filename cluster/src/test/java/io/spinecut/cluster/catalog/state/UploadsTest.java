@@ -26,6 +26,8 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UploadsTest {
   private long now;
@@ -54,6 +56,37 @@ class UploadsTest {
     catalog.removeDocument("doc");
     assertRefused("UPLOAD_CLOSED", () -> begin(catalog, "doc", "key"));
     assertThat(catalog.documents()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"begun again", "refused at its commit", "lapsed"})
+  void aKeyKeepsItsConditionHoweverItsUploadEnds(String ending) {
+    Upload upload = beginIf(0);
+    ingest(catalog, "doc");
+    switch (ending) {
+      case "begun again" -> assertRefused("VERSION_MISMATCH", () -> begin(catalog, "doc", "key"));
+      case "lapsed" -> now += 2 * LEASE.toMillis();
+      default -> catalog.abortUpload(upload.getId(), 1, bytes("VERSION_MISMATCH"));
+    }
+    assertRefused("VERSION_MISMATCH", () -> begin(catalog, "doc", "key"));
+    assertRefused("VERSION_MISMATCH", () -> begin(catalog, "doc", "key"));
+    assertThat(commit(catalog, beginIf(1)).getNumber()).isEqualTo(2);
+  }
+
+  @Test
+  void aConditionThatStillHoldsBindsTheKeysNextUploadUnlessItsUserAborts() {
+    beginIf(0);
+    now += 2 * LEASE.toMillis();
+    Upload next = begin(catalog, "doc", "key");
+    ingest(catalog, "doc");
+    assertRefused("VERSION_MISMATCH", () -> commit(catalog, next));
+
+    catalog.abortUpload(next.getId(), 1, ByteString.EMPTY);
+    assertThat(commit(catalog, begin(catalog, "doc", "key")).getNumber()).isEqualTo(2);
+  }
+
+  private Upload beginIf(long latest) {
+    return catalog.beginUpload(USER, "doc", "key", OptionalLong.of(latest), bytes(""), LEASE);
   }
 
   @Test

@@ -1,0 +1,187 @@
+package io.spinecut.cluster.catalog;
+
+import static io.spinecut.cluster.catalog.Samples.LEASE;
+import static io.spinecut.cluster.catalog.Samples.USER;
+import static io.spinecut.cluster.catalog.Samples.bytes;
+import static io.spinecut.cluster.catalog.Samples.commit;
+import static io.spinecut.cluster.catalog.Samples.group;
+import static io.spinecut.cluster.catalog.Samples.ingest;
+import static io.spinecut.cluster.catalog.Samples.placement;
+import static io.spinecut.cluster.catalog.Samples.query;
+import static io.spinecut.cluster.catalog.Samples.registerWorkers;
+
+import com.google.errorprone.annotations.FormatMethod;
+import com.google.protobuf.TextFormat;
+import io.spinecut.cluster.catalog.proto.Changes;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.GroupChange;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.security.Tokens;
+import io.spinecut.tree.error.SpinecutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * A history for {@link StoredLogWriter} with every command, in many orders. What an older build
+ * lacks is given as text, so that this runs on the classes of each.
+ */
+final class EveryCommand {
+  private static final int STEPS = 500;
+
+  private final Catalog catalog;
+  private final Consumer<Command> log;
+  private final LongConsumer sleep;
+  private final Random random = new Random(3);
+  private final List<Upload> uploads = new ArrayList<>();
+  private String prefix = "";
+  private String token = "";
+  private String mandate = "";
+  private int requests;
+
+  EveryCommand(Catalog catalog, Consumer<Command> log, LongConsumer sleep) {
+    this.catalog = catalog;
+    this.log = log;
+    this.sleep = sleep;
+  }
+
+  void play(String round, String idPrefix) {
+    prefix = idPrefix;
+    registerWorkers(catalog, 5);
+    token = catalog.addToken(USER, Token.Role.ADMIN, Tokens.hash(round)).getId();
+    catalog.revokeToken(catalog.addToken(USER, Token.Role.READ, Tokens.hash("-" + round)).getId());
+    resumeUnderANewerCondition("conditional" + round);
+    takeTicket();
+    ask("remove { document: 'conditional%s' number: 1 }", round);
+    askAgainAfterAWeek("conditional" + round);
+    for (int step = 0; step < STEPS; step++) {
+      try {
+        step();
+      } catch (SpinecutException refusal) {
+        // The log has it.
+      }
+    }
+    tellOfScatteredIds();
+    send("accept_loss {}");
+  }
+
+  private void resumeUnderANewerCondition(String document) {
+    long first = ingest(catalog, document).getNumber();
+    begin(document, "key", OptionalLong.of(first));
+    long second = ingest(catalog, document).getNumber();
+    commit(catalog, begin(document, "key", OptionalLong.of(second)));
+  }
+
+  private void askAgainAfterAWeek(String document) {
+    catalog.pin(query(prefix + "dormant", document), LEASE);
+    sleep.accept(Duration.ofDays(8).toMillis());
+    catalog.pin(query(prefix + "dormant", document), LEASE);
+  }
+
+  private void tellOfScatteredIds() {
+    for (int day = -10; day < 20; day++) {
+      long time = StoredLogWriter.WALL + Duration.ofDays(4L * day).toMillis();
+      send("tick {} testimony { used { first: %s last: %s } }".formatted(time, time));
+    }
+  }
+
+  private void step() {
+    String document = "d" + random.nextInt(3);
+    Upload upload = uploads.get(Math.max(0, uploads.size() - 1 - random.nextInt(4)));
+    String id = upload.getId();
+    String query = prefix + "q" + random.nextInt(20);
+    String result = prefix + "result" + random.nextInt(8);
+    int spare = 4 + random.nextInt(2);
+    switch (random.nextInt(34)) {
+      case 0, 1 -> begin(document, "k" + random.nextInt(12), OptionalLong.empty());
+      case 2, 3 -> begin(document, "k" + random.nextInt(12), OptionalLong.of(latest(document)));
+      case 4, 5 -> commit(catalog, upload);
+      case 6, 7 -> ingest(catalog, document);
+      case 8 -> catalog.saveProgress(id, upload.getAttempt(), "part", bytes(query));
+      case 9 -> catalog.abortUpload(id, upload.getAttempt(), bytes("malformed"));
+      case 10 -> ask("abort_upload { upload_id: '%s' attempt: %s }", id, upload.getAttempt());
+      case 11 -> send("get_upload: '%s' shown_to: '%s'".formatted(id, USER));
+      case 12, 13, 14 -> takeTicket();
+      case 15 -> ask("remove { document: '%s' }", document);
+      case 16 -> ask("remove { document: '%s' number: %s }", document, latest(document));
+      case 17 -> ask("set_retention { document: '%s' keep_versions: 2 }", document);
+      case 18 -> catalog.pin(query(query, document), LEASE);
+      case 19 -> catalog.record(USER, query, bytes("1"), LEASE);
+      case 20 -> catalog.cancel(USER, query);
+      case 21 -> catalog.beginResult(result, USER, LEASE.multipliedBy(spare));
+      case 22 -> ask("end_results { ids: '%s' ids: '%s' }", result, id);
+      case 23 -> catalog.convert(id, placement(), bytes("converted"));
+      case 24 -> move(id, spare);
+      case 25 -> catalog.setMemberState("w" + spare, spare, Member.State.DEAD);
+      case 26 -> ask("set_member_state { id: 'w%s' disk_id: %1$s state: DRAINING }", spare);
+      case 27 -> ask("set_member_state { id: 'w%s' disk_id: %1$s state: ACTIVE }", spare);
+      case 28 -> ask("remove_member: 'w%s'", spare);
+      case 29 -> catalog.register(Samples.worker(spare));
+      case 30 -> catalog.acquireLease("chore", document, LEASE);
+      case 31 -> catalog.resolve(document, 0, LEASE);
+      case 32 -> sleep.accept(LEASE.toMillis() / 3);
+      default -> readAll(document, id, query);
+    }
+  }
+
+  private Upload begin(String document, String key, OptionalLong ifMatch) {
+    uploads.add(catalog.beginUpload(USER, document, prefix + key, ifMatch, bytes(""), LEASE));
+    return uploads.getLast();
+  }
+
+  private long latest(String document) {
+    return catalog.resolve(document, 0, Duration.ZERO).getNumber();
+  }
+
+  private void move(String uploadId, long disk) {
+    var change =
+        GroupChange.newBuilder()
+            .setExpected(group(1L, 2L, 3L))
+            .setReplacement(group(1L, 2L, 3L, disk));
+    catalog.changePlacement(uploadId, List.of(change.build()));
+  }
+
+  private void readAll(String document, String uploadId, String query) {
+    catalog.members();
+    catalog.progress(uploadId);
+    catalog.uploadStates(List.of(uploadId));
+    catalog.placement(uploadId);
+    catalog.query(USER, query);
+    catalog.recentQueries(USER);
+    catalog.authenticate(document);
+    catalog.tokens();
+    catalog.documents();
+    catalog.versions(document);
+  }
+
+  private void takeTicket() {
+    Changes now = catalog.changes(catalog.changes(0, 0).getEpoch(), Long.MAX_VALUE);
+    mandate =
+        "mandate { token_id: '%s' epoch: %s revision: %s }"
+            .formatted(token, now.getEpoch(), now.getRevision());
+  }
+
+  /** A user's change under the last ticket. */
+  @FormatMethod
+  private void ask(String action, Object... values) {
+    send("request_id: '%s' %s %s".formatted(requests++, mandate, action.formatted(values)));
+  }
+
+  private void send(String text) {
+    Command.Builder command = Command.newBuilder();
+    try {
+      TextFormat.Parser.newBuilder().setAllowUnknownFields(true).build().merge(text, command);
+    } catch (TextFormat.ParseException e) {
+      throw new IllegalArgumentException(text, e);
+    }
+    if (command.getActionCase() != Command.ActionCase.ACTION_NOT_SET) {
+      log.accept(command.build());
+    }
+  }
+}
