@@ -12,6 +12,7 @@ import io.spinecut.query.logical.Program;
 import io.spinecut.query.lower.AnyDocument;
 import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.lower.value.AnswerForm;
+import io.spinecut.query.lower.value.Guarding;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.physical.Assumptions;
 import io.spinecut.query.physical.Output;
@@ -79,7 +80,7 @@ final class Planner {
         form.arguments(),
         () -> {
           Program plan = Rewrites.apply(form.plan());
-          Output output = forAnyDocument(plan, form);
+          Output output = forAnyDocument(plan, form, Guarding.SHORT_GUARDS);
           var _ = new Plan(output, WantedRows.FIRST);
           return new Accepted(
               plan,
@@ -93,9 +94,9 @@ final class Planner {
   }
 
   /** The operators for a document about which nothing is known: the most that the query needs. */
-  static Output forAnyDocument(Program plan, Form form) {
+  static Output forAnyDocument(Program plan, Form form, Guarding guarding) {
     return Compiler.lower(
-        plan, AnswerForm.EITHER, SetPlan.IN_PLACE, AnyDocument.AT_ALL, form.arguments());
+        plan, AnswerForm.EITHER, SetPlan.IN_PLACE, guarding, AnyDocument.AT_ALL, form.arguments());
   }
 
   /** Whether gathering sets by key gives an accepted query another plan, on any document. */
@@ -144,17 +145,16 @@ final class Planner {
             general),
         form.arguments(),
         () -> {
-          Request request =
-              new Request(
-                  query.plan(), AnswerForm.of(columns == null, wanted.whole()), sets, search);
+          AnswerForm answer = AnswerForm.of(columns == null, wanted.whole());
           Profile profile = general ? AnyDocument.like(layout.profile()) : layout.profile();
-          return Recipe.of(
-              request,
-              columns == null ? List.of() : columns,
-              profile,
-              layout,
-              wanted,
-              form.arguments());
+          return Guarding.closest(guarding ->
+              Recipe.of(
+                  new Request(query.plan(), answer, sets, guarding, search),
+                  columns == null ? List.of() : columns,
+                  profile,
+                  layout,
+                  wanted,
+                  form.arguments()));
         });
   }
 }

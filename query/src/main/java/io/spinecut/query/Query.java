@@ -11,6 +11,7 @@ import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Source;
 import io.spinecut.query.lower.DeepStack;
+import io.spinecut.query.lower.value.Guarding;
 import io.spinecut.query.lower.value.ItemSets;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.model.Answer;
@@ -120,10 +121,15 @@ public final class Query {
 
   /** The most that the query takes, on any document. */
   public String explain() {
+    return Explanation.of(Guarding.closest(this::forAnyDocument).bind(form.arguments()));
+  }
+
+  private Plan forAnyDocument(Guarding guarding) {
     Output output =
         new Assumptions()
-            .during(form.arguments(), () -> Planner.forAnyDocument(accepted.plan(), form));
-    return Explanation.of(new Plan(output, WantedRows.FIRST).bind(form.arguments()));
+            .during(
+                form.arguments(), () -> Planner.forAnyDocument(accepted.plan(), form, guarding));
+    return new Plan(output, WantedRows.FIRST);
   }
 
   /** What the query takes on one document, whose layout may let it leave out checks and passes. */

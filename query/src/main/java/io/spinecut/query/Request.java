@@ -6,6 +6,7 @@ import io.spinecut.query.logical.PlanWriter;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.lower.value.AnswerForm;
+import io.spinecut.query.lower.value.Guarding;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Output;
@@ -22,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param search null if the query can't be misread
  */
-record Request(Program plan, AnswerForm answer, SetPlan sets, @Nullable NameSearch search) {
+record Request(
+    Program plan, AnswerForm answer, SetPlan sets, Guarding guarding, @Nullable NameSearch search) {
   Output lower(Profile profile, Arguments arguments) {
-    Output output = Compiler.lower(plan, answer, sets, profile, arguments);
+    Output output = Compiler.lower(plan, answer, sets, guarding, profile, arguments);
     if (search == null) {
       return output;
     }
@@ -37,6 +39,7 @@ record Request(Program plan, AnswerForm answer, SetPlan sets, @Nullable NameSear
     PlanWriter.write(plan, out, _ -> {});
     out.writeByte(answer.ordinal());
     out.writeByte(sets.ordinal());
+    out.writeByte(guarding.ordinal());
     out.writeBoolean(search != null);
     if (search != null) {
       search.write(out);
@@ -48,6 +51,7 @@ record Request(Program plan, AnswerForm answer, SetPlan sets, @Nullable NameSear
         PlanReader.read(in),
         AnswerForm.values()[in.readByte()],
         SetPlan.values()[in.readByte()],
+        Guarding.values()[in.readByte()],
         in.readBoolean() ? NameSearch.read(in) : null);
   }
 }

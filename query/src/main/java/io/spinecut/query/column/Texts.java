@@ -3,6 +3,7 @@ package io.spinecut.query.column;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.Utf8;
+import io.spinecut.query.physical.Cancellation;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
@@ -151,7 +152,7 @@ public abstract class Texts {
       public void read(int row, Slice into) {
         if (row != lastRow) {
           source.read(row, last);
-          change.apply(last);
+          apply(last);
           lastRow = row;
         }
         into.set(last.bytes(), last.start(), last.end());
@@ -169,7 +170,7 @@ public abstract class Texts {
             WordTest.of(
                 change.wordsBefore(WordTest.wordsOf(test)),
                 value -> {
-                  change.apply(changed.set(value.bytes(), value.start(), value.end()));
+                  apply(changed.set(value.bytes(), value.start(), value.end()));
                   return test.test(changed);
                 }),
             rows);
@@ -203,10 +204,16 @@ public abstract class Texts {
         source.list(rows, changing(into));
       }
 
+      private void apply(Slice text) {
+        int before = text.length();
+        change.apply(text);
+        Cancellation.pollIfLong(Math.max(before, text.length()));
+      }
+
       private StringSink changing(StringSink into) {
         Slice changed = new Slice();
         return value -> {
-          change.apply(changed.set(value.bytes(), value.start(), value.end()));
+          apply(changed.set(value.bytes(), value.start(), value.end()));
           into.add(changed);
         };
       }
@@ -227,6 +234,7 @@ public abstract class Texts {
     retainRows(
         row -> {
           read(row, slice);
+          Cancellation.pollIfLong(slice.length());
           return once.test(slice);
         },
         rows);
@@ -264,6 +272,7 @@ public abstract class Texts {
     IntUnaryOperator ofRow =
         row -> {
           read(row, slice);
+          Cancellation.pollIfLong(slice.length());
           return counter.applyAsInt(slice);
         };
     return isConstant()
@@ -282,6 +291,7 @@ public abstract class Texts {
     IntFunction<@Nullable BigDecimal> ofRow =
         row -> {
           read(row, slice);
+          Cancellation.pollIfLong(slice.length());
           return parser.apply(slice);
         };
     if (isConstant()) {

@@ -1,6 +1,7 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.physical.Cancellation;
 import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.util.function.BinaryOperator;
@@ -63,7 +64,9 @@ public final class Wide extends Numbers {
     if (last == null || row != lastRow) {
       last = compute.apply(row);
       lastRow = row;
-      Heap.expect(NumberMath.footprint(last));
+      long bytes = NumberMath.footprint(last);
+      Heap.expect(bytes);
+      Cancellation.pollIfLong(bytes);
     }
     return last;
   }

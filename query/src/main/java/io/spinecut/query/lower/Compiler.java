@@ -7,6 +7,7 @@ import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.lower.value.Compilation;
 import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.Guarding;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Output;
@@ -25,8 +26,13 @@ public final class Compiler {
    * @throws SpinecutException if the query is past a limit, or can't run in linear time
    */
   public static Output lower(
-      Program plan, AnswerForm form, SetPlan sets, Profile profile, Arguments arguments) {
-    return compile(plan, form, sets, profile, arguments).output;
+      Program plan,
+      AnswerForm form,
+      SetPlan sets,
+      Guarding guarding,
+      Profile profile,
+      Arguments arguments) {
+    return compile(plan, form, sets, guarding, profile, arguments).output;
   }
 
   /**
@@ -34,14 +40,25 @@ public final class Compiler {
    */
   public static @Nullable Output lowerByKey(Program plan, Arguments arguments) {
     Lowered lowered =
-        compile(plan, AnswerForm.EITHER, SetPlan.BY_KEY, AnyDocument.AT_ALL, arguments);
+        compile(
+            plan,
+            AnswerForm.EITHER,
+            SetPlan.BY_KEY,
+            Guarding.SHORT_GUARDS,
+            AnyDocument.AT_ALL,
+            arguments);
     return lowered.gathersByKey ? lowered.output : null;
   }
 
   private record Lowered(Output output, boolean gathersByKey) {}
 
   private static Lowered compile(
-      Program plan, AnswerForm form, SetPlan sets, Profile profile, Arguments arguments) {
+      Program plan,
+      AnswerForm form,
+      SetPlan sets,
+      Guarding guarding,
+      Profile profile,
+      Arguments arguments) {
     try {
       return DeepStack.run(
           DeepStack.isNeededFor(plan),
@@ -50,9 +67,12 @@ public final class Compiler {
                 boolean expanded = Views.needsExpanded(plan, profile);
                 try {
                   return lower(
-                      plan, new Compilation(arguments, profile, form, sets, expanded), form);
+                      plan,
+                      new Compilation(arguments, profile, form, sets, guarding, expanded),
+                      form);
                 } catch (Compilation.NeedsExpandedView _) {
-                  return lower(plan, new Compilation(arguments, profile, form, sets, true), form);
+                  return lower(
+                      plan, new Compilation(arguments, profile, form, sets, guarding, true), form);
                 }
               }));
     } catch (Refusal refusal) {

@@ -9,6 +9,9 @@ import java.util.function.Supplier;
 public final class Cancellation {
   private static final ScopedValue<BooleanSupplier> CURRENT = ScopedValue.newInstance();
 
+  /** A tile of values that are all shorter is soon done. */
+  private static final int LONG_VALUE_BYTES = 256;
+
   /** What a task does. */
   @FunctionalInterface
   public interface Work {
@@ -30,6 +33,13 @@ public final class Cancellation {
   /** The same for work that has a result. */
   public static <T> T computing(BooleanSupplier cancelled, Supplier<T> work) {
     return ScopedValue.where(CURRENT, cancelled).call(work::get);
+  }
+
+  /** Polls if a value that one row reads or makes has many bytes. */
+  public static void pollIfLong(long bytes) {
+    if (bytes > LONG_VALUE_BYTES) {
+      poll();
+    }
   }
 
   /** Throws if this thread's task is cancelled. */

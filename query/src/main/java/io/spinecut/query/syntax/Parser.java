@@ -307,15 +307,25 @@ public final class Parser {
     return expr;
   }
 
+  private record Branch(int position, Expr condition, Expr then) {}
+
+  /** An {@code else if} is no deeper in brackets than the first {@code if}. */
   private Expr conditional() {
-    int position = tokens.take().position();
-    tokens.expect("(");
-    Expr condition = expression();
-    tokens.expect(")");
-    tokens.expect("then");
-    Expr then = single();
-    tokens.expect("else");
-    return new Expr.If(position, condition, then, single());
+    List<Branch> branches = new ArrayList<>();
+    do {
+      int position = tokens.take().position();
+      tokens.expect("(");
+      Expr condition = expression();
+      tokens.expect(")");
+      tokens.expect("then");
+      branches.add(new Branch(position, condition, single()));
+      tokens.expect("else");
+    } while (tokens.at("if", "("));
+    Expr expr = single();
+    for (Branch branch : branches.reversed()) {
+      expr = new Expr.If(branch.position, branch.condition, branch.then, expr);
+    }
+    return expr;
   }
 
   private Expr or() {

@@ -9,6 +9,7 @@ import io.spinecut.formats.LocalIngest;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.lower.value.AnswerForm;
+import io.spinecut.query.lower.value.Guarding;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Boundary;
@@ -128,7 +129,12 @@ class HomomorphismLawsTest {
     Plan plan =
         new Plan(
             Compiler.lower(
-                Parser.parse(query), AnswerForm.EITHER, SetPlan.IN_PLACE, profile, Arguments.NONE),
+                Parser.parse(query),
+                AnswerForm.EITHER,
+                SetPlan.IN_PLACE,
+                Guarding.EXACT,
+                profile,
+                Arguments.NONE),
             WantedRows.FIRST);
     Graph graph = plan.graph();
     int[] none = {};

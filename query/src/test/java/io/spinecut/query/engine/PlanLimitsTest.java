@@ -10,6 +10,7 @@ import io.spinecut.query.lower.path.Reach;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.lower.value.Compilation;
+import io.spinecut.query.lower.value.Guarding;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.operator.scalar.Nodes;
@@ -94,7 +95,12 @@ class PlanLimitsTest {
         count -> {
           var compilation =
               new Compilation(
-                  Arguments.NONE, AnyDocument.AT_ALL, AnswerForm.EITHER, SetPlan.IN_PLACE, false);
+                  Arguments.NONE,
+                  AnyDocument.AT_ALL,
+                  AnswerForm.EITHER,
+                  SetPlan.IN_PLACE,
+                  Guarding.EXACT,
+                  false);
           IntStream.range(0, count).forEach(_ -> compilation.spend());
         });
   }

@@ -17,6 +17,15 @@ class OpenBugsTest {
   }
 
   @Test
+  @ExpectedToFail("engine4/01: the last of many tests that need whole values guards no overlap")
+  void theLastOfManyTestsOfWholeValuesGuardsAnother() {
+    String query =
+        "count(//p[%s and concat(k, '!') = '999!' and count(tokenize(.)) > 0])"
+            .formatted(LongConditionsTest.each(30, "not(x%d = t)", " and "));
+    assertThat(Answers.of(query, LongConditionsTest.THREAD)).isEqualTo("1");
+  }
+
+  @Test
   @ExpectedToFail("known/14: a let raises its errors for the tuples that never use it")
   void aLetRaisesNoErrorWhereItIsNotUsed() {
     String query = "count(for $p in //p let $r := 1 div count($p/x) where $p/x return $r)";

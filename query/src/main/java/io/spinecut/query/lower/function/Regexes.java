@@ -53,8 +53,10 @@ final class Regexes {
         || replacement.growth() * text.column().growth() <= Text.MAX_GROWTH) {
       return DerivedTexts.mapRows(context, name, text, replacement.growth(), replacement);
     }
-    var replaced =
-        Strings.map("bounded " + name, text.whole(context), replacement.upTo(Text.MAX_BYTES));
+    // Each row may cost as much as the longest string, so the others are left out.
+    Mask rows = text.isConstant() ? Mask.ALL : context.wanted();
+    var source = Strings.choose(rows.operator(), text.whole(context), Strings.EMPTY);
+    var replaced = Strings.map("bounded " + name, source, replacement.upTo(Text.MAX_BYTES));
     context.check(
         Mask.of(Strings.longerThan(Text.MAX_BYTES, replaced)),
         "STRING_TOO_LONG",

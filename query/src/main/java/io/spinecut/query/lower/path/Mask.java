@@ -1,6 +1,7 @@
 package io.spinecut.query.lower.path;
 
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.logical.Effort;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.operator.scalar.Nodes;
@@ -9,6 +10,7 @@ import io.spinecut.query.operator.scan.Totals;
 import io.spinecut.query.physical.Operator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,12 @@ public final class Mask {
 
   /** How far below two operators to look in deciding that they are the same. */
   private static final int LIKENESS_DEPTH = 4;
+
+  /** How many pairs of operators are told to be one object or two in a step of planning. */
+  private static final int GLANCES_PER_STEP = 16;
+
+  /** How many factors stand on one another. A chain of all might be too tall for a plan. */
+  private static final int RUN = 16;
 
   private final Labels labels;
   private final List<Factor> factors;
@@ -46,6 +54,13 @@ public final class Mask {
     }
 
     boolean isIn(List<Factor> others) {
+      // Long masks mostly share their factors, which is far quicker to see than likeness.
+      for (int at = 0; at < others.size(); at++) {
+        if (operator.equals(others.get(at).operator)) {
+          Effort.spend(1 + at / GLANCES_PER_STEP);
+          return true;
+        }
+      }
       return others.stream()
           .anyMatch(other -> Operators.alike(operator, other.operator, LIKENESS_DEPTH));
     }
@@ -121,8 +136,21 @@ public final class Mask {
 
   /** These rows and perhaps more, without the conditions that make it {@linkplain #isTall tall}. */
   public Mask loosened() {
-    return new Mask(
-        labels, factors.stream().filter(factor -> !Operators.isTall(factor.operator)).toList());
+    return only(it -> !Operators.isTall(it));
+  }
+
+  /** The same without those that would make a test of these rows tall. */
+  public Mask belowATest() {
+    return only(Operators::hasRoomForATest);
+  }
+
+  private Mask only(Predicate<Operator<?>> kept) {
+    return new Mask(labels, factors.stream().filter(it -> kept.test(it.operator)).toList());
+  }
+
+  /** Whether no plan has room for it. */
+  public boolean isTooTall() {
+    return factors.stream().anyMatch(factor -> Operators.isTooTall(factor.operator));
   }
 
   /** The same rows as one condition, which is quick to combine with others. */
@@ -215,13 +243,19 @@ public final class Mask {
           isNone()
               ? Logic.FALSE
               : labels.includes(implied) ? Logic.TRUE : Nodes.labelled(labels.toTest());
-      for (Operator<long[]> factor :
-          Operators.cheapestFirst(factors.stream().map(Factor::operator).toList())) {
-        all = Logic.and(all, factor);
+      List<Operator<long[]>> ordered =
+          Operators.cheapestFirst(factors.stream().map(Factor::operator).toList());
+      for (int from = 0; from < ordered.size(); from += RUN) {
+        var run = ordered.subList(from, Math.min(from + RUN, ordered.size()));
+        all = from == 0 ? and(all, run) : Logic.and(all, and(Logic.TRUE, run));
       }
       operator = all;
     }
     return operator;
+  }
+
+  private static Operator<long[]> and(Operator<long[]> first, List<Operator<long[]>> rest) {
+    return rest.stream().reduce(first, Logic::and);
   }
 
   /** Equal masks have the same rows, but masks with the same rows need not be equal. */

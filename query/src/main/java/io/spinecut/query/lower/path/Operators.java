@@ -15,10 +15,22 @@ public final class Operators {
   /** A third of a plan's limit. Only a long series of conditions, or the like, comes to this. */
   private static final int TALL = 100;
 
+  /** About the most that a test of a field against a literal adds to a chain. */
+  private static final int TEST = 30;
+
   private Operators() {}
 
   static boolean isTall(Operator<?> operator) {
     return operator.height() > TALL;
+  }
+
+  static boolean isTooTall(Operator<?> operator) {
+    return operator.height() > 3 * TALL;
+  }
+
+  /** Whether a plain test that stands on it isn't tall yet. */
+  static boolean hasRoomForATest(Operator<?> operator) {
+    return operator.height() + TEST <= TALL;
   }
 
   /** Whether two can be seen to be the same, looking so far below them. */

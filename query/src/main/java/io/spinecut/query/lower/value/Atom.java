@@ -135,15 +135,24 @@ public sealed interface Atom extends Value {
   record Remote(Nodes node, Atom there, Atom otherwise) implements Atom {
     @Override
     public Mask present() {
-      return there.present().isAll() && otherwise.present().isAll() ? Mask.ALL : here().present();
+      return isAlwaysPresent(this) ? Mask.ALL : here().present();
+    }
+
+    /** Whether that shows without bringing any value of a chain to the rows in hand. */
+    private static boolean isAlwaysPresent(Atom atom) {
+      return atom instanceof Remote(_, Atom there, Atom otherwise)
+          ? isAlwaysPresent(there) && isAlwaysPresent(otherwise)
+          : atom.present().isAll();
     }
 
     @Override
     public Atom here() {
       Route route = node.route();
-      Atom found = there.here().via(route);
-      Atom either = Atoms.orElse(found, otherwise.here().where(route.exists().not()));
-      return there.present().isAll() && otherwise.present().isAll()
+      Atom found = there.here();
+      Atom other = otherwise.here();
+      Atom either = Atoms.orElse(found.via(route), other.where(route.exists().not()));
+      return (isAlwaysPresent(there) || found.present().isAll())
+              && (isAlwaysPresent(otherwise) || other.present().isAll())
           ? Atoms.alwaysPresent(either)
           : either;
     }

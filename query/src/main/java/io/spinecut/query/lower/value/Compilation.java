@@ -47,6 +47,7 @@ public final class Compilation {
   private final Profile profile;
   private final AnswerForm form;
   private final SetPlan sets;
+  private final Guarding guarding;
   private final boolean expanded;
   private final List<Output.Check> checks = new ArrayList<>();
   private boolean lacksRows;
@@ -57,11 +58,17 @@ public final class Compilation {
   private int matched;
 
   public Compilation(
-      Arguments arguments, Profile profile, AnswerForm form, SetPlan sets, boolean expanded) {
+      Arguments arguments,
+      Profile profile,
+      AnswerForm form,
+      SetPlan sets,
+      Guarding guarding,
+      boolean expanded) {
     this.arguments = arguments;
     this.profile = expanded ? new ExpandedProfile(profile) : profile;
     this.form = form;
     this.sets = sets;
+    this.guarding = guarding;
     this.expanded = expanded;
   }
 
@@ -94,6 +101,10 @@ public final class Compilation {
 
   public boolean mayOccur(Labels labels) {
     return profile.mayOccur(labels.toTest());
+  }
+
+  Guarding guarding() {
+    return guarding;
   }
 
   boolean showsWholeValues() {

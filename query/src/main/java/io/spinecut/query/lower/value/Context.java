@@ -140,20 +140,34 @@ public record Context(
 
   /**
    * The context for what a condition guards, whose value the caller takes only where that holds. In
-   * a long series the later guards only say where it can fail. Otherwise the plan of each test
-   * would stand on those of all before it.
+   * a long series the later guards {@linkplain Guarding may} only say where it can fail.
    */
   public Context guardedBy(Mask guard) {
-    return guard.isTall() && !guard.isConstant()
+    return isLeftOut(guard) && !guard.isConstant()
         ? at(focus, live.and(guard.sealed()), wanted.and(guard.loosened()), grouping)
         : where(guard);
   }
 
   /** The same for a series of predicates, given the context of an earlier one. */
   public Context after(Context earlier) {
-    return wanted.isTall() && focus.isApart() == earlier.focus.isApart()
-        ? at(focus, live.sealed(), earlier.wanted.and(Mask.of(wanted.labels())), grouping)
+    return isLeftOut(wanted) && focus.isApart() == earlier.focus.isApart()
+        ? at(focus, live.sealed(), earlier.wanted.and(wanted.loosened()), grouping)
         : this;
+  }
+
+  private boolean isLeftOut(Mask guard) {
+    if (compilation.guarding() == Guarding.SHORT_GUARDS) {
+      return guard.isTall();
+    }
+    if (guard.isTooTall()) {
+      throw Refusal.tooComplex("too many conditions wait for one another");
+    }
+    return false;
+  }
+
+  /** The wanted rows and perhaps more, for work that is linear on any rows. */
+  Mask searched() {
+    return compilation.guarding() == Guarding.EXACT ? wanted : wanted.belowATest();
   }
 
   private Context at(Focus place, Mask liveRows, Mask wantedRows, @Nullable Groups groups) {

@@ -25,7 +25,7 @@ import java.util.function.BiFunction;
 /** What can be done with any sequence: choose it, atomize it, or total its items. */
 public final class Sequences {
   /** The most nodes whose strings a choice leaves where they are. A function goes to each. */
-  private static final int MAX_REMOTES = 8;
+  static final int MAX_REMOTES = 8;
 
   private Sequences() {}
 
@@ -58,7 +58,7 @@ public final class Sequences {
         : Atoms.isString(atom);
   }
 
-  private static int remotes(Atom atom) {
+  static int remotes(Atom atom) {
     return atom instanceof Remote remote ? 1 + remotes(remote.otherwise()) : 0;
   }
 

@@ -99,7 +99,7 @@ public final class Singles {
       case Items items ->
           items.items().stream()
               .map(item -> anyInPlace(context, item))
-              .reduce(Singles::either)
+              .reduce(Singles::chain)
               .orElse(Atoms.ABSENT);
       case Each(Nodes over, Value body) when !over.route().links().isEmpty() ->
           remote(over, anyInPlace(context.enter(over), body));
@@ -111,6 +111,12 @@ public final class Singles {
       case Arranged arranged -> anyInPlace(context, arranged.items());
       default -> anyOne(context, atoms);
     };
+  }
+
+  /** The same as {@link #either}, but a chain has only so many links. */
+  private static Atom chain(Atom first, Atom second) {
+    boolean fits = Sequences.remotes(first) + Sequences.remotes(second) <= Sequences.MAX_REMOTES;
+    return either(first, fits ? second : second.here());
   }
 
   /** Whichever of two is present, with neither brought to the row in hand. */

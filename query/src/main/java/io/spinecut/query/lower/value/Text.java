@@ -243,19 +243,23 @@ public sealed interface Text {
     }
   }
 
-  /** The string value of the wanted rows. */
-  record StringValue(Mask wanted, Profile profile) implements Text {
+  /**
+   * The string value of the wanted rows.
+   *
+   * @param searched those and perhaps more, for the uses that don't need it whole
+   */
+  record StringValue(Mask wanted, Mask searched, Profile profile) implements Text {
     private boolean isStored() {
       return !profile.mayHaveChildRows(wanted.labels().toTest());
     }
 
-    private <R> R use(TextUse<R> use) {
-      return StringValues.use(wanted.labels().toTest(), wanted.operator(), use, profile);
+    private <R> R use(Mask rows, TextUse<R> use) {
+      return StringValues.use(rows.labels().toTest(), rows.operator(), use, profile);
     }
 
     @Override
     public <R> R use(Context context, TextUse<R> use) {
-      return use(use);
+      return use(searched, use);
     }
 
     @Override
@@ -280,7 +284,7 @@ public sealed interface Text {
       if (isStored()) {
         return Text.of(Nodes.ownValue(wanted.labels().toTest())).column();
       }
-      TextUse.Bounded whole = use(TextUse.upTo(MAX_BYTES, refused));
+      TextUse.Bounded whole = use(wanted, TextUse.upTo(MAX_BYTES, refused));
       return new Column(whole.text(), Mask.of(whole.tooLong()), 1, null);
     }
 
@@ -294,19 +298,20 @@ public sealed interface Text {
     private Mask matches(UnaryOperator<Operator<Texts>> change, Regex regex) {
       return Mask.of(
           StringValues.matching(
-              wanted.labels().toTest(), wanted.operator(), change, regex, profile));
+              searched.labels().toTest(), searched.operator(), change, regex, profile));
     }
 
     @Override
     public Amounts length(Context context) {
       return Amounts.everywhere(
           StringValues.length(
-              wanted.labels().toTest(), (isStored() ? Mask.ALL : wanted).operator(), profile));
+              searched.labels().toTest(), (isStored() ? Mask.ALL : searched).operator(), profile));
     }
 
     @Override
     public Amounts number(Context context) {
-      return Amounts.of(use(TextUse.number((isStored() ? Mask.ALL : wanted).operator())));
+      return Amounts.of(
+          use(searched, TextUse.number((isStored() ? Mask.ALL : searched).operator())));
     }
 
     @Override
@@ -330,10 +335,10 @@ public sealed interface Text {
 
     @Override
     public <R> R use(Context context, TextUse<R> use) {
-      Mask wanted = source.wanted;
+      Mask rows = source.searched;
       return use.isBlindTo(SIGMA) && use.isBlindTo(FINAL_SIGMA)
           ? StringValues.use(
-              wanted.labels().toTest(), wanted.operator(), this::change, use, source.profile)
+              rows.labels().toTest(), rows.operator(), this::change, use, source.profile)
           : Text.super.use(context, use);
     }
 
@@ -356,7 +361,7 @@ public sealed interface Text {
     @Override
     public <R> R use(Context context, TextUse<R> use) {
       TextUse<R> ofSource = use.afterNormalizing();
-      return ofSource == null ? Text.super.use(context, use) : source.use(ofSource);
+      return ofSource == null ? Text.super.use(context, use) : source.use(context, ofSource);
     }
 
     @Override

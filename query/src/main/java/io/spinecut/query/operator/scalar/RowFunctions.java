@@ -5,6 +5,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.TextChanges;
+import io.spinecut.query.physical.Cancellation;
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
@@ -86,6 +87,7 @@ public final class RowFunctions {
     public String text(int argument) {
       String text = ((Texts) column(argument)).get(row);
       characters += text.length();
+      Cancellation.pollIfLong(characters);
       Heap.expect(
           TextChanges.BYTES_PER_CHARACTER * text.length(),
           TextChanges.BYTES_PER_CHARACTER * characters);
@@ -95,6 +97,7 @@ public final class RowFunctions {
     public Slice bytes(int argument) {
       Slice text = new Slice();
       ((Texts) column(argument)).read(row, text);
+      Cancellation.pollIfLong(text.length());
       return text;
     }
 

@@ -2,6 +2,7 @@ package io.spinecut.query.operator.scalar;
 
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.physical.Cancellation;
 import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
@@ -99,6 +100,7 @@ public final class TextFilters {
                       row -> {
                         first.read(row, a);
                         second.read(row, b);
+                        Cancellation.pollIfLong(Math.max(a.length(), b.length()));
                         return test.test(a, b);
                       });
             })

@@ -6,6 +6,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.physical.Cancellation;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Parts;
@@ -43,6 +44,7 @@ public final class PartColumns {
               frame.among(frame.real(), mask),
               row -> {
                 frame.get(text).read(row, value);
+                Cancellation.pollIfLong(value.length());
                 return body.apply(value);
               });
         });
