@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cli.launch.ClusterFile;
+import io.spinecut.cli.launch.JvmSizing;
 import io.spinecut.cli.launch.NodeGroup;
 import io.spinecut.client.JsonObject;
 import io.spinecut.reference.workload.CheckedQuery;
@@ -145,6 +146,22 @@ class EndToEndTest {
     shell().output("up", QUICK_START);
 
     assertThat(shell().output("query", "lasting", "count(//a)")).isEqualTo("1\n");
+  }
+
+  @Test
+  void upAlsoRecoversNodesThatAnInterruptedUpHasStarted() throws IOException, InterruptedException {
+    shell().withInput("<r><a/></r>").output("ingest", "interrupted", "-");
+    shell().output("down");
+    for (String voter : List.of("c1", "c2")) {
+      Files.move(dir().resolve("data").resolve(voter), folder.resolve("lost " + voter));
+    }
+    NodeGroup group = new NodeGroup(dir());
+    var sizing = new JvmSizing(2, 8L << 30, 256 << 20, List.of("-XX:TieredStopAtLevel=1"));
+    group.start(group.nodes(), sizing, true);
+
+    shell().output("up", QUICK_START);
+
+    assertThat(shell().output("query", "interrupted", "count(//a)")).isEqualTo("1\n");
   }
 
   private static void askOneOfEach(Workload workload, int variant) {

@@ -1,6 +1,8 @@
 package io.spinecut.cli.command;
 
 import io.spinecut.cli.output.Terminal;
+import io.spinecut.client.ClusterStatus;
+import io.spinecut.client.JsonObject;
 import io.spinecut.client.Request;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.tree.error.SpinecutException;
@@ -34,13 +36,23 @@ final class DrainCommand extends ClientCommand {
     String state = client.change(undo ? request : request.json(Map.of())).text("state");
     while (wait && !undo && !state.equals("drained")) {
       Thread.sleep(1_000);
-      state =
-          client.status().nodes().stream()
-              .filter(node -> node.id().equals(worker))
-              .findFirst()
-              .orElseThrow(() -> SpinecutException.invalid("NO_SUCH_WORKER", worker + " has left"))
-              .state();
+      ClusterStatus status = client.status();
+      if (isCurrent(status)) {
+        state =
+            status.nodes().stream()
+                .filter(node -> node.id().equals(worker))
+                .findFirst()
+                .orElseThrow(
+                    () -> SpinecutException.invalid("NO_SUCH_WORKER", worker + " has left"))
+                .state();
+      }
     }
     terminal.println(state);
+  }
+
+  /** A coordinator of the first release says only whether it finds a leader. */
+  private static boolean isCurrent(ClusterStatus status) {
+    JsonObject catalog = status.json().object("catalog");
+    return catalog.has("inTouch") ? catalog.flag("inTouch") : status.leader().isPresent();
   }
 }

@@ -82,7 +82,7 @@ public final class LocalCluster {
       Files.deleteIfExists(ClusterFile.stoppedMark(group.dir()));
       List<NodeProcess> started = start(group.nodes());
       if (!isNew) {
-        LostVoters.reseat(group, started);
+        LostVoters.reseat(group);
       }
       if (!isNew && isTokenRefused()) {
         renewToken();

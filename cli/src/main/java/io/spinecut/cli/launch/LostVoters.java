@@ -21,13 +21,9 @@ final class LostVoters {
 
   private LostVoters() {}
 
-  /** Returns once it is known whether the voters that have just started need help. */
-  static void reseat(NodeGroup group, List<NodeProcess> started)
-      throws IOException, InterruptedException {
+  /** Returns once it is known whether the voters need help, whoever has started them. */
+  static void reseat(NodeGroup group) throws IOException, InterruptedException {
     List<NodeProcess> voters = group.nodes(NodeConfig.Role.CATALOG);
-    if (started.stream().noneMatch(node -> node.role() == NodeConfig.Role.CATALOG)) {
-      return;
-    }
     NodeConfig config = voters.getFirst().config();
     try (Channels channels = new Channels(NodeIdentity.load(config.secrets()))) {
       CatalogAdmin admin = new CatalogAdmin(channels, config.catalogAddresses());

@@ -15,14 +15,13 @@ import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.security.Tokens;
-import io.spinecut.cluster.storage.OpenFiles;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.UUID;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Tokens, members and the catalog's voters. */
@@ -33,22 +32,25 @@ public final class AdminRoutes {
   private final CatalogView view;
   private final CatalogAdmin voters;
   private final Tickets tickets;
-  private final Supplier<OpenFiles> openFiles;
+  private final Predicate<Member> isNeeded;
   private final Path scratch;
 
-  /** A backup passes through {@code scratch}, so that a broken one is never sent. */
+  /**
+   * {@code isNeeded} says of a worker what the catalog can't: whether its disk has files that too
+   * few others have. A backup passes through {@code scratch}, so that a broken one is never sent.
+   */
   public AdminRoutes(
       Catalog catalog,
       CatalogView view,
       CatalogAdmin voters,
       Tickets tickets,
-      Supplier<OpenFiles> openFiles,
+      Predicate<Member> isNeeded,
       Path scratch) {
     this.catalog = catalog;
     this.view = view;
     this.voters = voters;
     this.tickets = tickets;
-    this.openFiles = openFiles;
+    this.isNeeded = isNeeded;
     this.scratch = scratch;
   }
 
@@ -124,11 +126,15 @@ public final class AdminRoutes {
     if (!view.isGuarded()) {
       MemberStates.checkRetired(member(context), view.placements());
     }
-    if (view.member(id).filter(openFiles.get()::dependsOn).isPresent()) {
+    view.refresh();
+    if (view.member(id)
+        .filter(it -> it.getRole() == Member.Role.WORKER)
+        .filter(isNeeded)
+        .isPresent()) {
       throw new SpinecutException(
           SpinecutException.Kind.CONFLICT,
           "WORKER_IN_USE",
-          "the worker holds stored results or drafts; drain it, and wait until it is drained");
+          "the worker holds files that three other machines lack; drain it, and wait until it is drained");
     }
     tickets.run(context, it -> it.removeMember(id));
     view.refresh();

@@ -8,6 +8,7 @@ import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.storage.Health;
 import io.spinecut.cluster.storage.Inspector;
 import io.spinecut.cluster.storage.OpenFiles;
+import io.spinecut.cluster.storage.StrayCopies;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,9 +16,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** The cluster as one coordinator sees it at one moment. */
+/**
+ * The cluster as one coordinator sees it at one moment.
+ *
+ * @param inTouch false if the members and placements may be of any age
+ */
 record ClusterStatus(
     List<VoterStatus> voters,
+    boolean inTouch,
     List<Seen> members,
     Health storage,
     OpenFiles openFiles,
@@ -26,7 +32,7 @@ record ClusterStatus(
     int queued) {
 
   /** A worker or a coordinator, with its heartbeat if it is up. */
-  record Seen(Member member, Optional<Heartbeat> heartbeat) {}
+  record Seen(Member member, Optional<Heartbeat> heartbeat, StrayCopies.Verdict strays) {}
 
   /** A deposed leader may not know it yet, so the latest term decides. */
   String leader() {
@@ -54,10 +60,21 @@ record ClusterStatus(
         .count();
   }
 
-  String state(Seen seen) {
-    if (MemberStates.isDraining(seen.member())
+  boolean isDrained(Seen seen) {
+    return inTouch
+        && MemberStates.isDraining(seen.member())
         && !storage.disksInUse().contains(seen.member().getDiskId())
-        && openFiles.canSpare(seen.member())) {
+        && openFiles.canSpare(seen.member())
+        && switch (seen.strays()) {
+          case SPARE -> true;
+          // It might have any chunk.
+          case UNKNOWN -> storage.underReplicated() == 0;
+          case PENDING, NEEDED -> false;
+        };
+  }
+
+  String state(Seen seen) {
+    if (isDrained(seen)) {
       return "drained";
     }
     if (seen.heartbeat().isEmpty()) {
@@ -115,6 +132,8 @@ record ClusterStatus(
     }
     if (leader().isEmpty()) {
       risks.add("the catalog has no leader");
+    } else if (!inTouch) {
+      risks.add("this coordinator is out of touch with the catalog");
     }
     if (votersUp() < 5) {
       risks.add("the catalog has " + votersUp() + " of the 5 voters that two losses need");

@@ -16,6 +16,8 @@ import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Health;
 import io.spinecut.cluster.storage.Inspector;
 import io.spinecut.cluster.storage.OpenFiles;
+import io.spinecut.cluster.storage.StrayCopies;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,17 +26,20 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * What a coordinator says about the cluster and itself. Only the names of versions need a catalog
- * leader.
+ * What a coordinator says about the cluster and itself. Only the names of versions, and the word
+ * "drained", need a catalog leader.
  */
 public final class StatusRoutes {
   /** Each costs a request to the catalog. */
   private static final int MOST_NAMED = 100;
 
+  private static final Duration CATCH_UP = Duration.ofSeconds(2);
+
   private final CatalogView view;
   private final CatalogAdmin voters;
   private final Function<Member, Optional<Heartbeat>> heartbeats;
   private final Supplier<OpenFiles> openFiles;
+  private final StrayCopies strays;
   private final Inspector inspector;
   private final QueryService queries;
   private final Metrics metrics;
@@ -44,6 +49,7 @@ public final class StatusRoutes {
       CatalogAdmin voters,
       Function<Member, Optional<Heartbeat>> heartbeats,
       Supplier<OpenFiles> openFiles,
+      StrayCopies strays,
       Inspector inspector,
       QueryService queries,
       Metrics metrics) {
@@ -51,6 +57,7 @@ public final class StatusRoutes {
     this.voters = voters;
     this.heartbeats = heartbeats;
     this.openFiles = openFiles;
+    this.strays = strays;
     this.inspector = inspector;
     this.queries = queries;
     this.metrics = metrics;
@@ -70,16 +77,30 @@ public final class StatusRoutes {
                 .result(metrics.scrape(look())));
   }
 
+  /** A worker is stopped on the word "drained", so for that even a recent view is too old. */
   private ClusterStatus look() {
     List<VoterStatus> seats = voters.statusOfSeats();
+    boolean stale = view.isStale();
+    ClusterStatus recent = look(seats, true);
+    if (recent.leader().isEmpty()) {
+      return look(seats, false);
+    }
+    return stale || recent.members().stream().anyMatch(recent::isDrained)
+        ? look(seats, view.catchUp(CATCH_UP))
+        : recent;
+  }
+
+  private ClusterStatus look(List<VoterStatus> seats, boolean inTouch) {
     Inspector.Findings inspected = inspector.latest();
     List<ClusterStatus.Seen> members =
         view.members().stream()
-            .map(member -> new ClusterStatus.Seen(member, heartbeats.apply(member)))
+            .map(member ->
+                new ClusterStatus.Seen(member, heartbeats.apply(member), strays.verdict(member)))
             .toList();
     Set<Long> up = ClusterStatus.disksUp(members);
     return new ClusterStatus(
         seats,
+        inTouch,
         members,
         Health.of(view, member -> up.contains(member.getDiskId()), inspected),
         openFiles.get(),
@@ -100,6 +121,7 @@ public final class StatusRoutes {
         .put("leader", status.leader())
         .put("voters", status.voters().size())
         .put("votersUp", status.votersUp())
+        .put("inTouch", status.inTouch())
         .put("upgraded", view.isGuarded());
     body.putObject("chunks")
         .put("total", status.storage().chunks())

@@ -15,11 +15,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * A local copy of the members, placements and tokens, as of the last {@link #refresh}. Reading it
- * costs no round trip and takes no lock. It owns no thread.
+ * costs no round trip and takes no lock. It owns no lasting thread.
  */
 public final class CatalogView {
   /** A point in the catalog's history. */
@@ -139,7 +141,21 @@ public final class CatalogView {
     followedNanos = begun;
   }
 
-  private boolean isStale() {
+  /** Refreshes, and returns whether the view has everything from before this call. */
+  public boolean catchUp(Duration patience) {
+    Runnable throughTheLog =
+        () -> {
+          var _ = freshTokens.read();
+          refresh();
+        };
+    return CompletableFuture.runAsync(throughTheLog, Thread::startVirtualThread)
+        .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
+        .handle((_, failure) -> failure == null)
+        .join();
+  }
+
+  /** Whether it has not been {@linkplain #follow followed} of late. */
+  public boolean isStale() {
     return System.nanoTime() - followedNanos >= STALE_AFTER.toNanos();
   }
 

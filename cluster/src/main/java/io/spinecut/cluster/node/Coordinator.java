@@ -126,9 +126,16 @@ final class Coordinator {
     var inspector = storage.newInspector(monitor::heartbeat);
     parts.add(new Chore("inspection", Duration.ZERO, CoordinatorStorage.TICK, inspector::tick));
     new StatusRoutes(
-            view, voters, monitor::heartbeat, storage::openFiles, inspector, queries, metrics)
+            view,
+            voters,
+            monitor::heartbeat,
+            storage::openFiles,
+            storage.strays(),
+            inspector,
+            queries,
+            metrics)
         .addTo(routes);
-    new AdminRoutes(catalog, view, voters, tickets, storage::openFiles, config.dir()).addTo(routes);
+    new AdminRoutes(catalog, view, voters, tickets, storage::dependsOn, config.dir()).addTo(routes);
     storage.addRoutes(routes, tickets);
     new SubtreeRoute(storage.exports(), queries, stored).addTo(routes);
 

@@ -24,6 +24,7 @@ import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.RemoteStorage;
 import io.spinecut.cluster.storage.Standing;
 import io.spinecut.cluster.storage.StorageSettings;
+import io.spinecut.cluster.storage.StrayCopies;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
@@ -38,6 +39,8 @@ public final class CoordinatorStorage implements AutoCloseable {
   private final Manifests manifests;
   private final Uploads uploads;
   private final Chore census;
+  private final StrayCopies strays;
+  private final Chore straySearch;
   private final Chore lease;
   private final Chore healer;
   private final Conversions conversions;
@@ -63,6 +66,8 @@ public final class CoordinatorStorage implements AutoCloseable {
             new SecureRandom(),
             Runtime.getRuntime().maxMemory() * 2 / 5);
     census = new Chore("census", TICK, TICK, () -> peers.census().tick(peers));
+    strays = new StrayCopies(peers);
+    straySearch = new Chore("stray-copies", TICK, TICK, strays::tick);
     var healing = new Healer(node, peers, manifests);
     lease = new Chore("healer-lease", TICK, settings.healInterval(), healing::askForLease);
     healer = new Chore("healer", TICK, TICK, healing::tick);
@@ -87,6 +92,15 @@ public final class CoordinatorStorage implements AutoCloseable {
 
   OpenFiles openFiles() {
     return peers.census().latest();
+  }
+
+  StrayCopies strays() {
+    return strays;
+  }
+
+  /** Whether a worker has files that are short of copies, and that no placement gives it. */
+  boolean dependsOn(Member worker) {
+    return peers.census().dependsOn(worker, peers) || strays.areNeeded(worker);
   }
 
   Inspector newInspector(Function<Member, Optional<Heartbeat>> heartbeats) {
@@ -119,6 +133,7 @@ public final class CoordinatorStorage implements AutoCloseable {
   @Override
   public void close() {
     census.close();
+    straySearch.close();
     lease.close();
     healer.close();
     converter.close();

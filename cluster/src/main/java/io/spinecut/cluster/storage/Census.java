@@ -87,6 +87,13 @@ public final class Census {
     }
   }
 
+  /** Asks the workers now, unless this one's drain is known to have ended. */
+  public boolean dependsOn(Member worker, Peers peers) {
+    List<Member> members = peers.view().members();
+    return !latest.canSpare(worker)
+        && take(members, Survey.ofDrafts(members, peers), peers).dependsOn(worker);
+  }
+
   private boolean isUnheard(Member member) {
     return member.getRole() == Member.Role.WORKER
         && !MemberStates.isDead(member)
@@ -241,7 +248,10 @@ public final class Census {
           last != null ? absent(last, silentDisks) : workers.isEmpty() ? silent : List.of();
       sightings.put(file, new OpenFiles.Sighting(workers, absent, since, settled));
     });
-    Set<Long> draining = disks(members.stream().filter(MemberStates::isDraining));
+    Map<Long, Long> draining = new HashMap<>();
+    members.stream()
+        .filter(MemberStates::isDraining)
+        .forEach(worker -> draining.put(worker.getDiskId(), MemberStates.order(worker)));
     return new OpenFiles(sightings, draining, sight.answered, unseen);
   }
 

@@ -13,13 +13,14 @@ import java.util.function.Predicate;
  * No placement names them. A file's name says what it holds, so it is a copy on whichever disk it
  * is.
  *
- * @param draining the disks that were known to be draining before they were asked
+ * @param draining the disks that were known to be draining before they were asked, each with its
+ *     {@linkplain MemberStates#order order}
  * @param answered the disks whose files are all here
  * @param unseen those files that the catalog names, and that none of these disks has
  */
 public record OpenFiles(
-    Map<File, Sighting> files, Set<Long> draining, Set<Long> answered, Set<File> unseen) {
-  static final OpenFiles UNKNOWN = new OpenFiles(Map.of(), Set.of(), Set.of(), Set.of());
+    Map<File, Sighting> files, Map<Long, Long> draining, Set<Long> answered, Set<File> unseen) {
+  static final OpenFiles UNKNOWN = new OpenFiles(Map.of(), Map.of(), Set.of(), Set.of());
 
   /** A file of an upload. */
   public record File(String upload, FileName name) {}
@@ -82,7 +83,7 @@ public record OpenFiles(
 
   /** Whether a draining worker is known to have no such file. A silent one might have any. */
   public boolean canSpare(Member worker) {
-    return draining.contains(worker.getDiskId())
+    return draining.getOrDefault(worker.getDiskId(), -1L) == MemberStates.order(worker)
         && (answered.contains(worker.getDiskId()) ? !dependsOn(worker) : !lackCopies());
   }
 }

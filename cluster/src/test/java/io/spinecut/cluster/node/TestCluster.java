@@ -131,7 +131,11 @@ final class TestCluster implements AutoCloseable {
 
   /** A node's state in the coordinator's status; empty if it is not listed. */
   String state(String coordinator, String id) {
-    for (JsonNode node : admin(coordinator).get("/v1/status").json().path("nodes")) {
+    return state(admin(coordinator), id);
+  }
+
+  static String state(ApiUser asker, String id) {
+    for (JsonNode node : asker.get("/v1/status").json().path("nodes")) {
       if (node.path("id").asText().equals(id)) {
         return node.path("state").asText();
       }

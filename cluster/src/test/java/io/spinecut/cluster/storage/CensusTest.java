@@ -34,6 +34,19 @@ final class CensusTest {
 
     var _ = peers.census().take(after, Survey.ofDrafts(after, peers), peers);
     var _ = peers.census().take(before, slow, peers);
-    assertThat(peers.census().latest().draining()).containsExactly(1L);
+    assertThat(peers.census().latest().draining()).containsOnlyKeys(1L);
+  }
+
+  @Test
+  void aSurveyFromAnEarlierDrainSaysNothingAboutThisOne() {
+    registerWorkers(catalog, 1);
+    catalog.setMemberState("w1", 1, Member.State.DRAINING);
+    List<Member> first = catalog.members();
+    OpenFiles found = peers.census().take(first, Survey.ofDrafts(first, peers), peers);
+    assertThat(found.canSpare(first.getFirst())).isTrue();
+
+    catalog.undoDrain("w1", 1);
+    catalog.setMemberState("w1", 1, Member.State.DRAINING);
+    assertThat(found.canSpare(catalog.members().getFirst())).isFalse();
   }
 }

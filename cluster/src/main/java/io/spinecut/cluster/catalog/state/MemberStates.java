@@ -15,6 +15,11 @@ public final class MemberStates {
     return member.getState() == Member.State.DRAINING;
   }
 
+  /** Tells one order to drain from the next. In earlier formats any change of the record does. */
+  public static long order(Member member) {
+    return member.getOrderedRevision() != 0 ? member.getOrderedRevision() : member.getRevision();
+  }
+
   public static boolean isDead(Member member) {
     return health(member) == Member.State.DEAD;
   }

@@ -1,0 +1,91 @@
+package io.spinecut.cluster.node;
+
+import static io.spinecut.cluster.node.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.consensus.Voter;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.security.NodeIdentity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator stops and wipes a worker on the word "drained". */
+class ClusterDrainTest {
+  @TempDir Path dir;
+  private TestCluster cluster;
+  private ApiUser admin;
+
+  @BeforeEach
+  void start() {
+    cluster = new TestCluster(dir);
+    admin = cluster.admin("q1");
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aCoordinatorWithoutTheCatalogCallsNoWorkerDrained() {
+    drain("w4");
+    cluster.stop("c1");
+    assertThat(state("w4")).isNotEqualTo("drained");
+    cluster.start("c1", Map.of());
+    await(() -> state("w4").equals("drained"));
+  }
+
+  @Test
+  void aCopyThatARestoredCatalogHasNotHeardOfKeepsItsWorker() throws IOException {
+    NodeConfig config = cluster.config("c1", Map.of());
+    drain("w4");
+    admin.ingest("d", "<r><a/></r>");
+    try (Channels channels = new Channels(NodeIdentity.load(config.secrets()))) {
+      CatalogAdmin voters = new CatalogAdmin(channels, config.catalogAddresses());
+      voters.backup(dir.resolve("backup"));
+      admin.delete("/v1/admin/workers/w4/drain").expect(200);
+      drain("w1");
+      cluster.stop("w1");
+
+      cluster.stop("c1");
+      Files.move(dir.resolve("c1"), dir.resolve("lost"));
+      Voter.restore(Node.voterConfig(config), dir.resolve("backup"));
+      cluster.start("c1", Map.of());
+      admin = admin.withToken(voters.newAdminToken());
+    }
+    await(() -> admin.get("/v1/admin/tokens").status() == 200);
+    await(() -> state("w4").startsWith("drain"));
+
+    assertThat(admin.delete("/v1/admin/nodes/w4").refusal(409)).isEqualTo("WORKER_IN_USE");
+    assertThat(state("w4")).isNotEqualTo("drained");
+    cluster.start("w1", Map.of());
+    await(() -> state("w4").equals("drained"));
+    admin.delete("/v1/admin/nodes/w4").expect(200);
+  }
+
+  @Test
+  void aWorkerWithADraftIsNotForgottenStraightAfterItsDrainIsOrdered() {
+    drain("w4");
+    var begun = admin.send("POST", "/v1/uploads?document=d&format=xml", "").expect(200);
+    admin.send("PUT", "/v1/uploads/" + begun.path("upload").asText(), "<r><a/></r>").expect(200);
+
+    admin.put("/v1/admin/workers/w1/drain", Map.of()).expect(200);
+    assertThat(admin.delete("/v1/admin/nodes/w1").refusal(409)).isEqualTo("WORKER_IN_USE");
+  }
+
+  private void drain(String worker) {
+    admin.put("/v1/admin/workers/" + worker + "/drain", Map.of()).expect(200);
+    await(() -> state(worker).equals("drained"));
+  }
+
+  private String state(String worker) {
+    return TestCluster.state(admin, worker);
+  }
+}

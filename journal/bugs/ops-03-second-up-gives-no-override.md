@@ -1,0 +1,13 @@
+# operator4/05: an `up` after an interrupted `up` never gave the override
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** Two catalog folders were lost, and `up` was interrupted once it had started the nodes. The next `up` waited for a leader that could not come.
+
+**Cause.** `LostVoters` looked at the voters only if this very run had started one. The nodes outlive the command.
+
+**Fix.** It always looks.
+
+**Cost.** `up` on a running cluster asks each voter once.
+
+**Test.** `EndToEndTest.upAlsoRecoversNodesThatAnInterruptedUpHasStarted`.
