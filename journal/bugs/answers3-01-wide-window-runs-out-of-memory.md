@@ -6,6 +6,6 @@
 
 **Fix.** One counting set slides from row to row, on ancestors and in any window of over 64 positions: see [known/1](known-01-deep-shapes.md#windows). It knows the exact size, so the limits are as before.
 
-**Cost.** Off the ancestors, a window that jumps costs its width for that row. **Still as before:** targets with over 8 values each, and a window whose set is carried further along a path.
+**Cost.** Off the ancestors, a window that jumps costs its width for that row. **Still as before:** targets with over 8 values each, and a window whose set is carried further along a path. Both were fixed with [answers4/03](windows-01-a-set-for-each-row.md).
 
 **Tests.** `ChainWorkTest.soAreThoseOfAWindowWithMoreTargetsThanASetHasValues`, and `SlidingWindowsTest` against the evaluator.

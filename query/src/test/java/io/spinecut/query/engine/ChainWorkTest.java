@@ -211,6 +211,25 @@ class ChainWorkTest {
     assertThat(Heap.allocatedByThisThread() - before).isLessThan(12_000 * 15_000L);
   }
 
+  /** No counting set can slide for these. Each row's own set took over 100 KB. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "count(distinct-values((@w, ancestor::a[position() <= 4000]/@w))) | 4001",
+        "count(distinct-values((@w, descendant::a[position() <= 4000]/@w))) | 4001",
+        "count(distinct-values(../ancestor::a[position() <= 4000]/@w)) | 4000",
+        "count(distinct-values(ancestor::a[position() <= 4000]/(@w + 0, WORDS))) | 4009"
+      })
+  void neighbouringWindowsShareTheirSets(String count, String most) {
+    LocalDocument document = xml(chain(12_000));
+    String words = "self::*[@w mod 5000 = 0]/(-1, -2, -3, -4, -5, -6, -7, -8, -9)";
+    String query = "max(//a/" + count.replace("WORDS", words) + ")";
+    long before = Heap.allocatedByThisThread();
+    assertThat(run(document, query, Page.FIRST).firstRow()).isEqualTo(most);
+    assertThat(Heap.allocatedByThisThread() - before).isLessThan(12_000 * 40_000L);
+  }
+
   @Test
   void aWindowWithTooManyValuesIsStillRefused() {
     String query = "max(//a/count(distinct-values(ancestor::a[position() <= %d]/@w)))";

@@ -47,23 +47,37 @@ final class SlidingWindowsTest {
           "NODES/(WINDOW = ancestor::*[position() <= 2]/W)",
           "sum(NODES[W = WINDOW]/count(distinct-values(WINDOW)))");
 
+  /** These need each row's own set, which is made from those of its neighbours. */
+  private static final List<String> USES_OF_WHOLE_SETS =
+      List.of(
+          "NODES/count(distinct-values((W/number(), WINDOW ! number())))",
+          "NODES/count(distinct-values((WINDOW, following::*[position() <= 5]/WINDOW)))",
+          "NODES/count(distinct-values(../WINDOW))",
+          "NODES/count(distinct-values(*/WINDOW))");
+
   @Test
   void giveTheEvaluatorsAnswer() {
-    Seeds.forCases(12 * Cases.QUERIES, 2, SlidingWindowsTest::check);
+    Seeds.forCases(12 * Cases.QUERIES, 2, seed -> check(seed, USES, 64));
   }
 
-  private static void check(long seed) {
+  @Test
+  void soDoTheirWholeSets() {
+    Seeds.forCases(12 * Cases.QUERIES, 2, seed -> check(seed, USES_OF_WHOLE_SETS, seed % 5 * 16));
+  }
+
+  /** Off the ancestors, windows are wider by {@code extraWidth}. */
+  private static void check(long seed, List<String> uses, long extraWidth) {
     var random = new SplittableRandom(seed);
     Notation notation = seed % 3 == 2 ? Notation.JSON : Notation.XML;
     byte[] text = GroupsByDepthTest.spine(random, notation, 100, (int) (seed % 4)).getBytes(UTF_8);
     Cut whole = Cut.of(text, notation, text.length);
     Cut cut = new Cut(text, notation, text.length / 3, new TileLimits(4 << random.nextInt(6), 64));
     Trial trial = new Trial(TreeReader.read(text, notation), List.of(whole, cut), Cases.MAX_WORK);
-    for (String use : USES) {
+    for (String use : uses) {
       int low = random.nextBoolean() ? 1 : random.nextInt(1, 6);
       boolean isWide = random.nextBoolean();
       String axis = any(isWide ? OTHER_AXES : AXES, random);
-      int high = low + random.nextInt(1, 25) + (isWide ? 64 : 0);
+      long high = low + random.nextInt(1, 25) + (isWide ? extraWidth : 0);
       String window =
           "%s[position() >= %d and position() <= %d]/%s"
               .formatted(axis, low, high, any(VALUES, random));

@@ -140,6 +140,8 @@ public sealed interface Ledger<V> {
 
   /** Serves any combiner, and works out a value only when it is asked for. */
   final class Deferred<V> implements Ledger<V> {
+    private static final int LASTING = -1;
+
     private final Combiner<V> combiner;
     private final Cells<V> rows;
     private final int count;
@@ -150,11 +152,23 @@ public sealed interface Ledger<V> {
     /** For each of those, the two entries that it is the total of. */
     private long[] operands = new long[64];
 
+    /** For each of those, the shelf that its value is kept on, or {@link #LASTING}. */
+    private byte[] shelves = new byte[operands.length];
+
+    /** By shelf, the index of the one value that it keeps, or -1. */
+    private final int[] shelved = new int[Byte.MAX_VALUE];
+
     /** Asking recurses as deep as totals were made of totals. */
     public Deferred(Combiner<V> combiner, Cells<V> rows, int count) {
       this.combiner = combiner;
       this.rows = rows;
       this.count = count;
+      Arrays.fill(shelved, -1);
+    }
+
+    /** See {@link Combiner#grows}. */
+    public boolean grows() {
+      return combiner.grows();
     }
 
     @Override
@@ -179,14 +193,16 @@ public sealed interface Ledger<V> {
 
     @Override
     public long enter(V value) {
-      return add(value, 0);
+      return add(value, 0, LASTING);
     }
 
-    private long add(@Nullable V value, long pair) {
+    private long add(@Nullable V value, long pair, int shelf) {
       Heap.expect(Datum.OVERHEAD_BYTES);
       if (values.size() == operands.length) {
         operands = Arrays.copyOf(operands, 2 * operands.length);
+        shelves = Arrays.copyOf(shelves, operands.length);
       }
+      shelves[values.size()] = (byte) shelf;
       operands[values.size()] = pair;
       values.add(value);
       return count + values.size() - 1L;
@@ -194,8 +210,16 @@ public sealed interface Ledger<V> {
 
     @Override
     public long combine(long left, long right) {
+      return combineOnShelf(left, right, LASTING);
+    }
+
+    /**
+     * A total whose value is kept only until another of its shelf is worked out. There are 127
+     * shelves, from 0.
+     */
+    public long combineOnShelf(long left, long right, int shelf) {
       return isValue(left) && isValue(right)
-          ? add(null, left << Integer.SIZE | right)
+          ? add(null, left << Integer.SIZE | right, shelf)
           : Math.max(left, right);
     }
 
@@ -208,10 +232,26 @@ public sealed interface Ledger<V> {
       V value = values.get(index);
       if (value == null) {
         long pair = operands[index];
-        value = combiner.combineLazily(value(pair >>> Integer.SIZE), value(pair & 0xFFFF_FFFFL));
+        V left = value(pair >>> Integer.SIZE);
+        V right = value(pair & 0xFFFF_FFFFL);
+        if (shelves[index] == LASTING) {
+          value = combiner.combineLazily(left, right);
+        } else {
+          // A lazy total would hold on to its operands after their shelves had let go of them.
+          value = combiner.combine(left, right);
+          shelve(index);
+        }
         values.set(index, value);
       }
       return value;
+    }
+
+    private void shelve(int index) {
+      int shelf = shelves[index];
+      if (shelved[shelf] >= 0) {
+        values.set(shelved[shelf], null);
+      }
+      shelved[shelf] = index;
     }
 
     @Override

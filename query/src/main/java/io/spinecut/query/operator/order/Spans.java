@@ -9,6 +9,9 @@ abstract class Spans {
   /** Below this width, doubling takes no more steps than blocks do. */
   private static final int WIDE = 16;
 
+  /** Below this width, a set for each row is not much larger than the row's own values. */
+  private static final int WIDE_FOR_SETS = 4;
+
   final Slots slots;
 
   private Spans(Slots slots) {
@@ -16,6 +19,9 @@ abstract class Spans {
   }
 
   static Spans of(Slots slots, Ledger<?> ledger, int width, boolean idempotent, Scratch scratch) {
+    if (width >= WIDE_FOR_SETS && ledger instanceof Ledger.Deferred<?> sets && sets.grows()) {
+      return new Nested(slots, sets, width, scratch);
+    }
     // A deferred total would recurse as deep as a block is long.
     return width >= WIDE
             && slots.hasNoFloor()
@@ -34,6 +40,11 @@ abstract class Spans {
 
   private static boolean isSum(Ledger<?> ledger) {
     return ledger instanceof Ledger.Integers<?> integers && integers.sign() == 0;
+  }
+
+  /** The exponent of the greatest power of two that fits in a length, or -1 for none. */
+  private static int level(int length) {
+    return 31 - Integer.numberOfLeadingZeros(length);
   }
 
   /** Puts an entry in a slot, and lets go of those above it. */
@@ -209,6 +220,100 @@ abstract class Spans {
     }
   }
 
+  /**
+   * For sets, of which there is no room for one on each row. A window's total starts from the
+   * largest aligned blocks in its middle, and grows outward by ever smaller ones. Neighbouring
+   * windows share all but the last steps, and only the latest result of each step is kept.
+   */
+  private static final class Nested extends Spans {
+    /** The most blocks of one length that a window has. */
+    private static final int STEPS_PER_LEVEL = 3;
+
+    private final Ledger.Deferred<?> ledger;
+    private final int topLevel;
+    private final long[] blocks;
+
+    /** By step, the two entries that it last combined, and their total. */
+    private final long[] inners;
+
+    private final long[] added;
+    private final long[] totals;
+
+    Nested(Slots slots, Ledger.Deferred<?> ledger, int width, Scratch scratch) {
+      super(slots);
+      this.ledger = ledger;
+      this.topLevel = level(width);
+      this.blocks = scratch.stack(2 * slots.size());
+      this.inners = new long[STEPS_PER_LEVEL * (topLevel + 1)];
+      Arrays.fill(inners, ledger.nothing());
+      this.added = inners.clone();
+      this.totals = inners.clone();
+    }
+
+    /** Where the total of a block is. Its start is a multiple of its length. */
+    private static int cell(int start, int length) {
+      return 2 * start + length;
+    }
+
+    @Override
+    void push(int slot, long entry) {
+      long total = entry;
+      blocks[cell(slot, 1)] = total;
+      int end = slot + 1;
+      for (int half = 1; half < 1 << topLevel && end % (2 * half) == 0; half *= 2) {
+        int start = end - 2 * half;
+        total = ledger.combine(blocks[cell(start, half)], total);
+        blocks[cell(start, 2 * half)] = total;
+      }
+    }
+
+    @Override
+    void visit(int firstStep, int endStep, long[] entries) {
+      for (int step = firstStep; step < endStep; step++) {
+        int row = slots.row(step);
+        if (slots.pushes(row) != 0) {
+          push(slots.slot(row), entries[row]);
+        }
+        int floor = slots.floor(row);
+        int top = slots.top(row);
+        entries[row] = total(slots.from(floor, top), slots.to(floor, top));
+      }
+    }
+
+    private long total(int from, int to) {
+      long total = ledger.nothing();
+      int low = 0;
+      int high = 0;
+      for (int level = Math.min(topLevel, level(to - from)); level >= 0; level--) {
+        int length = 1 << level;
+        int first = (from + length - 1) & -length;
+        // A block that ends near the top may be replaced for each row, so its halves are used.
+        int end = (to - length + 1) & -length;
+        if (low == high) {
+          low = first;
+          high = first;
+        }
+        int step = STEPS_PER_LEVEL * level;
+        for (; low > first; low -= length) {
+          total = extend(step++, total, blocks[cell(low - length, length)]);
+        }
+        for (; high < end; high += length) {
+          total = extend(step++, total, blocks[cell(high, length)]);
+        }
+      }
+      return total;
+    }
+
+    private long extend(int step, long inner, long block) {
+      if (inners[step] != inner || added[step] != block) {
+        inners[step] = inner;
+        added[step] = block;
+        totals[step] = ledger.combineOnShelf(inner, block, step);
+      }
+      return totals[step];
+    }
+  }
+
   /** Each slot has the totals of the 1, 2, 4 and so on slots that end with it. */
   private static final class Doubled extends Reversible {
     private final Ledger<?> ledger;
@@ -222,10 +327,6 @@ abstract class Spans {
       this.idempotent = idempotent;
       this.levels = level(width) + 1;
       this.table = scratch.stack(levels * slots.size());
-    }
-
-    private static int level(int length) {
-      return 31 - Integer.numberOfLeadingZeros(length);
     }
 
     /** Where the total of the 2^level slots before an end is. */
