@@ -12,6 +12,7 @@ import io.spinecut.cluster.results.proto.MergeRequest;
 import io.spinecut.cluster.results.proto.PutRequest;
 import io.spinecut.cluster.results.proto.ResultsGrpc;
 import io.spinecut.cluster.rpc.BulkMessages;
+import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.tree.error.SpinecutException;
@@ -20,9 +21,13 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 
 /** Calls another worker over gRPC. */
-record RemoteKeeping(Channel channel) implements Keeping {
+record RemoteKeeping(Function<String, Channel> channels, String address) implements Keeping {
+  /** The code of a put that was given up on a worker that may only be paused. */
+  static final String SILENT = "WORKER_SILENT";
+
   private static final Duration FILE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration MERGE_TIMEOUT = Duration.ofMinutes(30);
   private static final Duration BETWEEN_PINGS = Duration.ofSeconds(1);
@@ -36,11 +41,12 @@ record RemoteKeeping(Channel channel) implements Keeping {
   public void put(PutRequest request) {
     Future<Bytes> reply =
         ClientCalls.futureUnaryCall(
-            channel.newCall(ResultsGrpc.getPutMethod(), within(FILE_TIMEOUT)), request);
+            channels.apply(address).newCall(ResultsGrpc.getPutMethod(), within(FILE_TIMEOUT)),
+            request);
     try {
       while (!succeedsSoon(reply)) {
         if (isSilent() && !reply.isDone()) {
-          throw SpinecutException.unavailable("NODE_UNREACHABLE", "the worker does not answer");
+          throw SpinecutException.unavailable(SILENT, "the worker does not answer");
         }
       }
     } finally {
@@ -64,10 +70,15 @@ record RemoteKeeping(Channel channel) implements Keeping {
   /** An earlier release refuses the ping, which is an answer too. */
   private boolean isSilent() {
     try {
-      var _ = call(ResultsGrpc.getPingMethod(), PING_TIMEOUT, Bytes.getDefaultInstance());
+      var _ =
+          ClientCalls.blockingUnaryCall(
+              channels.apply(Channels.aside(address)),
+              ResultsGrpc.getPingMethod(),
+              within(PING_TIMEOUT),
+              Bytes.getDefaultInstance());
       return false;
-    } catch (SpinecutException e) {
-      return Status.fromThrowable(e).getCode() == Status.Code.DEADLINE_EXCEEDED;
+    } catch (StatusRuntimeException e) {
+      return e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED;
     }
   }
 
@@ -87,7 +98,8 @@ record RemoteKeeping(Channel channel) implements Keeping {
 
   private <Q, R> R call(MethodDescriptor<Q, R> method, Duration timeout, Q request) {
     try {
-      return ClientCalls.blockingUnaryCall(channel, method, within(timeout), request);
+      return ClientCalls.blockingUnaryCall(
+          channels.apply(address), method, within(timeout), request);
     } catch (StatusRuntimeException e) {
       throw RpcErrors.fromStatus(e);
     }

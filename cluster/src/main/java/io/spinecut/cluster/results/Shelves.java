@@ -159,7 +159,7 @@ final class Shelves implements Shelf.Opener {
       Keeping worker =
           own != null && keeper.getDisk() == ownDisk
               ? own
-              : new RemoteKeeping(channels.apply(keeper.getAddress()));
+              : new RemoteKeeping(channels, keeper.getAddress());
       T value = call.apply(keeper, worker);
       unreachedSinceNanos.invalidate(new Life(keeper));
       return new Reply<>(keeper, value, null);

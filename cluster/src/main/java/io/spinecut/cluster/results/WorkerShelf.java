@@ -125,13 +125,14 @@ final class WorkerShelf implements Shelf {
   }
 
   /**
-   * The worker is down or draining, so a later attempt will know better. One that was only late may
-   * have a hung disk, which is as good as full. So is one that has long refused this node, and yet
-   * answers its coordinator.
+   * The worker is down, paused or draining, so a later attempt will know better. One that was only
+   * late may have a hung disk, which is as good as full. So is one that has long refused this node,
+   * and yet answers its coordinator.
    */
   private boolean failedInPassing(Reply<Long> reply) {
     return reply.failure() instanceof SpinecutException failure
         && (failure.code().equals(WorkerStore.DRAINING)
+            || failure.code().equals(RemoteKeeping.SILENT)
             || failure.code().equals("NODE_UNREACHABLE")
                 && Status.fromThrowable(failure).getCode() != Status.Code.DEADLINE_EXCEEDED
                 && !shelves.hasLongFailed(reply.keeper()));

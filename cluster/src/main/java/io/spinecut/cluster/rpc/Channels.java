@@ -33,6 +33,8 @@ public final class Channels implements AutoCloseable {
   /** gRPC takes 30 days or more to mean never. */
   private static final Duration FOR_EVER = Duration.ofDays(31);
 
+  private static final String ASIDE = "#aside";
+
   private final ChannelCredentials credentials;
   private final Duration idleTimeout;
   private final List<ClientInterceptor> interceptors;
@@ -89,6 +91,11 @@ public final class Channels implements AutoCloseable {
     return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
   }
 
+  /** Names a second connection to that address, for small calls that mustn't queue behind data. */
+  public static String aside(String address) {
+    return address + ASIDE;
+  }
+
   /** gRPC takes only a URI's host, which has no underscore, though the system may resolve one. */
   public static boolean canCall(String host) {
     try {
@@ -129,7 +136,8 @@ public final class Channels implements AutoCloseable {
     }
   }
 
-  private Entry open(String address) {
+  private Entry open(String name) {
+    String address = name.replace(ASIDE, "");
     Trunk trunk = new Trunk();
     return new Entry(
         NettyChannelBuilder.forTarget(

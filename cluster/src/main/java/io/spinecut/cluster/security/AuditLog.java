@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,6 +114,7 @@ public final class AuditLog implements AutoCloseable {
     } catch (IOException e) {
       failures.incrementAndGet();
       LOG.error("cannot write the audit log in {}: {}", dir, e.toString());
+      closeFile();
     } finally {
       room.release(line.length);
     }
@@ -123,10 +125,31 @@ public final class AuditLog implements AutoCloseable {
       closeFile();
       Files.createDirectories(
           dir, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-      out = new FileOutputStream(dir.resolve(today + ".jsonl").toFile(), true);
+      Path file = dir.resolve(today + ".jsonl");
+      if (Files.isRegularFile(file)) {
+        dropTornLine(file);
+      }
+      out = new FileOutputStream(file.toFile(), true);
       day = today;
     }
     return out;
+  }
+
+  /** A full disk or a power cut can leave part of a line, to which the next would be joined. */
+  private static void dropTornLine(Path file) {
+    try (var lines = new RandomAccessFile(file.toFile(), "rw")) {
+      long end = lines.length();
+      for (; end > 0; end--) {
+        lines.seek(end - 1);
+        if (lines.read() == '\n') {
+          break;
+        }
+      }
+      lines.setLength(end);
+    } catch (IOException e) {
+      // An operator may allow only appending.
+      LOG.warn("cannot check the last line of {}: {}", file, e.toString());
+    }
   }
 
   private void closeFile() {

@@ -1,36 +1,49 @@
 package io.spinecut.cluster.results;
 
+import static io.spinecut.cluster.catalog.Samples.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.BindableService;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.results.proto.Bytes;
 import io.spinecut.cluster.results.proto.PutRequest;
 import io.spinecut.cluster.results.proto.ResultsGrpc;
+import io.spinecut.cluster.results.proto.ShelfAddress;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.security.TestIdentity;
+import io.spinecut.results.store.Shelf;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RemoteKeepingTest {
+  private static final class Silent extends ResultsGrpc.ResultsImplBase {
+    @Override
+    public void put(PutRequest request, StreamObserver<Bytes> reply) {}
+
+    @Override
+    public void ping(Bytes request, StreamObserver<Bytes> reply) {}
+  }
+
   @Test
   void aPutDoesNotWaitOutASilentWorker() {
-    var silent =
-        new ResultsGrpc.ResultsImplBase() {
-          @Override
-          public void put(PutRequest request, StreamObserver<Bytes> reply) {}
-
-          @Override
-          public void ping(Bytes request, StreamObserver<Bytes> reply) {}
-        };
-    assertThatThrownBy(() -> putOn(silent)).hasMessage("the worker does not answer");
+    assertThatThrownBy(() -> putOn(new Silent())).hasMessage("the worker does not answer");
   }
 
   @ParameterizedTest
@@ -58,10 +71,60 @@ final class RemoteKeepingTest {
     assertThat(pings.getCount()).isZero();
   }
 
-  private static void putOn(ResultsGrpc.ResultsImplBase worker) {
+  /** Here a ping that shares the rows' connection is never answered, as if it stood behind them. */
+  @Test
+  void aPutWaitsForASlowLink() {
+    var pings = new CountDownLatch(1);
+    var worker =
+        new ResultsGrpc.ResultsImplBase() {
+          @Override
+          public void put(PutRequest request, StreamObserver<Bytes> reply) {
+            Uninterruptibles.awaitUninterruptibly(pings);
+            Replies.unary(reply, Bytes::getDefaultInstance);
+          }
+
+          @Override
+          public void ping(Bytes request, StreamObserver<Bytes> reply) {
+            pings.countDown();
+            Replies.unary(reply, Bytes::getDefaultInstance);
+          }
+        };
+    var rows = new AtomicReference<>("");
+    var link =
+        new ServerInterceptor() {
+          @Override
+          public <Q, R> ServerCall.Listener<Q> interceptCall(
+              ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            String caller =
+                String.valueOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+            return rows.compareAndSet("", caller) || !caller.equals(rows.get())
+                ? next.startCall(call, headers)
+                : new ServerCall.Listener<>() {};
+          }
+        };
+    putOn(() -> ServerInterceptors.intercept(worker, link));
+    assertThat(pings.getCount()).isZero();
+  }
+
+  @Test
+  void twoPausesAreNotOneLongRefusal() {
+    var nanos = new AtomicLong();
+    try (var server = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(new Silent()));
+        var channels = Channels.forTransfers(TestIdentity.NODE)) {
+      var keeper = ShelfAddress.Keeper.newBuilder().setAddress(server.address()).setDisk(1);
+      var address = ShelfAddress.newBuilder().addKeepers(keeper.setTakesFiles(true)).build();
+      Shelf shelf = new Shelves(channels::get, 0, null, nanos::get).open(address.toByteArray());
+      for (int pause = 0; pause < 2; pause++) {
+        assertRefused("RESULT_UNAVAILABLE", () -> shelf.put(new byte[1], true));
+        nanos.addAndGet(Duration.ofSeconds(25).toNanos());
+      }
+    }
+  }
+
+  private static void putOn(BindableService worker) {
     try (var server = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(worker));
         var channels = Channels.forTransfers(TestIdentity.NODE)) {
-      new RemoteKeeping(channels.get(server.address())).put(PutRequest.getDefaultInstance());
+      new RemoteKeeping(channels::get, server.address()).put(PutRequest.getDefaultInstance());
     }
   }
 }

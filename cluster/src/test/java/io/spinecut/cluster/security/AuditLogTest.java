@@ -2,19 +2,51 @@ package io.spinecut.cluster.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditLogTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{}\n"})
+  void aLineThatAFullDiskCutShortIsRemovedBeforeTheNext(String whole, @TempDir Path dir)
+      throws IOException {
+    Path file = Files.createSymbolicLink(dir.resolve("1970-01-01.jsonl"), Path.of("/dev/full"));
+    try (AuditLog log = new AuditLog(dir, InstantSource.fixed(Instant.EPOCH))) {
+      log.record(Map.of("user", "ada"));
+      await(() -> log.failures() == 1);
+      Files.delete(file);
+      Files.writeString(file, whole + "{\"query\":\"" + "x".repeat(20_000));
+      log.record(Map.of("user", "bo"));
+      await(() -> Files.readString(file).contains("bo") || log.failures() > 1);
+    }
+    assertThat(file).hasContent(whole + "{\"time\":\"1970-01-01T00:00:00Z\",\"user\":\"bo\"}\n");
+  }
+
+  /** A request waits only briefly for its line, and this machine may be busy. */
+  private static void await(Callable<Boolean> condition) {
+    assertTimeoutPreemptively(
+        Duration.ofMinutes(1),
+        () -> {
+          while (!condition.call()) {
+            Thread.sleep(10);
+          }
+        });
+  }
+
   @Test
   @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aDiskThatHangsHoldsUpNoRequestAndEachLineIsWrittenLaterOrCounted(@TempDir Path dir)
