@@ -8,10 +8,12 @@ import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,10 +72,13 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
   private void stream(Job job, Superstep superstep, Receiver receiver) {
     int count = superstep.tasks().size();
     Tally tally = new Tally(count, receiver);
+    BitSet suspects = new BitSet();
     boolean again =
         runWave(
             job,
             superstep,
+            task -> task,
+            suspects,
             bundles ->
                 superstep.mergeable()
                     ? (task, output) -> tally.acceptLabelled(task, output, bundles::taskAt)
@@ -87,6 +92,8 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
           runWave(
               job,
               new Superstep(superstep.number(), superstep.shared(), tasks),
+              task -> wave[task],
+              suspects,
               _ -> (slot, output) -> tally.accept(wave[slot], output));
     }
   }
@@ -94,11 +101,22 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
   /**
    * Hands over all results, unless the receiver falls behind after at least one, or a task that
    * failed on every copy has one to try again. Returns whether it was the latter.
+   *
+   * @param numbers gives the superstep's number for each of the wave's tasks
+   * @param suspects the tasks, by those numbers, that may have ended workers. The wave adds its own
    */
-  private boolean runWave(Job job, Superstep wave, Function<Bundles, Receiver> receivers) {
+  private boolean runWave(
+      Job job,
+      Superstep wave,
+      IntUnaryOperator numbers,
+      BitSet suspects,
+      Function<Bundles, Receiver> receivers) {
     job.locations().refresh();
     Arrivals arrivals = new Arrivals(maxWaitingBytes);
     SuperstepRun run = dispatcher.assign(job, wave);
+    if (!suspects.isEmpty()) {
+      run.suspect(task -> suspects.get(numbers.applyAsInt(task)));
+    }
     Receiver receiver = receivers.apply(run.bundles);
     run.streamTo(arrivals);
     dispatcher.run(scheduler -> {
@@ -126,6 +144,7 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
       if (!again && !error.code().equals(SuperstepRun.BEHIND)) {
         throw error;
       }
+      dispatcher.run(_ -> run.suspectTasks().map(numbers).forEach(suspects::set));
       return again;
     } finally {
       dispatcher.run(scheduler -> {
@@ -139,13 +158,16 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
     }
   }
 
-  /** Returns whether a worker whose call broke off turns out to have lost only its connection. */
+  /**
+   * Returns whether a worker whose call broke off turns out to have lost only its connection. While
+   * a task is suspect, the other workers get their time too, since their answers would clear it.
+   */
   private boolean awaitReconnection(SuperstepRun run) {
     long deadline = System.nanoTime() + RECONNECTING.toNanos();
-    while (!dispatcher.call(_ -> run.brokenOff.stream().anyMatch(Call::isOutlived))) {
+    while (!dispatcher.call(_ -> run.hasReconnected() && run.suspectTasks().findAny().isEmpty())) {
       long now = System.nanoTime();
       if (now - deadline > 0 || !dispatcher.call(_ -> mayReconnect(run, now))) {
-        return false;
+        return dispatcher.call(_ -> run.hasReconnected());
       }
       LockSupport.parkNanos(5 * Scheduler.TICK_NANOS);
     }

@@ -57,7 +57,9 @@ final class Slot {
     return losses > 1;
   }
 
-  /** Its worker has said that it is ending by its own fault, so once is enough. */
+  /**
+   * Makes it suspect for good: its worker is ending by its own fault, or an earlier wave says so.
+   */
   void blame() {
     isBlamed = true;
     countLosses();

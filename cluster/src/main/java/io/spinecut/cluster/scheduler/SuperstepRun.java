@@ -5,6 +5,7 @@ import io.spinecut.query.model.Superstep;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -13,7 +14,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One superstep of one query, from its first calls until every slot is filled. */
@@ -180,6 +183,31 @@ public final class SuperstepRun {
             .filter(Objects::nonNull)
             .toList();
     fail(slot.outOfReach(patience), now);
+  }
+
+  boolean hasReconnected() {
+    return brokenOff.stream().anyMatch(Call::isOutlived);
+  }
+
+  /** The tasks without a result that may have ended workers, by the latest pings. */
+  IntStream suspectTasks() {
+    List<Slot> unfilled = slots().filter(slot -> slot.outcome == null).toList();
+    unfilled.forEach(Slot::countLosses);
+    return unfilled.stream().filter(Slot::isSuspect).flatMapToInt(this::tasksOf);
+  }
+
+  /** Has some tasks guarded from their first attempt on. The run has not started. */
+  void suspect(IntPredicate tasks) {
+    slots().filter(slot -> tasksOf(slot).anyMatch(tasks)).forEach(Slot::blame);
+  }
+
+  /** Some are missing if a chunk has no copy. */
+  private Stream<Slot> slots() {
+    return Arrays.stream(slots).filter(Objects::nonNull);
+  }
+
+  private IntStream tasksOf(Slot slot) {
+    return bundles.places(slot.index).map(bundles::taskAt);
   }
 
   void fail(SpinecutException error, long now) {

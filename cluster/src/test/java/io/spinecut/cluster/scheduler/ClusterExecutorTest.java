@@ -238,6 +238,92 @@ class ClusterExecutorTest {
             assertThatThrownBy(() -> executor.run(SUPERSTEP)).hasMessageContaining("no copy"));
   }
 
+  @Test
+  void aTaskThatEndedTwoWorkersStaysGuardedWhenItsSuperstepIsResumed() {
+    assertThat(guardsOfAttempts(/* firstTwoDie= */ true)).containsExactly(false, false, true, true);
+  }
+
+  @Test
+  void oneThatOnlyLostThreeConnectionsIsNotGuardedThen() {
+    assertThat(guardsOfAttempts(/* firstTwoDie= */ false))
+        .containsExactly(false, false, true, false);
+  }
+
+  /** A task's connections to its three workers break in turn. Those that live answer afterwards. */
+  private static List<Boolean> guardsOfAttempts(boolean firstTwoDie) {
+    List<Locations.Holder> holders =
+        IntStream.range(0, 3).mapToObj(at -> new Locations.Holder("w" + at, 1)).toList();
+    List<Boolean> guards = new CopyOnWriteArrayList<>();
+    List<String> called = new CopyOnWriteArrayList<>();
+    int port = FreePorts.next();
+    String address = "127.0.0.1:" + port;
+    try (Channels channels = new Channels(TestIdentity.NODE);
+        Dispatcher dispatcher =
+            new Dispatcher(
+                worker -> {
+                  called.add(worker);
+                  return channels.get(address);
+                },
+                HedgePolicyTest.NONE);
+        ScheduledExecutorService pings = Executors.newSingleThreadScheduledExecutor()) {
+      for (Locations.Holder holder : holders) {
+        dispatcher.pinged(holder.worker(), Heartbeat.getDefaultInstance());
+        dispatcher.pinged(holder.worker(), null);
+      }
+      TaskService.Engine engine =
+          (_, task, _, cancelled) -> {
+            guards.add(task.getSuspect());
+            int attempt = guards.size();
+            if (attempt <= holders.size()) {
+              // The call's first batch clears its worker, and shows that it was taken up.
+              while (dispatcher.isSuspect(called.getLast())) {
+                LockSupport.parkNanos(1_000_000);
+              }
+              if (attempt == holders.size()) {
+                List<String> living = firstTwoDie ? List.of(called.getLast()) : List.copyOf(called);
+                Runnable ping =
+                    () ->
+                        living.forEach(it -> dispatcher.pinged(it, Heartbeat.getDefaultInstance()));
+                var _ = pings.scheduleWithFixedDelay(ping, 0, 5, TimeUnit.MILLISECONDS);
+              }
+              channels.abandon(address);
+              while (!cancelled.getAsBoolean()) {
+                LockSupport.parkNanos(1_000_000);
+              }
+            }
+            return new byte[1];
+          };
+      try (TaskService worker = new TaskService(engine, 1);
+          RpcServer _ = RpcServer.start("127.0.0.1", port, TestIdentity.NODE, List.of(worker))) {
+        var superstep = new Superstep(1, new byte[0], SUPERSTEP.tasks().subList(0, 1));
+        assertThat(dispatcher.executor("q", new OnEach(holders)).run(superstep)).hasSize(1);
+      }
+    }
+    return guards;
+  }
+
+  private record OnEach(List<Holder> all) implements Locations {
+    @Override
+    public String upload() {
+      return "upload";
+    }
+
+    @Override
+    public int checksum(int chunk) {
+      return 0;
+    }
+
+    @Override
+    public long cost(int chunk) {
+      return 1;
+    }
+
+    @Override
+    public List<Holder> holders(int chunk) {
+      return all;
+    }
+  }
+
   /** The only worker answers every ping, and its connection breaks before some tasks. */
   private static void withBreakingConnection(IntPredicate breaks, Consumer<ClusterExecutor> test) {
     try (Channels channels = new Channels(TestIdentity.NODE);
