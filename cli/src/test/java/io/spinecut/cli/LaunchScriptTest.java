@@ -67,6 +67,7 @@ class LaunchScriptTest {
     builder.command().addAll(List.of(arguments));
     builder.environment().keySet().removeIf(name -> name.startsWith("SPINECUT_"));
     builder.environment().put("JAVA_HOME", folder.resolve("jdk").toString());
+    builder.environment().put("XDG_CACHE_HOME", folder.resolve("cache").toString());
     builder.environment().put("PATH", folder.resolve("jdk/bin") + ":" + System.getenv("PATH"));
     return builder.start();
   }
@@ -102,6 +103,25 @@ class LaunchScriptTest {
     edit("three");
     output(start("build"));
     assertThat(first).doesNotExist();
+  }
+
+  @Test
+  void anOlderReleaseAtTheSamePathGetsNoJarOfTheNewer() throws Exception {
+    Files.delete(checkout().resolve("pom.xml"));
+    Files.setLastModifiedTime(folder.resolve("jdk/bin/java"), FileTime.fromMillis(0));
+    Path jar = checkout().resolve("lib/spinecut-cli.jar");
+    write(jar, "newer");
+    Files.setLastModifiedTime(jar, FileTime.fromMillis(2_000_000));
+    output(start("ls"));
+    try (var files = Files.walk(folder.resolve("cache"))) {
+      Path tried = files.filter(file -> file.endsWith("tried")).findAny().orElseThrow();
+      write(tried.resolveSibling("lean.aot"), "");
+    }
+    assertThat(output(start("ls"))).contains("lean.jar");
+
+    write(jar, "older");
+    Files.setLastModifiedTime(jar, FileTime.fromMillis(1_000_000));
+    assertThat(output(start("ls"))).doesNotContain("lean.jar");
   }
 
   @Test
