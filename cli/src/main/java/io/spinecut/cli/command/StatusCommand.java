@@ -64,6 +64,9 @@ final class StatusCommand extends ClientCommand {
                 .formatted(version.text("document"), version.count("version")));
       }
     }
+    if (status.json().flag("moreUnavailableVersions")) {
+      terminal.println("out of reach: more versions, which are not named here");
+    }
     terminal.println("");
     TextTable table = new TextTable("node", "role", "state", "machine", "address", "free");
     for (JsonObject node : status.json().objects("nodes")) {

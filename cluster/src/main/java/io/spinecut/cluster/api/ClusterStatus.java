@@ -135,6 +135,9 @@ record ClusterStatus(
     } else if (!inTouch) {
       risks.add("this coordinator is out of touch with the catalog");
     }
+    if (!inTouch && members.isEmpty()) {
+      risks.add("until it reaches the catalog, this coordinator knows of no workers or chunks");
+    }
     if (votersUp() < 5) {
       risks.add("the catalog has " + votersUp() + " of the 5 voters that two losses need");
     }

@@ -7,6 +7,7 @@ import io.javalin.http.HandlerType;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
@@ -116,7 +117,7 @@ public final class StatusRoutes {
             .put("summary", status.summary())
             .put("dataAtRisk", !status.risks().isEmpty())
             .put("acceptsIngest", status.acceptsIngest())
-            .put("versions", view.placements().size());
+            .put("versions", Backlog.versions(view).size());
     body.putObject("catalog")
         .put("leader", status.leader())
         .put("voters", status.voters().size())
@@ -129,8 +130,13 @@ public final class StatusRoutes {
         .put("unavailable", status.storage().unavailable());
     if (Requests.flag(context, "names")) {
       ArrayNode named = body.putArray("unavailableVersions");
-      status.storage().unavailableUploads().stream()
-          .flatMap(upload -> view.versionOf(upload).stream())
+      List<Version> versions =
+          status.storage().unavailableUploads().stream()
+              .flatMap(upload -> view.versionOf(upload).stream())
+              .limit(MOST_NAMED + 1)
+              .toList();
+      body.put("moreUnavailableVersions", versions.size() > MOST_NAMED);
+      versions.stream()
           .limit(MOST_NAMED)
           .forEach(it ->
               named.addObject().put("document", it.getDocument()).put("version", it.getNumber()));

@@ -82,18 +82,53 @@ public final class CatalogAdmin {
   }
 
   /**
+   * The tokens that some voter's log has and none has revoked, if a majority answer, and otherwise
+   * none. It needs no leader.
+   */
+  List<Token> tokensOfMajority() {
+    List<VoterStatus> all = statusOfSeats();
+    int majority = all.size() / 2 + 1;
+    List<VoterStatus> withLogs = all.stream().filter(CatalogAdmin::hasLog).toList();
+    if (withLogs.size() < majority) {
+      return List.of();
+    }
+    List<Result> answers = withLogs.stream().flatMap(voter -> ownTokens(voter).stream()).toList();
+    if (answers.size() < majority || answers.stream().anyMatch(Result::hasRefusal)) {
+      return List.of();
+    }
+    Map<String, Token> tokens = new HashMap<>();
+    for (Result answer : answers) {
+      for (Token token : answer.getTokensList()) {
+        tokens.merge(token.getId(), token, (one, other) -> one.getRevoked() ? one : other);
+      }
+    }
+    return tokens.values().stream().filter(token -> !token.getRevoked()).toList();
+  }
+
+  private static boolean hasLog(VoterStatus voter) {
+    return voter.getState() != VoterStatus.State.UNREACHABLE
+        && voter.getState() != VoterStatus.State.JOINING;
+  }
+
+  private Optional<Result> ownTokens(VoterStatus voter) {
+    try {
+      return Optional.of(
+          CatalogVoterGrpc.newBlockingStub(channels.apply(voter.getPeer().getAddress()))
+              .withDeadlineAfter(FIRST_ANSWER.toMillis(), TimeUnit.MILLISECONDS)
+              .listOwnTokens(NONE));
+    } catch (StatusRuntimeException awayOrOlder) {
+      return Optional.empty();
+    }
+  }
+
+  /**
    * Lets a bare majority recover without the other voters, for the next minute. If one of that
    * majority has an old disk, commits are lost. Returns the status of each voter.
    */
   public List<VoterStatus> override() {
     List<VoterStatus> answers =
         askEveryVoter((voter, none) -> voter.withWaitForReady().overrideGate(none));
-    long told =
-        answers.stream()
-            .map(VoterStatus::getState)
-            .filter(state ->
-                state != VoterStatus.State.UNREACHABLE && state != VoterStatus.State.JOINING)
-            .count();
+    long told = answers.stream().filter(CatalogAdmin::hasLog).count();
     if (told <= seats(answers).size() / 2) {
       throw SpinecutException.unavailable(
           "CATALOG_UNAVAILABLE", "Too few voters answered for the override to help: " + told + ".");

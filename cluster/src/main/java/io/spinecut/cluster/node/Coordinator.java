@@ -16,6 +16,7 @@ import io.spinecut.cluster.api.Tickets;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.VotersTokens;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -45,6 +46,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Puts a coordinator together. It keeps nothing durable but its audit log and its witness. */
 final class Coordinator {
@@ -80,9 +82,10 @@ final class Coordinator {
       NodeIdentity identity,
       CatalogLink link,
       BooleanSupplier leads,
+      Consumer<String> onStop,
       Parts parts) {
     return new Coordinator(config, identity, link, parts)
-        .serve(config, identity, link, leads, parts);
+        .serve(config, identity, link, leads, onStop, parts);
   }
 
   private ApiServer serve(
@@ -90,6 +93,7 @@ final class Coordinator {
       NodeIdentity identity,
       CatalogLink link,
       BooleanSupplier leads,
+      Consumer<String> onStop,
       Parts parts) {
     Catalog catalog = link.catalog();
     Monitor monitor =
@@ -139,6 +143,7 @@ final class Coordinator {
     storage.addRoutes(routes, tickets);
     new SubtreeRoute(storage.exports(), queries, stored).addTo(routes);
 
+    VotersTokens lastKnown = new VotersTokens(view, voters);
     ApiServer api;
     try {
       var key =
@@ -149,7 +154,7 @@ final class Coordinator {
                   new ApiServer.Listener(config.apiHost(), config.apiPort(), key),
                   new Guard(
                       secret -> caller(view.authenticateCurrently(secret)),
-                      secret -> caller(view.authenticate(secret)),
+                      secret -> caller(lastKnown.authenticate(secret)),
                       audit),
                   routes,
                   () -> System.nanoTime() - refreshedNanos < OUT_OF_TOUCH.toNanos()));
@@ -168,7 +173,7 @@ final class Coordinator {
                   identity,
                   List.of(presence, link.witness()),
                   link.fence()));
-      parts.add(presence.announce(server.address(), null));
+      parts.add(presence.announce(server.address(), new Twins(transfers, link.fence(), onStop)));
     }
     return api;
   }

@@ -163,7 +163,7 @@ public final class Node implements AutoCloseable {
     }
     if (config.servesApi()) {
       BooleanSupplier leads = own == null ? () -> false : own::leads;
-      api = Coordinator.start(config, identity, link, leads, parts);
+      api = Coordinator.start(config, identity, link, leads, failure::complete, parts);
     }
     LOG.atInfo()
         .addKeyValue("node", config.id())

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 /**
  * Keeps a worker from taking the place of a running one with its name, as a copy of that one's
  * folder or machine would. The two would take turns, and each would lack what the other had stored.
+ * Workers and coordinators share one list, so neither may take the other's name.
  */
 final class Twins {
   /** A first call also pays for this process's first handshake. */
@@ -31,20 +32,32 @@ final class Twins {
     this.onStop = onStop;
   }
 
-  /** Stops the node, and throws, if another process answers where the catalog has this worker. */
+  /** Stops the node, and throws, if its registration would displace another node. */
   void requireNone(Member self, long boot, List<Member> members) {
     for (Member listed : members) {
-      if (listed.getId().equals(self.getId())
-          && listed.getRole() == Member.Role.WORKER
+      if (!listed.getId().equals(self.getId())) {
+        continue;
+      }
+      if (self.getRole() != Member.Role.WORKER && listed.getRole() == Member.Role.WORKER) {
+        throw stop(
+            "ID_IN_USE",
+            "'%s' is a worker's name. Give this coordinator another 'id', or retire and forget that worker first."
+                .formatted(self.getId()));
+      }
+      if (self.getRole() == Member.Role.WORKER
           && !listed.getAddress().equals(self.getAddress())
           && isAnother(listed, boot, true)) {
-        String why =
-            "Worker '%s' already runs at %s. Stop that one first, or give this one another 'id' and an empty folder."
-                .formatted(self.getId(), listed.getAddress());
-        onStop.accept(why);
-        throw SpinecutException.invalid("WORKER_RUNS_TWICE", why);
+        throw stop(
+            "WORKER_RUNS_TWICE",
+            "Node '%s' already runs at %s. Stop that one first, or give this one another 'id' and an empty folder."
+                .formatted(self.getId(), listed.getAddress()));
       }
     }
+  }
+
+  private SpinecutException stop(String code, String why) {
+    onStop.accept(why);
+    return SpinecutException.invalid(code, why);
   }
 
   /**

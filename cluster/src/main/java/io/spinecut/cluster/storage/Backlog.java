@@ -19,14 +19,20 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
   public static final int CHUNK_FORMAT = StoredFormat.CHUNK.version();
 
   public static Backlog of(CatalogView view) {
-    List<Placement> all = view.placements();
-    Set<String> uploads = all.stream().map(Placement::getUploadId).collect(Collectors.toSet());
     return new Backlog(
-        all.stream()
+        versions(view).stream()
             .filter(placement -> placement.getChunkFormat() < CHUNK_FORMAT)
-            .filter(placement -> !uploads.contains(Conventions.converted(placement.getUploadId())))
             .toList(),
         view.members().stream().filter(Backlog::isOlder).map(Member::getId).toList());
+  }
+
+  /** One placement for each version: the old files of a converted one may still be held. */
+  public static List<Placement> versions(CatalogView view) {
+    List<Placement> all = view.placements();
+    Set<String> uploads = all.stream().map(Placement::getUploadId).collect(Collectors.toSet());
+    return all.stream()
+        .filter(placement -> !uploads.contains(Conventions.converted(placement.getUploadId())))
+        .toList();
   }
 
   public static boolean isOlder(Member member) {

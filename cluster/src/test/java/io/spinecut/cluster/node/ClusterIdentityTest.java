@@ -164,6 +164,24 @@ class ClusterIdentityTest {
   }
 
   @Test
+  void aCoordinatorAndAWorkerDoNotTakeEachOthersNames() {
+    try (TestCluster cluster = new TestCluster(dir)) {
+      ApiUser admin = cluster.admin("c1");
+      TestCluster.await(() -> node(admin, "q1", "state").equals("up"));
+      for (String id : List.of("w1", "q1")) {
+        String role = id.equals("w1") ? "coordinator" : "worker";
+        var settings = Map.of("role", role, "dir", dir.resolve(role).toString());
+        try (Node namesake = Node.start(cluster.config(id, settings))) {
+          TestCluster.await(
+              () -> namesake.failure().isPresent() || node(admin, id, "role").equals(role));
+          assertThat(namesake.failure()).get().asString().contains("'" + id + "'");
+        }
+        assertThat(node(admin, id, "role")).isNotEqualTo(role);
+      }
+    }
+  }
+
+  @Test
   void runningNodesFollowTheCatalogToNewMachines() {
     List<String> first = List.of("c1", "c2", "c3");
     try (TestCluster cluster = new TestCluster(dir, first);

@@ -35,6 +35,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -182,6 +183,20 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
   }
 
   @Override
+  public void listOwnTokens(Command.None request, StreamObserver<Result> replies) {
+    // Applying it, and not just reading, revokes the tokens of a state that was restored.
+    Command list = Command.newBuilder().setListTokens(request).build();
+    handOver(() ->
+        Replies.unary(
+            replies,
+            () -> {
+              Replica replica = replicas.get();
+              return replica.whileOpen(
+                  () -> onCopy(replica, true, (_, state) -> state.apply(list)));
+            }));
+  }
+
+  @Override
   public void close() {
     raftThreads.shutdown();
     logThread.shutdown();
@@ -209,31 +224,45 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
   }
 
   private void sendBackup(ServerCallStreamObserver<BackupPage> pages, boolean own) {
-    Path copy = scratch.resolve("backup-" + UUID.randomUUID());
     try {
       Replica replica = replicas.get();
       if (!own && (replica.gate().isHearing() || replica.submit(Replica.TICK).join().isEmpty())) {
         throw SpinecutException.unavailable("CATALOG_UNAVAILABLE", "The catalog's leader changed.");
       }
-      long applied = replica.applier().checkpoint(copy);
-      try (RocksStore store = RocksStore.open(copy)) {
-        CatalogState state = new CatalogState(store);
-        if (own) {
-          LogApplier.applyRest(replica.division().getRaftLog(), applied, state);
-        }
-        // What a stopped catalog has lost may be in the backup that this one would replace.
-        state
-            .rollback()
-            .ifPresent(why -> {
-              throw why;
-            });
-        BackupFile.pages(store, page -> sendWhenReady(pages, page));
-      } finally {
-        FileUtils.deleteFully(copy);
-      }
+      var _ =
+          onCopy(
+              replica,
+              own,
+              (store, state) -> {
+                // What a stopped catalog has lost may be in the backup that this one would replace.
+                state
+                    .rollback()
+                    .ifPresent(why -> {
+                      throw why;
+                    });
+                BackupFile.pages(store, page -> sendWhenReady(pages, page));
+                return true;
+              });
       pages.onCompleted();
     } catch (IOException | RuntimeException e) {
       pages.onError(RpcErrors.toStatus(e));
+    }
+  }
+
+  /** Works on a copy of the state, to which the rest of the log may be applied first. */
+  private <T> T onCopy(
+      Replica replica, boolean wholeLog, BiFunction<RocksStore, CatalogState, T> work)
+      throws IOException {
+    Path copy = scratch.resolve("backup-" + UUID.randomUUID());
+    long applied = replica.applier().checkpoint(copy);
+    try (RocksStore store = RocksStore.open(copy)) {
+      CatalogState state = new CatalogState(store);
+      if (wholeLog) {
+        LogApplier.applyRest(replica.division().getRaftLog(), applied, state);
+      }
+      return work.apply(store, state);
+    } finally {
+      FileUtils.deleteFully(copy);
     }
   }
 

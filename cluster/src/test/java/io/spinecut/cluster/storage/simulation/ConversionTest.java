@@ -115,6 +115,10 @@ final class ConversionTest {
         .isEqualTo(Conventions.converted(site.old.getUploadId()));
     site.healAfter(MINUTE.dividedBy(4));
     site.invariants.exact(site.old, OLD.sample());
+    CatalogView view = new CatalogView(catalog);
+    view.refresh();
+    assertThat(view.placements()).hasSize(2);
+    assertThat(Backlog.versions(view)).hasSize(1);
     catalog.cancel(QUERY.getUser(), QUERY.getId());
     site.healAfter(MINUTE.dividedBy(4));
     assertThat(state(site.old)).isEqualTo(Upload.State.DELETED);

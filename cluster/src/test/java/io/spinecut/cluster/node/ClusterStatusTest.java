@@ -1,0 +1,60 @@
+package io.spinecut.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.spinecut.cluster.catalog.state.TokenTable;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What status says in an outage, on whole nodes. */
+class ClusterStatusTest {
+  @TempDir Path dir;
+
+  @Test
+  void afterAPowerCutThreeVotersServeStatusToLiveTokensAlone() {
+    List<String> voters = List.of("c1", "c2", "c3", "c4", "c5");
+    try (TestCluster cluster = new TestCluster(dir, voters)) {
+      TestCluster.await(
+          () -> voters.stream().allMatch(voter -> cluster.state("q1", voter).equals("up")));
+      String revoked = cluster.newUser("q1", "leaver", "read").token();
+      cluster.stop("c1");
+      cluster.stop("c2");
+      String revocation = "/v1/admin/tokens/" + TokenTable.id(TokenTable.hash(revoked));
+      TestCluster.await(() -> cluster.admin("q1").delete(revocation).status() == 200);
+      List.of("c3", "c4", "c5").forEach(cluster::stop);
+      List.of("c1", "c2", "c3").forEach(voter -> cluster.start(voter, Map.of()));
+
+      ApiUser admin = cluster.admin("c1");
+      TestCluster.await(() -> admin.get("/v1/status").status() == 200);
+      assertThat(admin.get("/v1/status").expect(200).path("summary").asText())
+          .contains("no leader", "knows of no workers or chunks");
+      assertThat(admin.get("/metrics").body()).contains("spinecut_catalog_has_leader 0.0");
+      assertThat(admin.withToken(revoked).get("/v1/status").refusal(503))
+          .isEqualTo("CATALOG_UNAVAILABLE");
+    }
+  }
+
+  @Test
+  void itSaysWhenMoreVersionsAreOutOfReachThanItNames() {
+    try (TestCluster cluster = new TestCluster(dir)) {
+      ApiUser admin = cluster.admin("q1");
+      for (int number = 0; number <= 100; number++) {
+        admin.ingest("d" + number, "<a/>");
+      }
+      TestCluster.WORKERS.forEach(cluster::stop);
+      TestCluster.await(
+          () -> admin.get("/v1/status").json().at("/chunks/unavailable").asInt() == 101);
+
+      JsonNode status = admin.get("/v1/status?names=true").expect(200);
+      assertThat(status.path("unavailableVersions")).hasSize(100);
+      assertThat(status.path("moreUnavailableVersions").asBoolean()).isTrue();
+      admin.delete("/v1/documents/d0").expect(200);
+      status = admin.get("/v1/status?names=true").expect(200);
+      assertThat(status.path("moreUnavailableVersions").asBoolean()).isFalse();
+    }
+  }
+}
