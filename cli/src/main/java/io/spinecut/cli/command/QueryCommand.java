@@ -30,6 +30,8 @@ import picocli.CommandLine.Parameters;
       "  spinecut query forum - < fold.xq"
     })
 final class QueryCommand extends ClientCommand {
+  private static final int RELEASE_TRIES = 5;
+
   @Parameters(index = "0", paramLabel = "NAME", description = "The document.")
   String document;
 
@@ -124,11 +126,18 @@ final class QueryCommand extends ClientCommand {
     }
   }
 
-  private static void release(ClientSettings settings, String queryId) {
-    try {
-      new SpinecutClient(settings.withPatience(Duration.ZERO)).release(queryId);
-    } catch (ApiException e) {
-      // The rows are deleted in an hour all the same.
+  /** It waits for no cluster that is down: the rows are deleted in an hour all the same. */
+  static void release(ClientSettings settings, String queryId) {
+    var client = new SpinecutClient(settings.withPatience(Duration.ZERO));
+    for (int tries = 0; tries < RELEASE_TRIES; tries++) {
+      try {
+        client.release(queryId);
+        return;
+      } catch (ApiException e) {
+        if (!e.code().equals("REQUEST_OVERTAKEN")) {
+          return;
+        }
+      }
     }
   }
 

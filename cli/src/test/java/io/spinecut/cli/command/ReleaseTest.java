@@ -1,0 +1,49 @@
+package io.spinecut.cli.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.spinecut.client.ClientSettings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The deletion of the rows that {@code query} has had stored. */
+final class ReleaseTest {
+  private final AtomicInteger deletions = new AtomicInteger();
+
+  @ParameterizedTest
+  @CsvSource({"REQUEST_OVERTAKEN, 2, 3", "REQUEST_OVERTAKEN, 99, 5", "NO_SUCH_QUERY, 99, 1"})
+  void itIsTriedAgainAFewTimesIfItIsOvertaken(String code, int refusals, int tries)
+      throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", exchange -> serve(exchange, code, refusals));
+    server.start();
+    try {
+      String url = "http://127.0.0.1:" + server.getAddress().getPort();
+      QueryCommand.release(ClientSettings.of(List.of(url), "token"), "q");
+    } finally {
+      server.stop(0);
+    }
+    assertThat(deletions).hasValue(tries);
+  }
+
+  private void serve(HttpExchange exchange, String code, int refusals) throws IOException {
+    boolean refused =
+        exchange.getRequestMethod().equals("DELETE") && deletions.incrementAndGet() <= refusals;
+    String body =
+        refused
+            ? "{'error':{'code':'" + code + "','message':'','retryable':false}}"
+            : "{'ticket':'t'}";
+    try (exchange) {
+      exchange.sendResponseHeaders(refused ? 409 : 200, 0);
+      exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
+    }
+  }
+}
