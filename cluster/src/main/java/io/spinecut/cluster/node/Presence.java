@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes a node known: it registers in the catalog and answers coordinators' pings. If the pings
- * stop, the catalog may have forgotten it, after a restore for example, so it registers again.
+ * stop, the catalog may have forgotten it, so it registers again. So it does after a restore, which
+ * brings back an old record.
  */
 final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
   private static final Duration FORGOTTEN_AFTER = Duration.ofSeconds(30);
@@ -30,6 +31,7 @@ final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
   private final Supplier<Heartbeat> heartbeat;
   private volatile long pingedNanos;
   private volatile boolean registered;
+  private volatile long registeredEpoch;
 
   Presence(
       NodeConfig config,
@@ -58,7 +60,10 @@ final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
   Chore announce(String address, @Nullable Twins twins) {
     Runnable register =
         () -> {
-          if (!registered || System.nanoTime() - pingedNanos > FORGOTTEN_AFTER.toNanos()) {
+          long epoch = link.witness().testimony().getMark().getEpoch();
+          if (!registered
+              || epoch != registeredEpoch
+              || System.nanoTime() - pingedNanos > FORGOTTEN_AFTER.toNanos()) {
             Member self =
                 member.toBuilder()
                     .setAddress(address)
@@ -69,6 +74,7 @@ final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
             }
             link.catalog().register(self);
             registered = true;
+            registeredEpoch = epoch;
             pingedNanos = System.nanoTime();
             LOG.atInfo().addKeyValue("address", address).log("registered");
           }

@@ -3,12 +3,16 @@ package io.spinecut.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
+import io.spinecut.cluster.catalog.RemoteCatalog;
 import io.spinecut.cluster.catalog.consensus.Voter;
+import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.FreePorts;
 import io.spinecut.cluster.security.NodeIdentity;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +50,35 @@ class ClusterRecoveryTest {
       assertThat(fresh.get("/v1/admin/tokens").json().path("tokens")).hasSize(1);
       assertThat(first.get("/v1/status").refusal(401)).isEqualTo("TOKEN_INVALID");
       assertThat(second.get("/v1/status").refusal(401)).isEqualTo("TOKEN_INVALID");
+    }
+  }
+
+  @Test
+  void aRunningWorkerCorrectsWhatTheBackupSaysOfIt() throws IOException {
+    try (TestCluster cluster = new TestCluster(dir);
+        Channels channels = new Channels(NodeIdentity.load(dir.resolve("secrets")))) {
+      NodeConfig config = cluster.config("c1", Map.of());
+      Catalog catalog = RemoteCatalog.connect(channels, config.catalogAddresses());
+      Member worker = firstWorker(catalog);
+      catalog.register(worker.toBuilder().setMachine("former").build());
+      new CatalogAdmin(channels, config.catalogAddresses()).backup(dir.resolve("backup"));
+
+      cluster.stop("c1");
+      Files.move(dir.resolve("c1"), dir.resolve("lost"));
+      Voter.restore(Node.voterConfig(config), dir.resolve("backup"));
+      cluster.start("c1", Map.of());
+      TestCluster.await(() -> firstWorker(catalog).getMachine().equals(worker.getMachine()));
+    }
+  }
+
+  private static Member firstWorker(Catalog catalog) {
+    try {
+      return catalog.members().stream()
+          .filter(member -> member.getRole() == Member.Role.WORKER)
+          .findFirst()
+          .orElseThrow();
+    } catch (SpinecutException noLeaderYet) {
+      return Member.getDefaultInstance();
     }
   }
 

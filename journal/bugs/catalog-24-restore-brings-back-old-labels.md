@@ -1,0 +1,15 @@
+# operator5/02: after a restore, workers kept the backup's labels
+
+**Found by** a model testing the operator's tools.
+
+**How it showed.** Workers' `machine` and `rack` had been corrected after a backup. After its restore, versions were acknowledged with all copies on one or two machines.
+
+**Cause.** A node registered again only when the pings stopped, and the restored catalog pinged it at once.
+
+**Fix.** It also registers when its witness enters a new epoch, which an accepted loss begins too.
+
+**Left.** It looks once a second, so an ingest in the first moments after a restore may still go by the old labels.
+
+**Cost.** One more log entry for each node at a restore, and at each start in a restored cluster with an empty folder.
+
+**Test.** `ClusterRecoveryTest.aRunningWorkerCorrectsWhatTheBackupSaysOfIt`.
