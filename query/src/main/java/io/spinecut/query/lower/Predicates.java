@@ -17,6 +17,7 @@ import io.spinecut.query.lower.value.Selection;
 import io.spinecut.query.lower.value.Truths;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.query.physical.Constant;
 import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
 import java.util.List;
@@ -51,7 +52,7 @@ final class Predicates {
     }
   }
 
-  /** With a literal for each variable that is a number from the query's text. */
+  /** With a literal for each variable, sum or difference that is a number from the query's text. */
   private Expr withNumbers(Expr expr) {
     if (expr instanceof Expr.Variable(int position, String name)
         && context.variables().get(name) instanceof Context.Binding(Numeric number, _)
@@ -60,7 +61,24 @@ final class Predicates {
         && number.amounts().literal() instanceof BigDecimal literal) {
       return new Expr.NumberLiteral(position, literal);
     }
-    return Exprs.map(expr, this::withNumbers);
+    Expr mapped = Exprs.map(expr, this::withNumbers);
+    if (mapped instanceof Expr.Arithmetic(int position, var operator, Expr left, Expr right)
+        && (operator == Expr.Operator.ADD || operator == Expr.Operator.SUBTRACT)
+        && number(left) instanceof BigDecimal first
+        && number(right) instanceof BigDecimal second) {
+      return new Expr.NumberLiteral(
+          position, operator == Expr.Operator.ADD ? first.add(second) : first.subtract(second));
+    }
+    return mapped;
+  }
+
+  private static @Nullable BigDecimal number(Expr expr) {
+    return switch (expr) {
+      case Expr.NumberLiteral literal -> literal.value();
+      case Expr.Parameter parameter when parameter.type() == Expr.Parameter.Type.NUMBER ->
+          Constant.argument(parameter.index(), BigDecimal.class).decide();
+      default -> null;
+    };
   }
 
   private Value filterAsWritten(Value items, Expr predicate) {

@@ -116,6 +116,12 @@ class LongConditionsTest {
   }
 
   @Test
+  void theGreatestOfManyFieldsIsTaken() {
+    String query = "/json/_/max((%s, f0 + 1))".formatted(each(120, "g%d", ", "));
+    assertThat(Answers.of(query, RECORDS)).isEqualTo("3; 3");
+  }
+
+  @Test
   void childElementsAreTestedLikeMembers() {
     String fields = each(29, "<f%1$d>2</f%1$d>", "");
     String xml = "<r><p>%1$s<f29>2</f29></p><p>%1$s<f29>1</f29></p><p/></r>".formatted(fields);

@@ -39,7 +39,7 @@ class LongSeriesTest {
 
   /** A document and its queries. A record's fields are 1, up to a 0 that guards those after it. */
   private static final class Series {
-    static final int FORMS = 8;
+    static final int FORMS = 9;
 
     private final SplittableRandom random;
 
@@ -80,6 +80,11 @@ class LongSeriesTest {
                 .formatted(tests(100, "$p/%s", " and "));
         case 5 -> "//p/(%s 'all')".formatted(tests(100, "if (not(%s)) then '%d' else", " "));
         case 6 -> "//p/%s((%s)[1])".formatted(function, each(length(100), ", ", at -> "g" + at));
+        case 7 ->
+            "//p/%s((%s))"
+                .formatted(
+                    pick("min", "max", "sum", "count"),
+                    each(length(100), ", ", at -> "f%d[. != 'x']".formatted(at)));
         default ->
             "//p/%s(%s id)".formatted(function, tests(30, "if (not(%s)) then f%d else", " "));
       };

@@ -27,6 +27,9 @@ public final class Sequences {
   /** The most nodes whose strings a choice leaves where they are. A function goes to each. */
   static final int MAX_REMOTES = 8;
 
+  /** The most totals of a list that are joined one after another. */
+  private static final int LONGEST_CHAIN = 48;
+
   private Sequences() {}
 
   /** One value on the rows of the mask, and another elsewhere. */
@@ -124,10 +127,9 @@ public final class Sequences {
       case Atom atom -> share.apply(context, atom);
       case Row row -> share.apply(context, row);
       case Items items ->
-          items.items().stream()
-              .map(item -> total(context, item, gather, share))
-              .reduce(gather::join)
-              .orElse(gather.nothing());
+          join(
+              gather,
+              items.items().stream().map(item -> total(context, item, gather, share)).toList());
       case Table(Context rows, _, Value body) ->
           gather.whole(gather.keep(rows.wanted(), total(context.enter(rows), body, gather, share)));
       case Words words -> total(context, words.onRows(context), gather, share);
@@ -150,6 +152,16 @@ public final class Sequences {
                   members.grouping(),
                   total(members.enter(context), members.body(), gather, share)));
     };
+  }
+
+  /** A long list is joined by halves, since a chain of all might be too tall for a plan. */
+  private static <T> T join(Gather<T> gather, List<T> totals) {
+    if (totals.size() <= LONGEST_CHAIN) {
+      return totals.stream().reduce(gather::join).orElse(gather.nothing());
+    }
+    int half = totals.size() / 2;
+    return gather.join(
+        join(gather, totals.subList(0, half)), join(gather, totals.subList(half, totals.size())));
   }
 
   private static <T> T along(Context context, Nodes nodes, Gather<T> gather, T values) {

@@ -1,0 +1,30 @@
+package io.spinecut.query.lower;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A sum of numbers from the query's text is a constant position. */
+class ComputedPositionsTest {
+  private static final LocalDocument CHAIN =
+      LocalIngest.inMemory(
+          "<a>".repeat(9) + "<b/>" + "</a>".repeat(9), IngestOptions.of(Format.XML));
+
+  @ParameterizedTest
+  @CsvSource({
+    "position() <= $n + 1, 3",
+    "position() <= $n + 2, 4",
+    "position() <= 2 + 3, 5",
+    "position() < 7 - $n, 4",
+    "position() > last() - ($n + 4), 6"
+  })
+  void onAnAxisThatTakesNoOther(String predicate, String count) {
+    String query = "let $n := 2 return count(//b/ancestor::*[" + predicate + "])";
+    assertThat(Answers.of(query, CHAIN)).isEqualTo(count);
+  }
+}
