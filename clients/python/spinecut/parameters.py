@@ -10,9 +10,13 @@ from typing import Any
 
 Parameters = Mapping[str, object]
 
+_NO_TIMES = "a parameter can't be a time: give strings, and cast them in the query"
+
 
 def to_json(value: object) -> str:
     """Unlike `json.dumps`, keeps every digit of a Decimal, and takes sets and pandas columns."""
+    if "pyarrow" in sys.modules and isinstance(value, sys.modules["pyarrow"].Scalar):
+        value = _unwrapped(value)
     if hasattr(value, "__array__") and "numpy" in sys.modules:
         value = _checked(value, sys.modules["numpy"].asanyarray(value))
     for conversion in ("tolist", "to_pylist", "as_py"):
@@ -43,30 +47,45 @@ def _exact(value: Fraction) -> Decimal:
     raise ValueError(f"a parameter can't be {value}, which no decimal equals")
 
 
+def _unwrapped(scalar: Any) -> object:
+    """What a scalar of Arrow holds. Its own `as_py` would widen a short float."""
+    types = sys.modules["pyarrow"].types
+    if not scalar.is_valid:
+        return None
+    if types.is_temporal(scalar.type):
+        raise TypeError(_NO_TIMES)
+    if types.is_dictionary(scalar.type):
+        return _unwrapped(scalar.value)
+    if types.is_floating(scalar.type) and "numpy" in sys.modules:
+        return sys.modules["numpy"].array(scalar.as_py(), f"float{scalar.type.bit_width}")
+    return scalar.values if isinstance(scalar, sys.modules["pyarrow"].ListScalar) else scalar
+
+
 def _checked(value: object, array: Any) -> object:
     """Looks at a column or a value of any library by way of its NumPy array."""
     if array.ndim > 1:
         raise TypeError(f"a parameter can't be a whole {type(value).__name__}: give one column")
     if array.dtype.kind in ("m", "M"):
-        raise TypeError("a parameter can't be a time: give strings, and cast them in the query")
+        raise TypeError(_NO_TIMES)
     if array.dtype.name not in ("float16", "float32"):
         return value
-    digits = sys.modules["numpy"].finfo(array.dtype).precision
     flat = array.ravel()
     # In a list, a masked value is None.
     numbers = [
-        None if plain is None else _as_meant(each, digits)
+        None if plain is None else _as_meant(each)
         for each, plain in zip(flat, flat.tolist(), strict=True)
     ]
     return numbers if array.ndim else numbers[0]
 
 
-def _as_meant(short: Any, digits: int) -> int | Decimal:
+def _as_meant(short: Any) -> int | Decimal:
     """As a double, a float32's 0.1 would be 0.10000000149011612, and equal nothing.
 
-    Its type keeps any number of so many `digits`. A whole number with more may print rounded.
+    A whole number may print rounded. So it goes exactly, unless it is a float32 that prints in
+    the six digits which that type always keeps, as 1e20 does.
     """
     printed = Decimal(str(short))
     if not float(short).is_integer():
         return printed
-    return int(printed if len(printed.normalize().as_tuple().digits) <= digits else short)
+    kept = short.dtype.name == "float32" and len(printed.normalize().as_tuple().digits) <= 6
+    return int(printed if kept else short)

@@ -32,6 +32,19 @@ class ParametersTest(unittest.TestCase):
             json.loads(to_json(series), parse_float=Decimal), [10**20, -3 * 10**10]
         )
 
+    def test_a_whole_float16_is_sent_exactly(self) -> None:
+        series = pd.Series([4112, 65504, 0.1], dtype="float16")
+        self.assertEqual(to_json(series), "[4112,65504,0.1]")
+
+    def test_a_scalar_of_arrow_is_sent_as_its_column_is(self) -> None:
+        for kind in "float16", "float32", "float64":
+            column = pa.array(pd.Series([0.2, None], dtype=kind))
+            self.assertEqual(to_json(list(column)), "[0.2,null]")
+        column = pa.array([0.2, None], pa.float32())
+        self.assertEqual(to_json(list(column.dictionary_encode())), "[0.2,null]")
+        lists = pa.array([[0.1, 0.2], None], pa.list_(pa.float32()))
+        self.assertEqual(to_json(list(lists)), "[[0.1,0.2],null]")
+
     def test_a_masked_value_is_never_sent(self) -> None:
         masked = importlib.import_module("numpy.ma")
         for kind in "float16", "float32", "float64":
@@ -48,3 +61,4 @@ class ParametersTest(unittest.TestCase):
         for value in pd.DataFrame({"id": [1]}), times, times[0], times - times, list(times):
             with self.assertRaises(TypeError):
                 to_json(value)
+        self.assertRaises(TypeError, to_json, pa.scalar((1, 2, 3), pa.month_day_nano_interval()))
