@@ -80,12 +80,12 @@ public final class Encodings {
       case "cp950" -> Charset.forName("x-windows-950");
       case "macintosh", "mac", "csmacintosh", "x-mac-roman" -> Charset.forName("x-MacRoman");
       case "x-mac-ce" -> Charset.forName("x-MacCentralEurope");
-      case "x-mac-cyrillic", "x-mac-ukrainian" -> TableCharset.MAC_CYRILLIC;
-      case "x-mac-icelandic" -> TableCharset.MAC_ICELANDIC;
+      case "x-mac-cyrillic", "x-mac-ukrainian", "maccyrillic" -> TableCharset.MAC_CYRILLIC;
+      case "x-mac-icelandic", "maciceland" -> TableCharset.MAC_ICELANDIC;
       case "x-mac-romanian" -> TableCharset.MAC_ROMANIAN;
-      case "x-mac-croatian" -> TableCharset.MAC_CROATIAN;
-      case "x-mac-greek" -> TableCharset.MAC_GREEK;
-      case "x-mac-turkish" -> TableCharset.MAC_TURKISH;
+      case "x-mac-croatian", "maccroatian" -> TableCharset.MAC_CROATIAN;
+      case "x-mac-greek", "macgreek" -> TableCharset.MAC_GREEK;
+      case "x-mac-turkish", "macturkish" -> TableCharset.MAC_TURKISH;
       default -> Charset.forName(name, null);
     };
   }
