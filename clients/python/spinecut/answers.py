@@ -1,7 +1,7 @@
 """The API's replies as Python values. A number is never a float."""
 
 from dataclasses import dataclass
-from decimal import Decimal
+from decimal import Decimal, InvalidOperation
 from typing import Any
 
 Json = dict[str, Any]
@@ -116,9 +116,17 @@ def read_node(cell: Json) -> Node:
     )
 
 
+def read_number(text: str) -> Decimal | str:
+    """JSON allows exponents that no Decimal can hold. Such a number stays text, as in a query."""
+    try:
+        return Decimal(text)
+    except InvalidOperation:
+        return text
+
+
 def _scalar(text: str | None, kind: str) -> Scalar:
     if text is None or kind == "empty":
         return None
     if kind == "number":
-        return Decimal(text)
+        return read_number(text)
     return text == "true" if kind == "boolean" else text

@@ -6,7 +6,7 @@ from decimal import Decimal
 import pandas as pd
 import pyarrow as pa
 
-from .answers import Cell, Json, Scalar, read_node
+from .answers import Cell, Json, Scalar, read_node, read_number
 
 _JSON = {b"spinecut.encoding": b"json"}
 _INT64 = range(-(2**63), 2**63)
@@ -81,7 +81,7 @@ def _long_numbers(column: pa.ChunkedArray, decimals: bool) -> pd.Series:
 def _cell(text: str | None) -> Cell:
     if text is None:
         return None
-    cell: Json | Scalar = json.loads(text, parse_float=Decimal, parse_int=Decimal)
+    cell: Json | Scalar = json.loads(text, parse_float=read_number, parse_int=Decimal)
     if not isinstance(cell, dict):
         return cell
     node = read_node(cell)

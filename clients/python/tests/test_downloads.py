@@ -76,6 +76,13 @@ class DownloadTest(unittest.TestCase):
         exact = self.client.frame("tiny", "/json/_", decimals=True).iloc[:, 0]
         self.assertEqual(list(exact), [Decimal("0.5"), Decimal("1.2345678901234567e-70"), None])
 
+    def test_a_json_number_too_large_for_a_decimal_stays_text(self) -> None:
+        huge = "1e9999999999999999999999"
+        self.client.ingest("huge", f"[{huge}, 1]".encode(), format="json")
+        self.assertEqual(list(self.client.frame("huge", "/json/_")["node"]), [huge, 1])
+        nodes = [row["node"] for row in self.client.rows("huge", "/json/_")]
+        self.assertEqual([node.value for node in nodes if isinstance(node, Node)], [huge, 1])
+
     def test_a_scalar_downloads_as_a_table_of_one_row_does(self) -> None:
         self.client.ingest("one", b"<r><v/></r>")
         for value in "count(//v)", "1e-9", "number('x')", "true()", "''", "'é, \"b\"\n'":
