@@ -26,7 +26,7 @@ describe("the console, on a real cluster", () => {
     await cluster.call("PUT", "documents/chain", "<v>".repeat(1000) + "</v>".repeat(1000));
     const escaped = MARKUP.replaceAll("&", "&amp;").replaceAll("<", "&lt;");
     await cluster.call("PUT", "documents/markup", `<r><a t='${escaped}'>${escaped}</a><a/></r>`);
-    const keys = { [MARKUP]: [1, 2], alike: [null, "", [], {}, 1, "1"] };
+    const keys = { [MARKUP]: [1, 2], alike: [null, "", [], {}, 1, "1", 'a"\\\n'] };
     await cluster.call("PUT", "documents/keys?format=json", JSON.stringify(keys));
     browser = await launchBrowser();
   });
@@ -214,7 +214,8 @@ describe("the console, on a real cluster", () => {
     await tab.run("keys", "/json/alike/_");
     const values = tab.card("Result").locator(".node .value");
     await values.first().waitFor();
-    assert.deepEqual(await values.allTextContents(), ["null", '""', "[…]", "{…}", "1", '"1"']);
+    const expected = ["null", '""', "[…]", "{…}", "1", '"1"', String.raw`"a\"\\\n"`];
+    assert.deepEqual(await values.allTextContents(), expected);
   });
 
   test("text from a document or a query is never markup", async () => {

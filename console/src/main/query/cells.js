@@ -13,7 +13,7 @@ export function startTag({ kind, name, attributes }) {
  * @param {import("../types.js").NodeCell} node
  */
 export function shownValue({ jsonType, text }) {
-  if (jsonType === "string") return `"${text}"`;
+  if (jsonType === "string") return JSON.stringify(text);
   if (jsonType === "array") return "[…]";
   if (jsonType === "object") return "{…}";
   return jsonType === "null" ? "null" : text;
