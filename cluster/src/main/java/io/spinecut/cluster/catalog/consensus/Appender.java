@@ -11,6 +11,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -201,6 +202,7 @@ final class Appender extends LogAppenderBase {
     if (snapshot != null) {
       var snapshots = (Snapshots) getServer().getStateMachine().getStateMachineStorage();
       try (var _ = snapshots.lend(snapshot)) {
+        verify(snapshots, snapshot);
         install(snapshot);
       }
       return;
@@ -351,6 +353,22 @@ final class Appender extends LogAppenderBase {
     }
   }
 
+  /** A large snapshot takes a while to read, and the follower must not campaign meanwhile. */
+  private void verify(Snapshots snapshots, SnapshotInfo snapshot)
+      throws InterruptedException, IOException {
+    FutureTask<Boolean> check =
+        new FutureTask<>(() -> {
+          snapshots.verify(snapshot);
+          return true;
+        });
+    Thread.ofPlatform().daemon().name("snapshot-check").start(check);
+    try {
+      var _ = awaitInOffice(check);
+    } catch (ExecutionException e) {
+      throw new IOException("The snapshot is not fit to send", e.getCause());
+    }
+  }
+
   private void install(SnapshotInfo snapshot)
       throws InterruptedException, IOException, ExecutionException {
     LOGGER.info("Sending voter {} the snapshot at {}", peer, snapshot.getTermIndex());
@@ -380,19 +398,20 @@ final class Appender extends LogAppenderBase {
     Thread.sleep(RETRY_MILLIS);
   }
 
-  /**
-   * Makes a call and waits. While a slow disk holds it up, heartbeats keep the leader in office.
-   */
   private RaftReply exchange(RaftCall.Builder call)
       throws InterruptedException, ExecutionException {
-    Future<RaftReply> pending = links.call(getFollower().getPeer(), call, WRITE_MILLIS);
+    RaftReply reply = awaitInOffice(links.call(getFollower().getPeer(), call, WRITE_MILLIS));
+    getFollower().updateLastRpcResponseTime();
+    reachable = true;
+    return reply;
+  }
+
+  /** While a slow disk holds something up, heartbeats keep the leader in office. */
+  private <T> T awaitInOffice(Future<T> pending) throws InterruptedException, ExecutionException {
     try {
       while (true) {
         try {
-          RaftReply reply = pending.get(KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS);
-          getFollower().updateLastRpcResponseTime();
-          reachable = true;
-          return reply;
+          return pending.get(KEEP_ALIVE_MILLIS, TimeUnit.MILLISECONDS);
         } catch (TimeoutException e) {
           keepAlive();
         }

@@ -29,7 +29,6 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.FileUtils;
@@ -176,7 +175,13 @@ final class LogApplier extends BaseStateMachine {
   }
 
   /** Copies the store into a new folder, as of the last entry applied, whose index it returns. */
-  synchronized long checkpoint(Path dir) throws IOException {
+  long checkpoint(Path dir) throws IOException {
+    long applied = copyStore(dir);
+    snapshots.verifyOwn(dir);
+    return applied;
+  }
+
+  private synchronized long copyStore(Path dir) throws IOException {
     Objects.requireNonNull(open).store.checkpoint(dir);
     TermIndex last = getLastAppliedTermIndex();
     return last == null ? RaftLog.INVALID_LOG_INDEX : last.getIndex();
@@ -192,11 +197,15 @@ final class LogApplier extends BaseStateMachine {
     return last.getIndex();
   }
 
-  /** Ratis is about to put a received snapshot in place and drop the log, but has not synced it. */
+  /**
+   * Ratis is about to put a received snapshot in place and drop the log. It has not synced it, and
+   * knows only that it is what the leader read. A failure here refuses it.
+   */
   @Override
   public synchronized void pause() {
     try {
-      DurableFiles.syncTree(Objects.requireNonNull(incoming));
+      Snapshots.verifyReceived(Objects.requireNonNull(incoming));
+      DurableFiles.syncTree(incoming);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -216,7 +225,7 @@ final class LogApplier extends BaseStateMachine {
   }
 
   @Override
-  public StateMachineStorage getStateMachineStorage() {
+  public Snapshots getStateMachineStorage() {
     return snapshots;
   }
 

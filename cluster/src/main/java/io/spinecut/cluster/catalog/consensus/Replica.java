@@ -214,7 +214,7 @@ final class Replica implements AutoCloseable {
       return Optional.of("its log cannot be written: " + logFailure);
     }
     return division.getInfo().isAlive()
-        ? Optional.empty()
+        ? applier.getStateMachineStorage().damage()
         : Optional.of("its store failed as logged above");
   }
 

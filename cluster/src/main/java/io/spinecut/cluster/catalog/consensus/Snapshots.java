@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -19,10 +20,14 @@ import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Snapshots of the store: RocksDB checkpoints, each in a folder named {@code TERM_INDEX}. */
+/**
+ * Snapshots of the store: RocksDB checkpoints, each in a folder named {@code TERM_INDEX}. Each
+ * shares its older tables with the next, so damage lasts, and is looked for before every use.
+ */
 final class Snapshots implements StateMachineStorage {
   private final Path dir;
   private volatile @Nullable SnapshotInfo latest;
+  private volatile @Nullable String damage;
 
   /** The snapshots that are being sent, once for each transfer. */
   private final List<TermIndex> lent = new CopyOnWriteArrayList<>();
@@ -43,7 +48,8 @@ final class Snapshots implements StateMachineStorage {
   }
 
   void save(RocksStore store, TermIndex last) throws IOException {
-    Path target = Files.createDirectories(dir).resolve(last.getTerm() + "_" + last.getIndex());
+    Files.createDirectories(dir);
+    Path target = folderOf(last);
     if (!Files.exists(target)) {
       store.checkpoint(target);
       DurableFiles.sync(dir);
@@ -58,17 +64,52 @@ final class Snapshots implements StateMachineStorage {
     Files.createDirectories(copy);
     SnapshotInfo snapshot = latest;
     if (snapshot != null) {
+      verify(snapshot);
       for (FileInfo file : snapshot.getFiles()) {
         Path target = copy.resolve(file.getPath().getFileName());
         if (!target.toString().endsWith(".sst") || !DurableFiles.link(file.getPath(), target)) {
           Files.copy(file.getPath(), target);
         }
       }
-      if (!Files.exists(copy.resolve("CURRENT"))) {
-        throw new IOException("The snapshot at " + snapshot.getTermIndex() + " is incomplete");
-      }
     }
     return RocksStore.open(copy);
+  }
+
+  void verify(SnapshotInfo snapshot) throws IOException {
+    verifyOwn(folderOf(snapshot.getTermIndex()));
+  }
+
+  /** Checks a checkpoint of this voter's store, and remembers any {@link #damage}. */
+  void verifyOwn(Path checkpoint) throws IOException {
+    try {
+      RocksStore.verify(checkpoint);
+    } catch (IOException e) {
+      damage = e.getMessage();
+      throw e;
+    }
+  }
+
+  /** Checks the latest snapshot, so that damage is found while other voters are sound. */
+  void scrub() throws IOException {
+    SnapshotInfo snapshot = latest;
+    if (snapshot != null) {
+      try (var _ = lend(snapshot)) {
+        verify(snapshot);
+      }
+    }
+  }
+
+  /** Checks what Ratis has received: a folder for the transfer, with the snapshot's in it. */
+  static void verifyReceived(Path incoming) throws IOException {
+    for (Path transfer : list(incoming)) {
+      for (Path snapshot : list(transfer)) {
+        RocksStore.verify(snapshot);
+      }
+    }
+  }
+
+  Optional<String> damage() {
+    return Optional.ofNullable(damage);
   }
 
   /** Ratis opens each file only when its turn comes, and newer snapshots may be taken by then. */
@@ -111,6 +152,10 @@ final class Snapshots implements StateMachineStorage {
         .filter(path -> path.getFileName().toString().matches("\\d+_\\d+"))
         .sorted(Comparator.comparing(Snapshots::position).reversed())
         .toList();
+  }
+
+  private Path folderOf(TermIndex last) {
+    return dir.resolve(last.getTerm() + "_" + last.getIndex());
   }
 
   private static TermIndex position(Path folder) {

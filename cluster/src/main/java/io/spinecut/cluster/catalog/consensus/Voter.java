@@ -44,6 +44,8 @@ public final class Voter implements AutoCloseable {
 
   private static final long COMPLAINT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+  private static final long SCRUB_MILLIS = TimeUnit.HOURS.toMillis(1);
+
   private final VoterConfig config;
   private final Function<String, Channel> channels;
   private final Consumer<String> onStop;
@@ -64,6 +66,9 @@ public final class Voter implements AutoCloseable {
   /** The same, for a leader's. */
   private final Thread clerk =
       Thread.ofVirtual().name("voter-clerk").unstarted(() -> repeat(Voter::clerk));
+
+  private final Thread scrubber =
+      Thread.ofPlatform().daemon().name("voter-scrub").unstarted(this::keepScrubbing);
 
   private long tickedNanos = System.nanoTime();
   private long complainedNanos = tickedNanos;
@@ -129,6 +134,7 @@ public final class Voter implements AutoCloseable {
       voter.seatKeeper.start();
       voter.canvasser.start();
       voter.clerk.start();
+      voter.scrubber.start();
       return voter;
     } catch (IOException | IllegalStateException | CompletionException e) {
       throw unusable(config, e);
@@ -252,6 +258,29 @@ public final class Voter implements AutoCloseable {
     }
   }
 
+  private void keepScrubbing() {
+    try {
+      while (true) {
+        Thread.sleep(SCRUB_MILLIS);
+        scrub();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** The watcher acts on any damage that this finds. */
+  void scrub() {
+    working()
+        .ifPresent(current -> {
+          try {
+            current.applier().getStateMachineStorage().scrub();
+          } catch (IOException e) {
+            LOG.error("The snapshot of voter {} failed its check", config.name(), e);
+          }
+        });
+  }
+
   private static void canvass(Replica current) {
     if (current.isSeated() && current.division().getInfo().getLeaderId() == null) {
       current.witnesses().canvass();
@@ -330,7 +359,7 @@ public final class Voter implements AutoCloseable {
 
   private void endThreads() {
     closed = true;
-    List.of(watcher, seatKeeper, canvasser, clerk).forEach(Thread::interrupt);
+    List.of(watcher, seatKeeper, canvasser, clerk, scrubber).forEach(Thread::interrupt);
   }
 
   private void stop(String why) {

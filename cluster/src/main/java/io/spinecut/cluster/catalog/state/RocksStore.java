@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -43,9 +44,9 @@ public final class RocksStore implements Store, AutoCloseable {
   private final Options options = new Options();
   private final RocksDB database;
 
-  private RocksStore(Path dir) throws RocksDBException {
+  private RocksStore(Path dir, boolean readOnly) throws RocksDBException {
     options
-        .setCreateIfMissing(true)
+        .setCreateIfMissing(!readOnly)
         .setWriteBufferSize(WRITE_BUFFER_BYTES)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
@@ -59,7 +60,15 @@ public final class RocksStore implements Store, AutoCloseable {
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
                 .setCacheIndexAndFilterBlocks(true));
-    database = RocksDB.open(options, dir.toString());
+    try {
+      database =
+          readOnly
+              ? RocksDB.openReadOnly(options, dir.toString())
+              : RocksDB.open(options, dir.toString());
+    } catch (RocksDBException e) {
+      closeSettings();
+      throw e;
+    }
   }
 
   /**
@@ -74,7 +83,7 @@ public final class RocksStore implements Store, AutoCloseable {
   /** Opens the store in a folder, or makes an empty one. {@link #loadLibrary} comes first. */
   public static RocksStore open(Path dir) throws IOException {
     try {
-      return new RocksStore(Files.createDirectories(dir));
+      return new RocksStore(Files.createDirectories(dir), false);
     } catch (RocksDBException e) {
       throw new IOException("Cannot open the catalog's store in " + dir + ": " + e.getMessage(), e);
     }
@@ -86,6 +95,25 @@ public final class RocksStore implements Store, AutoCloseable {
       checkpoint.createCheckpoint(dir.toString());
     } catch (RocksDBException e) {
       throw new IOException("Cannot save the catalog's store in " + dir + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Reads all of a {@link #checkpoint}, and throws unless it is whole. It changes no file.
+   *
+   * <p>RocksDB takes some damage to its manifest for a write that a crash cut short, and opens what
+   * comes before it. But a checkpoint has only the tables that it needs, so one is then left over.
+   */
+  public static void verify(Path checkpoint) throws IOException {
+    try (RocksStore store = new RocksStore(checkpoint, true);
+        Stream<Path> files = Files.list(checkpoint)) {
+      store.database.verifyChecksum();
+      long tables = files.filter(file -> file.toString().endsWith(".sst")).count();
+      if (tables != store.database.getLiveFilesMetaData().size()) {
+        throw new IOException(checkpoint + " is damaged: its manifest does not list its tables");
+      }
+    } catch (RocksDBException e) {
+      throw new IOException(checkpoint + " is damaged: " + e.getMessage());
     }
   }
 
@@ -157,6 +185,10 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void close() {
     database.close();
+    closeSettings();
+  }
+
+  private void closeSettings() {
     options.close();
     unlogged.close();
     filter.close();

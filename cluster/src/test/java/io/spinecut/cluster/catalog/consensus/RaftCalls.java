@@ -95,4 +95,20 @@ final class RaftCalls {
   static RaftServer.Division division(Voters voters, int voter) {
     return voters.voter(voter).replica().division();
   }
+
+  static Voters.Sieve onlyCandidate(int voter) {
+    return (from, _, call) -> from == voter || !call.hasRequestVote();
+  }
+
+  /** Returns a voter that leads, and lets no other campaign from now on. */
+  static int keepLeader(Voters voters) {
+    while (true) {
+      int leader = voters.leader();
+      voters.sift(onlyCandidate(leader));
+      if (voters.voter(leader).replica().submit(Replica.TICK).join().isPresent()) {
+        return leader;
+      }
+      voters.heal();
+    }
+  }
 }

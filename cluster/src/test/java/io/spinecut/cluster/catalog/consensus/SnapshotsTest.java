@@ -8,7 +8,9 @@ import io.spinecut.cluster.catalog.state.RocksStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +33,40 @@ class SnapshotsTest {
       assertThat(store.get(key)).isEqualTo(key);
     } finally {
       FileUtils.deleteFully(copy);
+    }
+  }
+
+  @Test
+  void aSnapshotWithAFlippedBitIsRefusedOrWhole(@TempDir Path dir) throws IOException {
+    ByteString key = ByteString.copyFromUtf8("key");
+    Snapshots snapshots = new Snapshots(dir.resolve("snapshots"));
+    RocksStore.loadLibrary(dir.resolve("lib"));
+    try (RocksStore store = RocksStore.open(dir.resolve("store"))) {
+      store.put(key, key);
+      snapshots.save(store, TermIndex.valueOf(1, 1));
+    }
+    int refused = 0;
+    for (FileInfo file : Objects.requireNonNull(snapshots.getLatestSnapshot()).getFiles()) {
+      Path path = file.getPath();
+      byte[] sound = Files.readAllBytes(path);
+      String name = path.getFileName().toString();
+      // Nothing reads the options.
+      int end = name.startsWith("OPTIONS") ? 0 : sound.length;
+      for (int at = 0; at < end; at += name.endsWith(".sst") ? 13 : 1) {
+        byte[] damaged = sound.clone();
+        damaged[at] ^= 8;
+        Files.write(path, damaged);
+        try (RocksStore store = snapshots.openLatest(dir.resolve("copy"))) {
+          assertThat(store.get(key)).as("byte %d of %s", at, name).isEqualTo(key);
+        } catch (IOException e) {
+          refused++;
+        }
+      }
+      Files.write(path, sound);
+    }
+    assertThat(refused).isPositive();
+    try (RocksStore store = snapshots.openLatest(dir.resolve("copy"))) {
+      assertThat(store.get(key)).isEqualTo(key);
     }
   }
 }

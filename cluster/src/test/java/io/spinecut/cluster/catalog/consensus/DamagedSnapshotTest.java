@@ -1,0 +1,146 @@
+package io.spinecut.cluster.catalog.consensus;
+
+import static io.spinecut.cluster.catalog.Samples.registerWorkers;
+import static io.spinecut.cluster.catalog.consensus.RaftCalls.division;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.state.RocksStore;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.server.storage.FileInfo;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Damage to one voter's snapshot stays on that voter, which says so. */
+class DamagedSnapshotTest {
+  @TempDir Path dir;
+  private Voters voters;
+  private int leader;
+  private int follower;
+
+  @BeforeEach
+  void takeSnapshots() throws IOException {
+    voters = new Voters(dir, 20_000).found();
+    Catalog catalog = voters.catalog();
+    registerWorkers(catalog, 3);
+    voters.awaitCaughtUp(Voters.ALL);
+    for (int voter : Voters.ALL) {
+      assertThat(voters.voter(voter).replica().applier().takeSnapshot()).isPositive();
+    }
+    leader = RaftCalls.keepLeader(voters);
+    follower = (leader + 1) % Voters.ALL.length;
+  }
+
+  @AfterEach
+  void stop() {
+    voters.close();
+  }
+
+  @Test
+  void aLeaderDoesNotSendIt() throws IOException {
+    flipBit(table(leader));
+    AtomicBoolean sent = new AtomicBoolean();
+    voters.sift((from, to, call) -> {
+      sent.compareAndSet(false, from == leader && call.hasInstallSnapshot());
+      return !voters.stops().isEmpty() || RaftCalls.onlyCandidate(leader).passes(from, to, call);
+    });
+    replaceFollowersDisk();
+
+    Voters.await("the outcome", () -> sent.get() || !voters.stops().isEmpty());
+    assertThat(sent).isFalse();
+    assertStopped(leader);
+    voters.stop(leader);
+    voters.awaitAdmitted(follower);
+    RocksStore.verify(table(follower).resolveSibling(""));
+  }
+
+  @Test
+  void aVoterDoesNotInstallIt() throws IOException {
+    AtomicInteger transfers = new AtomicInteger();
+    voters.sift((_, _, call) -> {
+      var chunk =
+          InstallSnapshotRequestProto.parseFrom(call.getInstallSnapshot().toByteArray())
+              .getSnapshotChunk();
+      if (chunk.getDone() && transfers.incrementAndGet() == 1) {
+        damageOnArrival();
+      }
+      return true;
+    });
+    replaceFollowersDisk();
+
+    Voters.await("the outcome", () -> voters.isAdmitted(follower) || !voters.stops().isEmpty());
+    assertThat(voters.stops()).isEmpty();
+    assertThat(transfers).hasValueGreaterThan(1);
+    RocksStore.verify(table(follower).resolveSibling(""));
+  }
+
+  @Test
+  void aBackupIsNotMadeOfIt() throws IOException {
+    flipBit(table(follower));
+    LogApplier applier = voters.voter(follower).replica().applier();
+
+    assertThatThrownBy(() -> applier.checkpoint(dir.resolve("copy")))
+        .hasMessageContaining("is damaged");
+    assertStopped(follower);
+  }
+
+  @Test
+  void aVoterFindsItThoughNothingReadsItAndDoesNotStartOnIt() throws IOException {
+    flipBit(table(follower));
+
+    voters.voter(follower).scrub();
+
+    assertStopped(follower);
+    voters.stop(follower);
+    assertThatThrownBy(() -> voters.start(follower)).hasMessageContaining("move it aside");
+  }
+
+  private void replaceFollowersDisk() throws IOException {
+    voters.stop(follower);
+    voters.wipe(follower);
+    voters.start(follower);
+  }
+
+  /** The last chunk is still to come, and may be the table's. */
+  private void damageOnArrival() throws IOException {
+    Path incoming =
+        division(voters, follower).getRaftStorage().getStorageDir().getTmpDir().toPath();
+    try (var files = Files.walk(incoming)) {
+      for (Path file : files.filter(path -> path.toFile().isFile()).toList()) {
+        if (file.getFileName().toString().matches("MANIFEST-\\d+|\\d+\\.sst")) {
+          flipBit(file);
+        }
+      }
+    }
+  }
+
+  private void assertStopped(int voter) {
+    Voters.await("its end", () -> !voters.stops().isEmpty());
+    assertThat(voters.stops()).singleElement().asString().contains("Voter c" + voter, "is damaged");
+  }
+
+  private Path table(int voter) {
+    return division(voters, voter).getStateMachine().getLatestSnapshot().getFiles().stream()
+        .map(FileInfo::getPath)
+        .filter(path -> path.toString().endsWith(".sst"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void flipBit(Path path) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      int first = file.read();
+      file.seek(0);
+      file.write(first ^ 1);
+    }
+  }
+}
