@@ -96,6 +96,7 @@ final class Replica implements AutoCloseable {
   private final Standstill silences = new Standstill(STALLED_LEADER_CHECKS);
   private final Standstill ballots = new Standstill(STALLED_CAMPAIGN_CHECKS);
   private final Laggards laggards = new Laggards();
+  private final LeaseClock clock = new LeaseClock(System::nanoTime);
   private volatile @Nullable Throwable logFailure;
 
   /** {@code trusted} says that this process has held the folder since it was last admitted. */
@@ -226,7 +227,7 @@ final class Replica implements AutoCloseable {
     Command.Stamp.Builder stamp =
         Command.Stamp.newBuilder()
             .setClockId(gate.boot())
-            .setMonotonicMillis(Math.floorDiv(System.nanoTime(), 1_000_000))
+            .setMonotonicMillis(keepTime())
             .setWallMillis(System.currentTimeMillis());
     byte[] entry = command.toBuilder().setStamp(stamp).build().toByteArray();
     RaftClientRequest request =
@@ -277,6 +278,11 @@ final class Replica implements AutoCloseable {
     boolean founder =
         seat.getFoundersList().stream().anyMatch(peer -> peer.getId().equals(follower));
     return rpc.reportOf(follower).map(RaftReply::getFormat).orElse(founder ? seat.getFormat() : 0);
+  }
+
+  /** Reads the {@link LeaseClock}, which every voter must do every {@link #CHECK_MILLIS}. */
+  long keepTime() {
+    return clock.read(leads());
   }
 
   /** On the leader, every {@link #CHECK_MILLIS}. */

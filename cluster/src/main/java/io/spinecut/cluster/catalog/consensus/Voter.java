@@ -191,6 +191,7 @@ public final class Voter implements AutoCloseable {
 
   private void tend(Replica current) {
     long now = System.nanoTime();
+    current.keepTime();
     if (current.leads() && (current.takeTickWish() || now - tickedNanos > TICK_NANOS)) {
       tickedNanos = now;
       var _ = current.submit(Replica.TICK);
