@@ -15,6 +15,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,22 +74,26 @@ public final class Voter implements AutoCloseable {
   private long tickedNanos = System.nanoTime();
   private long complainedNanos = tickedNanos;
 
-  private Replica replica;
+  /** Null until the disk has had room for a first one. */
+  private @Nullable Replica replica;
+
   private long retriedNanos = System.nanoTime() - RETRY_NANOS;
   private long rereadNanos = System.nanoTime() - REREAD_NANOS;
   private boolean outOfRoom;
   private boolean closed;
 
-  private Voter(VoterConfig config, Function<String, Channel> channels, Consumer<String> onStop)
+  private Voter(
+      VoterConfig config,
+      VoterFolder folder,
+      Function<String, Channel> channels,
+      Consumer<String> onStop)
       throws IOException {
     this.config = config;
     this.channels = channels;
     this.onStop = onStop;
-    folder = new VoterFolder(config);
-    folder.loadLibrary();
+    this.folder = folder;
     spare = folder.spareMetadata();
-    spare.repair();
-    replica = new Replica(config, folder, channels, false);
+    open(false);
     spare.refresh();
     seating = new Seating(config, channels);
     service = new VoterService(this::replica, seating, folder.scratch());
@@ -123,13 +128,16 @@ public final class Voter implements AutoCloseable {
    * @param onStop told why, if the voter can no longer work. The process should then exit.
    */
   public static Voter start(VoterConfig config, Channels channels, Consumer<String> onStop) {
-    return start(config, (Function<String, Channel>) channels::get, onStop);
+    return start(config, new VoterFolder(config), channels::get, onStop);
   }
 
   static Voter start(
-      VoterConfig config, Function<String, Channel> channels, Consumer<String> onStop) {
+      VoterConfig config,
+      VoterFolder folder,
+      Function<String, Channel> channels,
+      Consumer<String> onStop) {
     try {
-      Voter voter = new Voter(config, channels, onStop);
+      Voter voter = new Voter(config, folder, channels, onStop);
       voter.watcher.start();
       voter.seatKeeper.start();
       voter.canvasser.start();
@@ -151,7 +159,7 @@ public final class Voter implements AutoCloseable {
   }
 
   synchronized Replica replica() {
-    if (outOfRoom) {
+    if (outOfRoom || replica == null) {
       throw SpinecutException.unavailable(
           "VOTER_NOT_READY", "The disk of voter " + config.name() + " is full.");
     }
@@ -163,7 +171,9 @@ public final class Voter implements AutoCloseable {
     endThreads();
     service.close();
     try {
-      replica.close();
+      if (replica != null) {
+        replica.close();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -216,13 +226,18 @@ public final class Voter implements AutoCloseable {
     if (closed) {
       return Optional.empty();
     }
-    Optional<String> failure = replica.failure();
-    if (outOfRoom || (failure.isPresent() && !folder.hasRoom())) {
+    if (outOfRoom) {
       reopen(Reopening.DOUBTFUL);
-    } else if (replica.needsRestart()) {
+      return working();
+    }
+    Replica current = replica();
+    Optional<String> failure = current.failure();
+    if (failure.isPresent() && !folder.hasRoom()) {
+      reopen(Reopening.DOUBTFUL);
+    } else if (current.needsRestart()) {
       LOG.info("Voter {} starts again, as Ratis has given up on elections", config.name());
       // One that is alive has failed to store its term.
-      reopen(replica.division().getInfo().isAlive() ? Reopening.DOUBTFUL : Reopening.INTACT);
+      reopen(current.division().getInfo().isAlive() ? Reopening.DOUBTFUL : Reopening.INTACT);
     } else if (failure.isPresent()) {
       // The store may report a full disk only after room has been made, so it gets a second try.
       if (System.nanoTime() - retriedNanos > RETRY_NANOS) {
@@ -233,7 +248,7 @@ public final class Voter implements AutoCloseable {
         stop(failure.get());
       }
     } else if (System.nanoTime() - rereadNanos > REREAD_NANOS) {
-      replica
+      current
           .lostVoterList()
           .ifPresent(why -> {
             LOG.warn("Voter {} starts again, as {}", config.name(), why);
@@ -245,7 +260,7 @@ public final class Voter implements AutoCloseable {
   }
 
   private synchronized Optional<Replica> working() {
-    return closed || outOfRoom ? Optional.empty() : Optional.of(replica);
+    return closed || outOfRoom ? Optional.empty() : Optional.of(replica());
   }
 
   private void keepSeat() {
@@ -334,28 +349,45 @@ public final class Voter implements AutoCloseable {
   }
 
   private void reopen(Reopening how) {
-    boolean trusted = how == Reopening.INTACT && replica.gate().isAdmitted();
+    boolean trusted = how == Reopening.INTACT && replica().gate().isAdmitted();
     try {
       if (!outOfRoom) {
-        replica.close();
+        replica().close();
       }
       if (!folder.hasRoom()) {
-        if (!outOfRoom) {
-          LOG.warn("The disk of voter {} is full. It goes on when there is room", config.name());
-        }
-        outOfRoom = true;
+        awaitRoom();
         return;
       }
-      outOfRoom = false;
       if (how == Reopening.AFRESH) {
         folder.retire();
       }
-      spare.repair();
-      replica = new Replica(config, folder, channels, trusted);
+      open(trusted);
       service.logReopened();
     } catch (IOException | RuntimeException e) {
       stop("it cannot start again: " + e);
     }
+  }
+
+  /** Starting takes room too, most of it for RocksDB's library. */
+  private void open(boolean trusted) throws IOException {
+    try {
+      folder.loadLibrary();
+      spare.repair();
+      replica = new Replica(config, folder, channels, trusted);
+      outOfRoom = false;
+    } catch (IOException | RuntimeException e) {
+      if (!folder.isFull()) {
+        throw e;
+      }
+      awaitRoom();
+    }
+  }
+
+  private void awaitRoom() {
+    if (!outOfRoom) {
+      LOG.warn("The disk of voter {} is full. It goes on when there is room", config.name());
+    }
+    outOfRoom = true;
   }
 
   private void endThreads() {

@@ -22,6 +22,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -40,10 +41,16 @@ final class VoterFolder {
 
   private final VoterConfig config;
   private final Path dir;
+  private final LongSupplier freeBytes;
   private boolean idIsNew;
 
   VoterFolder(VoterConfig config) {
+    this(config, config.dir().toFile()::getUsableSpace);
+  }
+
+  VoterFolder(VoterConfig config, LongSupplier freeBytes) {
     this.config = config;
+    this.freeBytes = freeBytes;
     dir = config.dir().toAbsolutePath();
   }
 
@@ -159,7 +166,12 @@ final class VoterFolder {
 
   /** Whether the disk could take a few more segments of the log. */
   boolean hasRoom() {
-    return dir.toFile().getUsableSpace() > ROOM_BYTES;
+    return freeBytes.getAsLong() > ROOM_BYTES;
+  }
+
+  /** A folder that is missing has no room either, and waiting would not help it. */
+  boolean isFull() {
+    return !hasRoom() && Files.isDirectory(dir);
   }
 
   Path retired() {

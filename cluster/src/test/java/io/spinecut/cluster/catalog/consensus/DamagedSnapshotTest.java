@@ -60,6 +60,7 @@ class DamagedSnapshotTest {
     assertStopped(leader);
     voters.stop(leader);
     voters.awaitAdmitted(follower);
+    voters.awaitCaughtUp(follower);
     RocksStore.verify(table(follower).resolveSibling(""));
   }
 
@@ -80,6 +81,7 @@ class DamagedSnapshotTest {
     Voters.await("the outcome", () -> voters.isAdmitted(follower) || !voters.stops().isEmpty());
     assertThat(voters.stops()).isEmpty();
     assertThat(transfers).hasValueGreaterThan(1);
+    voters.awaitCaughtUp(follower);
     RocksStore.verify(table(follower).resolveSibling(""));
   }
 

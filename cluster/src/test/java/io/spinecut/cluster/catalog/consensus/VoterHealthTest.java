@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -91,6 +92,27 @@ class VoterHealthTest {
         assertThat(dir.resolve("kept")).isNotEmptyFile();
         Files.writeString(dir.resolve("kept"), "");
       }
+    }
+  }
+
+  @Test
+  void aVoterThatStartsOnAFullDiskWaitsForRoom() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      voters.stop(0);
+      // A file in its folder's place makes the unpacking of the library fail.
+      Path library = voters.dir(0).resolve("lib");
+      FileUtils.deleteFully(library);
+      Files.createFile(library);
+      assertRefused("VOTER_FOLDER_UNUSABLE", () -> voters.start(0));
+
+      voters.full().add(0);
+      voters.start(0);
+      assertRefused("VOTER_NOT_READY", () -> voters.status(0));
+
+      Files.delete(library);
+      voters.full().clear();
+      Voters.await("its return", () -> counting(voters).size() == ALL.length);
+      assertThat(voters.stops()).isEmpty();
     }
   }
 

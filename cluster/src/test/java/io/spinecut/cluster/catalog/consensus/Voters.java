@@ -58,6 +58,7 @@ final class Voters implements AutoCloseable {
   private final Map<Integer, Running> running = new ConcurrentHashMap<>();
   private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
   private final Set<List<Integer>> faultyLinks = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> full = ConcurrentHashMap.newKeySet();
   private final RpcServer nobody = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of());
   private final List<String> stops = new CopyOnWriteArrayList<>();
   private volatile Duration lag = Duration.ZERO;
@@ -114,7 +115,10 @@ final class Voters implements AutoCloseable {
 
   void start(int... voters) {
     for (int number : voters) {
-      Voter voter = Voter.start(config(number), address -> link(number, address), stops::add);
+      VoterFolder folder =
+          new VoterFolder(config(number), () -> full.contains(number) ? 0 : Long.MAX_VALUE);
+      Voter voter =
+          Voter.start(config(number), folder, address -> link(number, address), stops::add);
       if (!gated) {
         voter.replica().gate().admit(voter.replica().gate().boot());
       }
@@ -153,6 +157,11 @@ final class Voters implements AutoCloseable {
   void sift(Sieve calls) {
     sieve = calls;
     cutLinks.clear();
+  }
+
+  /** The voters whose disks report no free space. It makes no write fail. */
+  Set<Integer> full() {
+    return full;
   }
 
   void isolate(int voter) {
