@@ -123,7 +123,7 @@ public final class StatusRoutes {
         .put("voters", status.voters().size())
         .put("votersUp", status.votersUp())
         .put("inTouch", status.inTouch())
-        .put("upgraded", view.isGuarded());
+        .put("upgraded", view.isUpgraded());
     body.putObject("chunks")
         .put("total", status.storage().chunks())
         .put("underReplicated", status.storage().underReplicated())

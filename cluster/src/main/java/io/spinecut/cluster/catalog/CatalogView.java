@@ -6,6 +6,7 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
@@ -162,6 +163,11 @@ public final class CatalogView {
   /** Whether the catalog has reached {@link Conventions#GUARDED_FORMAT}. */
   public boolean isGuarded() {
     return format >= Conventions.GUARDED_FORMAT;
+  }
+
+  /** Whether it has reached this release's format. */
+  public boolean isUpgraded() {
+    return format >= CatalogState.FORMAT;
   }
 
   public Position position() {

@@ -11,12 +11,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Changes;
+import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.CatalogState;
+import io.spinecut.cluster.catalog.state.MemoryStore;
 import io.spinecut.cluster.security.Tokens;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
@@ -27,6 +30,17 @@ import org.junit.jupiter.api.Test;
 class CatalogViewTest {
   private final Catalog catalog = InProcessCatalog.create(() -> 0);
   private final CatalogView view = new CatalogView(catalog);
+
+  @Test
+  void onlyTheNewestFormatCountsAsUpgraded() {
+    CatalogState state = new CatalogState(new MemoryStore());
+    CatalogView rising = new CatalogView(new CatalogClient(state::apply, new Random(1)));
+    for (int format = 2; format <= CatalogState.FORMAT; format++) {
+      state.apply(Command.newBuilder().setRaiseFormat(format).build());
+      rising.refresh();
+      assertThat(rising.isUpgraded()).isEqualTo(format == CatalogState.FORMAT);
+    }
+  }
 
   @Test
   void followsMembersAndTheirDisks() {
