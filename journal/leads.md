@@ -1,26 +1,51 @@
 # Leads
 
-Suspicions that models testing the system had no time for. None has a script. They were read in the code and not run, unless marked *seen*, which means once.
+Suspicions that models testing the system had no time for. None has a script or a test. They were read in the code and not run, unless marked *seen*, which means once or twice.
 
 ## Answers
-- *Seen:* in Arrow, a list of JSON leaves of mixed types has whole node objects as cells. The command line's CSV has no heading for an empty table.
+- *Seen:* in Arrow, a list of JSON leaves of mixed types has whole node objects as cells.
 - *Seen:* `TOO_MANY_DIGITS` for a computed number points at no place.
+- *Seen:* refused, with `STRING_TOO_LONG`, `(//body/string())[contains(., 'END')]` on a leaf of 300 KB; with `QUERY_TOO_COMPLEX`, some groups with 9 to 12 tests; with `UNSUPPORTED`, `sort(/shop/order ! (total, 0)[1])`, and a sorted group's first member over two `for`s in JSON.
+- *Seen:* out of memory, `string-join` with a separator of 1.9 MB, and 14 comparisons before a `serialize(.)` on a thread 20,000 deep.
+- A union of two wide windows under a further step, such as `../(P | F)/@k`, keeps a set for each row. So does a set that goes backward through a window.
 - Plans near 40,000 operators on small heaps; a piece past `Stretches.MAX_TOTALS`; faults aimed at the repeated pass of settled groups.
 - Whether workers with different vector widths seal the same bytes.
 
+## Files and clients
+- *Seen:* the JDK's IBM 856, 868, 874, 922, 1006 and 1046 differ from Python's or iconv's in 1 to 78 bytes. Multi-byte sets weren't compared.
+- *Seen:* refused, JSON Lines files with byte order marks that were joined by `cat`; Python's spellings `latin-1` and `utf_8`; a gzip header whose extra field has no subfields.
+- *Seen:* pandas hands over one value of a `float32[pyarrow]` column as a widened Python float, so as a parameter it matches nothing. A column with a missing value is refused in three ways, none of which says to drop it.
+- *Seen:* the command line's CSV has no heading for an empty table, and a page of mixed values and nodes takes its columns from its own rows.
+- *Seen:* in Java, a `Stream` as a parameter throws `InaccessibleObjectException`. A `limit` of 2⁶³ − 1 is refused by a message that allows it.
+
 ## Exchanges and results
 - *Seen:* 5 of 819 runs had no reply within 25 s of continuous resets. One cause is fixed, and the symptom isn't shown to be gone.
+- *Seen:* when too few workers take a result's rows, the retryable error is `CHUNK_UNAVAILABLE`, though copies are in reach.
 - Without room, each page of a download costs several runs (`SiftedPages`).
+- `WorkerShelf.put` tries one worker for each machine, though its neighbours may have room. With no spare machine, a worker that answers while its disk hangs holds task threads for 30 s.
+- A task's single loss of a worker isn't carried into a resumed wave.
+- A query that joins a running attempt takes that attempt's deadline.
+
+## Ingest and export
+- *Seen:* a commit that races an abort gets `NO_SOURCE` after up to 20 s, not `UPLOAD_CLOSED`.
+- *Seen:* tight polling of a committed upload's status delays `rm` and `keep`.
+- A compressed pipe that is damaged, and not just cut short, keeps its drafts for a day.
+- A broken export can't resume once its version is removed. An export's hold may lapse while it waits for memory.
 
 ## Catalog and operations
+- *Seen:* a voter with a flipped bit in its log, or with its log but no snapshot, stays `recovering` and doesn't say why. `backup --from` the first exits 0 with a smaller backup.
+- A voter with a damaged snapshot stops, though it could fetch a sound one.
 - A leader that only coordinators can't call stays leader.
-- `catalog status` may list a drill's voters.
-- After a restore, `drain --wait` may call a worker drained that holds the only copies, until the healer has found them.
+- `catalog status` may list a drill's voters. A second restore of one file gives the voters the same IDs as the first.
+- `forget` takes a worker that has not answered since a restore, whatever its disk holds. An ingest in the first seconds after a restore may go by the backup's labels.
+- A coordinator that starts with fewer than three voters in reach refuses `status`, since it can't know of revocations. On a catalog of many GB their check of a token may miss its deadline.
+- `IdSpans` closes gaps by the witness's clock, and 1,000 hash-like IDs add 18 KB to each command.
 - A query that ends with `DEADLINE_EXCEEDED` and isn't cancelled keeps a trimmed version for a week.
 - *Seen:* the ID of a version that was removed before the upgrade still reports that version, if the document has a later one.
-- Revoking one's own token gives 401 if the first reply is lost.
+- Revoking one's own token gives 401 if the first reply is lost, and a caller's retry of a token's creation makes a second token.
+- A request's audit line is written when it ends, so a SIGKILL can leave none for a removal.
 - Each renewal of a pin carries the query's parameters, and 100,000 UUIDs in many queries have overloaded the catalog.
-- Local clusters: `up --port` on a copy ignores the original's port; a copy whose original is then moved keeps its URLs; `catalog --config` on a copy reaches the original; `down` after `mv` stops nothing. `up` has not been tried under a power cut.
+- Local clusters: `up --port` on a copy ignores the original's port; a copy whose original is then moved keeps its URLs; `catalog --config` on a copy reaches the original; `down` after `mv` stops nothing. `up` has not been tried under a power cut. `workers` doesn't restart workers of another build.
 
 ## Not covered
-The console and HTTPS since their fixes; torn writes; a power cut in a snapshot's transfer; expiry; the systemd unit; patterns on very long values; hang-ups over TLS.
+Real power cuts and hung disks under a load; clock jumps under a load; a power cut in a snapshot's transfer; expiry at the default lengths; the systemd unit; the alerts in Prometheus; hang-ups over TLS; pandas 3; several machines.
