@@ -24,7 +24,7 @@ Commands now name their sender's format, so that upgraded coordinators leave no 
 | The first rules where nothing shows | They would carry out removals that were refused as overtaken |
 
 **Left.** Nothing shows if the last snapshot has no upload of format 3, and no list follows it before the next upload. The log is then read as revised, which is wrong for d4ca42f7, as before this fix.
-The opposite mistake needs a snapshot of 889d63f6 with none of its own uploads, and either uploads of d4ca42f7 or a coordinator of an older build. What 889d63f6 has already made of a d4ca42f7 log is not mended.
+The opposite mistake needs a snapshot of 889d63f6 with none of its own uploads, and either uploads of d4ca42f7 or a coordinator of an older build. Voters whose snapshots fall on either side of the first upload can guess differently. A log of both builds is [an open bug](catalog-26-log-of-both-builds.md).
 
 **Cost.** A new format, two bytes in each command, and the old rules stay in the code.
 

@@ -10,6 +10,8 @@
 
 **Left.** It looks once a second, so an ingest in the first moments after a restore may still go by the old labels.
 
-**Cost.** One more log entry for each node at a restore, and at each start in a restored cluster with an empty folder.
+**Cost.** One more log entry for each node at a restore.
 
-**Test.** `ClusterRecoveryTest.aRunningWorkerCorrectsWhatTheBackupSaysOfIt`.
+**What it broke (catalog6/03).** A model testing the fix found that a coordinator stopped at a restore, if the backup listed a retired worker of its name. One that is running now keeps its name across an epoch. One that starts then is still refused until that worker is forgotten again.
+
+**Test.** `ClusterRecoveryTest.runningNodesCorrectWhatTheBackupSaysOfThem`.

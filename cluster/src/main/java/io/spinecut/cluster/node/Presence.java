@@ -11,8 +11,8 @@ import io.spinecut.cluster.storage.Chore;
 import io.spinecut.tree.error.SpinecutException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,24 +53,23 @@ final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
             .build();
   }
 
-  /**
-   * Keeps the node registered at this address until the chore is closed. A coordinator stores
-   * nothing, so it need not look for twins.
-   */
-  Chore announce(String address, @Nullable Twins twins) {
+  /** Keeps the node registered at this address until the chore is closed. */
+  Chore announce(String address, Twins twins) {
     Runnable register =
         () -> {
-          long epoch = link.witness().testimony().getMark().getEpoch();
           if (!registered
-              || epoch != registeredEpoch
+              || epoch() != registeredEpoch
               || System.nanoTime() - pingedNanos > FORGOTTEN_AFTER.toNanos()) {
             Member self =
                 member.toBuilder()
                     .setAddress(address)
                     .setCapacityBytes(heartbeat.get().getFreeBytes())
                     .build();
-            if (twins != null) {
-              twins.requireNone(self, boot, link.catalog().members());
+            List<Member> members = link.catalog().members();
+            long epoch = epoch();
+            // A backup may list a worker that has since given up its name to this coordinator.
+            if (self.getRole() == Member.Role.WORKER || !registered || epoch == registeredEpoch) {
+              twins.requireNone(self, boot, members);
             }
             link.catalog().register(self);
             registered = true;
@@ -80,6 +79,10 @@ final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
           }
         };
     return new Chore("registration", Duration.ZERO, Duration.ofSeconds(1), register);
+  }
+
+  private long epoch() {
+    return link.witness().testimony().getMark().getEpoch();
   }
 
   @Override

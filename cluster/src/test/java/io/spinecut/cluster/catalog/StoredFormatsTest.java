@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.BackupPage;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.BackupFile;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.MemoryStore;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Pins what {@link EveryCommand} gave in each format, by the build that published it. If a change
@@ -114,6 +116,27 @@ class StoredFormatsTest {
 
     state.apply(log.getFirst());
     assertThat(revision(state)).isEqualTo(revision(control));
+  }
+
+  @Test
+  @ExpectedToFail("catalog6/01: 889d63f6 replayed d4ca42f7's entries by its own rules, and went on")
+  void aLogOfBothBuildsIsReadAsTheLaterOneReadIt() throws IOException {
+    unpack(FIRST);
+    List<Command> log = log("log-1").stream().map(Entry::command).toList();
+    Command removal = log.stream().filter(Command::hasRemove).findFirst().orElseThrow();
+    Command laterStart = log.getFirst().toBuilder().setAfter("").build();
+    CatalogState state = new CatalogState(new MemoryStore());
+    CatalogState later = new CatalogState(new MemoryStore());
+    later.apply(laterStart);
+    for (Command command : log.subList(0, log.indexOf(removal) + 1)) {
+      state.apply(command);
+      later.apply(command);
+    }
+    state.apply(laterStart);
+
+    Command list = Command.newBuilder().setListVersions("conditional1").build();
+    assertThat(state.apply(list).getVersionsList().stream().map(Version::getNumber))
+        .isEqualTo(later.apply(list).getVersionsList().stream().map(Version::getNumber).toList());
   }
 
   private static long revision(CatalogState state) {

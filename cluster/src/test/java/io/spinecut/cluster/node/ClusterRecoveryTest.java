@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.RemoteCatalog;
+import io.spinecut.cluster.catalog.Samples;
 import io.spinecut.cluster.catalog.consensus.Voter;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.state.TokenTable;
@@ -54,29 +55,34 @@ class ClusterRecoveryTest {
   }
 
   @Test
-  void aRunningWorkerCorrectsWhatTheBackupSaysOfIt() throws IOException {
+  void runningNodesCorrectWhatTheBackupSaysOfThem() throws IOException {
     try (TestCluster cluster = new TestCluster(dir);
         Channels channels = new Channels(NodeIdentity.load(dir.resolve("secrets")))) {
       NodeConfig config = cluster.config("c1", Map.of());
       Catalog catalog = RemoteCatalog.connect(channels, config.catalogAddresses());
-      Member worker = firstWorker(catalog);
+      TestCluster.await(() -> !listed(catalog, "q1").getId().isEmpty());
+      Member worker = listed(catalog, "w1");
+      Member coordinator = listed(catalog, "q1");
+      catalog.register(Samples.worker(99).toBuilder().setId("q1").build());
       catalog.register(worker.toBuilder().setMachine("former").build());
       new CatalogAdmin(channels, config.catalogAddresses()).backup(dir.resolve("backup"));
+      catalog.register(coordinator);
 
       cluster.stop("c1");
       Files.move(dir.resolve("c1"), dir.resolve("lost"));
       Voter.restore(Node.voterConfig(config), dir.resolve("backup"));
       cluster.start("c1", Map.of());
-      TestCluster.await(() -> firstWorker(catalog).getMachine().equals(worker.getMachine()));
+      TestCluster.await(() -> listed(catalog, "w1").getMachine().equals(worker.getMachine()));
+      TestCluster.await(() -> listed(catalog, "q1").getRole() == Member.Role.COORDINATOR);
     }
   }
 
-  private static Member firstWorker(Catalog catalog) {
+  private static Member listed(Catalog catalog, String id) {
     try {
       return catalog.members().stream()
-          .filter(member -> member.getRole() == Member.Role.WORKER)
+          .filter(member -> member.getId().equals(id))
           .findFirst()
-          .orElseThrow();
+          .orElse(Member.getDefaultInstance());
     } catch (SpinecutException noLeaderYet) {
       return Member.getDefaultInstance();
     }
