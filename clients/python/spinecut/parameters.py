@@ -17,6 +17,8 @@ def to_json(value: object) -> str:
     """Unlike `json.dumps`, keeps every digit of a Decimal, and takes sets and pandas columns."""
     if "pyarrow" in sys.modules and isinstance(value, sys.modules["pyarrow"].Scalar):
         value = _unwrapped(value)
+    if "pyarrow" in sys.modules and isinstance(value, sys.modules["pyarrow"].ChunkedArray):
+        value = _decoded(value)
     if hasattr(value, "__array__") and "numpy" in sys.modules:
         value = _checked(value, sys.modules["numpy"].asanyarray(value))
     for conversion in ("tolist", "to_pylist", "as_py"):
@@ -59,6 +61,12 @@ def _unwrapped(scalar: Any) -> object:
     if types.is_floating(scalar.type) and "numpy" in sys.modules:
         return sys.modules["numpy"].array(scalar.as_py(), f"float{scalar.type.bit_width}")
     return scalar.values if isinstance(scalar, sys.modules["pyarrow"].ListScalar) else scalar
+
+
+def _decoded(column: Any) -> object:
+    """On the way to NumPy, a dictionary column's null would become one of its values."""
+    is_encoded = sys.modules["pyarrow"].types.is_dictionary(column.type)
+    return column.cast(column.type.value_type) if is_encoded else column
 
 
 def _checked(value: object, array: Any) -> object:

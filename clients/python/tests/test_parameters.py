@@ -51,6 +51,11 @@ class ParametersTest(unittest.TestCase):
             column = masked.array([0.5, 2.5], mask=[False, True], dtype=kind)
             self.assertEqual(to_json(column), "[0.5,null]")
 
+    def test_a_null_in_a_dictionary_column_does_not_become_another_row(self) -> None:
+        column = pa.chunked_array([pa.array([0.1, None, 0.3], pa.float32()).dictionary_encode()])
+        self.assertEqual(to_json(column[:1]), "[0.1]")
+        self.assertRaises(ValueError, to_json, column)
+
     def test_a_fraction_is_sent_exactly_or_not_at_all(self) -> None:
         self.assertEqual(Decimal(to_json(Fraction(-3, 8))), Decimal("-0.375"))
         self.assertEqual(to_json(Fraction(12)), "12")

@@ -121,7 +121,10 @@ public final class Query {
 
   /** The most that the query takes, on any document. */
   public String explain() {
-    return Explanation.of(Guarding.closest(this::forAnyDocument).bind(form.arguments()));
+    return Guarding.closest(guarding -> {
+      Plan plan = forAnyDocument(guarding).bind(form.arguments());
+      return guarding == Guarding.EXACT ? Explanation.of(plan) : Explanation.ofLoosened(plan);
+    });
   }
 
   private Plan forAnyDocument(Guarding guarding) {

@@ -43,6 +43,11 @@ record ClusterStatus(
         .orElse("");
   }
 
+  /** Whether this coordinator has yet to hear of any worker or chunk. */
+  boolean isBlank() {
+    return !inTouch && members.isEmpty();
+  }
+
   boolean acceptsIngest() {
     return storage.acceptsIngest()
         && !leader().isEmpty()
@@ -135,7 +140,7 @@ record ClusterStatus(
     } else if (!inTouch) {
       risks.add("this coordinator is out of touch with the catalog");
     }
-    if (!inTouch && members.isEmpty()) {
+    if (isBlank()) {
       risks.add("until it reaches the catalog, this coordinator knows of no workers or chunks");
     }
     if (votersUp() < 5) {

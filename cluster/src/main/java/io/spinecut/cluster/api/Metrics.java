@@ -39,16 +39,16 @@ public final class Metrics implements QueryService.Observer, AutoCloseable {
     count(SuperstepStats.getDefaultInstance());
     registry.counter("spinecut.queries", "outcome", "OK");
     gauge("data.at.risk", seen -> seen.risks().isEmpty() ? 0 : 1);
-    gauge("accepts.ingest", seen -> seen.storage().acceptsIngest() ? 1 : 0);
-    gauge("chunks", seen -> seen.storage().chunks());
-    gauge("chunks.under.replicated", seen -> seen.storage().underReplicated());
-    gauge("chunks.unavailable", seen -> seen.storage().unavailable());
+    gaugeOfWorkers("accepts.ingest", seen -> seen.storage().acceptsIngest() ? 1 : 0);
+    gaugeOfWorkers("chunks", seen -> seen.storage().chunks());
+    gaugeOfWorkers("chunks.under.replicated", seen -> seen.storage().underReplicated());
+    gaugeOfWorkers("chunks.unavailable", seen -> seen.storage().unavailable());
     gauge("catalog.has.leader", seen -> seen.leader().isEmpty() ? 0 : 1);
     gauge("catalog.voters.up", ClusterStatus::votersUp);
-    gauge("workers.up", seen -> seen.workers(true));
-    gauge("workers.down", seen -> seen.workers(false));
-    gauge("free.bytes", seen -> total(seen, Heartbeat::getFreeBytes));
-    gauge("corrupt.copies", seen -> total(seen, Heartbeat::getCorruptCopies));
+    gaugeOfWorkers("workers.up", seen -> seen.workers(true));
+    gaugeOfWorkers("workers.down", seen -> seen.workers(false));
+    gaugeOfWorkers("free.bytes", seen -> total(seen, Heartbeat::getFreeBytes));
+    gaugeOfWorkers("corrupt.copies", seen -> total(seen, Heartbeat::getCorruptCopies));
     gauge("exchange.held.bytes", seen -> total(seen, Heartbeat::getHeldGroupBytes));
     gauge("exchange.spilled.bytes", seen -> total(seen, Heartbeat::getSpilledBytes));
     gauge("queries.running", ClusterStatus::running);
@@ -75,11 +75,16 @@ public final class Metrics implements QueryService.Observer, AutoCloseable {
     registry.counter("spinecut.tasks.hedged").increment(superstep.getHedgedTasks());
   }
 
-  private void gauge(String name, ToLongFunction<ClusterStatus> value) {
+  /** Unknown is not 0, which would win an alert's {@code min}. */
+  private void gaugeOfWorkers(String name, ToLongFunction<ClusterStatus> value) {
+    gauge(name, seen -> seen.isBlank() ? Double.NaN : (double) value.applyAsLong(seen));
+  }
+
+  private void gauge(String name, ToDoubleFunction<ClusterStatus> value) {
     ToDoubleFunction<Metrics> read =
         metrics -> {
           ClusterStatus seen = metrics.status;
-          return seen == null ? Double.NaN : (double) value.applyAsLong(seen);
+          return seen == null ? Double.NaN : value.applyAsDouble(seen);
         };
     Gauge.builder("spinecut." + name, this, read).register(registry);
   }

@@ -67,14 +67,14 @@ record RemoteKeeping(Function<String, Channel> channels, String address) impleme
     }
   }
 
-  /** An earlier release refuses the ping, which is an answer too. */
+  /** An earlier release refuses the ping, which is an answer too. A failure to connect is none. */
   private boolean isSilent() {
     try {
       var _ =
           ClientCalls.blockingUnaryCall(
               channels.apply(Channels.aside(address)),
               ResultsGrpc.getPingMethod(),
-              within(PING_TIMEOUT),
+              within(PING_TIMEOUT).withWaitForReady(),
               Bytes.getDefaultInstance());
       return false;
     } catch (StatusRuntimeException e) {

@@ -32,7 +32,8 @@ class ClusterStatusTest {
       TestCluster.await(() -> admin.get("/v1/status").status() == 200);
       assertThat(admin.get("/v1/status").expect(200).path("summary").asText())
           .contains("no leader", "knows of no workers or chunks");
-      assertThat(admin.get("/metrics").body()).contains("spinecut_catalog_has_leader 0.0");
+      assertThat(admin.get("/metrics").body())
+          .contains("spinecut_catalog_has_leader 0.0", "spinecut_chunks_unavailable NaN");
       assertThat(admin.withToken(revoked).get("/v1/status").refusal(503))
           .isEqualTo("CATALOG_UNAVAILABLE");
     }

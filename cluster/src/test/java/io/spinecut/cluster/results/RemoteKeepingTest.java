@@ -106,6 +106,23 @@ final class RemoteKeepingTest {
     assertThat(pings.getCount()).isZero();
   }
 
+  /** After a cut the rows' connection stays open for a while, but no second one can be made. */
+  @Test
+  void aWorkerThatTakesNoNewConnectionIsSilent() {
+    String closed;
+    try (var gone = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of())) {
+      closed = gone.address();
+    }
+    try (var server = RpcServer.start("127.0.0.1", 0, TestIdentity.NODE, List.of(new Silent()));
+        var channels = Channels.forTransfers(TestIdentity.NODE)) {
+      var worker =
+          new RemoteKeeping(
+              name -> channels.get(name.equals(server.address()) ? name : closed),
+              server.address());
+      assertRefused(RemoteKeeping.SILENT, () -> worker.put(PutRequest.getDefaultInstance()));
+    }
+  }
+
   @Test
   void twoPausesAreNotOneLongRefusal() {
     var nanos = new AtomicLong();

@@ -21,6 +21,13 @@ public final class Explanation {
     return explanation.text.toString();
   }
 
+  /** For a plan that had to leave out guards, which the plan for some document may keep. */
+  public static String ofLoosened(Plan plan) {
+    return Schedule.MAX_PASSES
+        + " passes at most, on a document where more tests can wait for earlier ones. On others:\n"
+        + of(plan);
+  }
+
   private void write(Plan plan) {
     int passes = plan.passes().size();
     text.append(passes).append(passes == 1 ? " pass, " : " passes, ");

@@ -8,6 +8,7 @@ import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sum of numbers from the query's text is a constant position. */
 class ComputedPositionsTest {
@@ -21,10 +22,25 @@ class ComputedPositionsTest {
     "position() <= $n + 2, 4",
     "position() <= 2 + 3, 5",
     "position() < 7 - $n, 4",
-    "position() > last() - ($n + 4), 6"
+    "position() > last() - ($n + 4), 6",
+    "position() <= $n - 5, 0",
+    "position() > $n - 5, 9",
+    "position() >= $n - 5, 9",
+    "position() < last() - ($n - 3), 9",
+    "position() <= last() - ($n - 3), 9",
+    "position() > last() - ($n - 3), 0",
+    "last() - ($n - 3), 0"
   })
   void onAnAxisThatTakesNoOther(String predicate, String count) {
     String query = "let $n := 2 return count(//b/ancestor::*[" + predicate + "])";
     assertThat(Answers.of(query, CHAIN)).isEqualTo(count);
+  }
+
+  /** The low 32 bits of each are a small positive number. */
+  @ParameterizedTest
+  @ValueSource(strings = {"position() <= 2 - 4294967296", "$n", "position() >= last() - $n"})
+  void aHugeNegativeNumberSelectsNothing(String predicate) {
+    String query = "let $n := -4294967295 return count(//b/ancestor::*[" + predicate + "])";
+    assertThat(Answers.of(query, CHAIN)).isEqualTo("0");
   }
 }

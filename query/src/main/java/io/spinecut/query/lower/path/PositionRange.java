@@ -108,16 +108,26 @@ public record PositionRange(boolean fromEnd, int low, int high) {
     if (expr instanceof Expr.Arithmetic(_, Expr.Operator operator, Expr left, Expr right)
         && operator == Expr.Operator.SUBTRACT
         && isCall(left, "last")
-        && constant(right) >= 0) {
-      return new PositionRange(true, constant(right) + 1, constant(right) + 1);
+        && (constant(right) >= 0 || isNegative(right))) {
+      return at(true, isNegative(right) ? 0 : constant(right) + 1);
     }
-    int at = constant(expr);
-    return at < 0 ? null : new PositionRange(false, Math.max(1, at), at);
+    int at = isNegative(expr) ? 0 : constant(expr);
+    return at < 0 ? null : at(false, at);
+  }
+
+  /** Position 0 stands for any that lies before the first. */
+  private static PositionRange at(boolean fromEnd, int position) {
+    return new PositionRange(fromEnd, Math.max(1, position), position);
+  }
+
+  private static boolean isNegative(Expr expr) {
+    return expr instanceof Expr.NumberLiteral(_, BigDecimal value) && value.signum() < 0;
   }
 
   /** The value of a small whole literal, or -1. */
   static int constant(Expr expr) {
     return expr instanceof Expr.NumberLiteral(_, BigDecimal value)
+            && value.signum() >= 0
             && value.stripTrailingZeros().scale() <= 0
             && value.compareTo(BigDecimal.valueOf(LARGEST_CONSTANT)) <= 0
         ? value.intValue()
