@@ -8,11 +8,12 @@ Suspicions that models testing the system had no time for. None has a script or 
 - *Seen:* refused, with `STRING_TOO_LONG`, `(//body/string())[contains(., 'END')]` on a leaf of 300 KB; with `QUERY_TOO_COMPLEX`, some groups with 9 to 12 tests; with `UNSUPPORTED`, `sort(/shop/order ! (total, 0)[1])`, and a sorted group's first member over two `for`s in JSON.
 - *Seen:* out of memory, `string-join` with a separator of 1.9 MB, and 14 comparisons before a `serialize(.)` on a thread 20,000 deep.
 - A union of two wide windows under a further step, such as `../(P | F)/@k`, keeps a set for each row. So does a set that goes backward through a window.
+- *Seen:* a chain of conditional nested `replace` calls is refused from 45 links. `=` against windows that jump, such as `following`, took up to ten times as long as in 889d63f6.
 - Plans near 40,000 operators on small heaps; a piece past `Stretches.MAX_TOTALS`; faults aimed at the repeated pass of settled groups.
 - Whether workers with different vector widths seal the same bytes.
 
 ## Files and clients
-- *Seen:* the JDK's IBM 856, 868, 874, 922, 1006 and 1046 differ from Python's or iconv's in 1 to 78 bytes. Multi-byte sets weren't compared.
+- *Seen:* the JDK's IBM 856, 868, 874, 922, 1006 and 1046 differ from Python's or iconv's in 1 to 78 bytes.
 - *Seen:* refused, JSON Lines files with byte order marks that were joined by `cat`; Python's spellings `latin-1` and `utf_8`; a gzip header whose extra field has no subfields.
 - *Seen:* pandas hands over one value of a `float32[pyarrow]` column as a widened Python float, so as a parameter it matches nothing. A column with a missing value is refused in three ways, none of which says to drop it.
 - *Seen:* the command line's CSV has no heading for an empty table, and a page of mixed values and nodes takes its columns from its own rows.
@@ -24,6 +25,8 @@ Suspicions that models testing the system had no time for. None has a script or 
 - Without room, each page of a download costs several runs (`SiftedPages`).
 - `WorkerShelf.put` tries one worker for each machine, though its neighbours may have room. With no spare machine, a worker that answers while its disk hangs holds task threads for 30 s.
 - A task's single loss of a worker isn't carried into a resumed wave.
+- If only the connection that carries rows is cut, the ping is answered, and puts wait for the keepalive.
+- A result's deletion that finds no upload checks no ticket, so it can stop a storing that is still queued.
 - A query that joins a running attempt takes that attempt's deadline.
 
 ## Ingest and export
@@ -35,6 +38,9 @@ Suspicions that models testing the system had no time for. None has a script or 
 ## Catalog and operations
 - *Seen:* a voter with a flipped bit in its log, or with its log but no snapshot, stays `recovering` and doesn't say why. `backup --from` the first exits 0 with a smaller backup.
 - A voter with a damaged snapshot stops, though it could fetch a sound one.
+- Voters take snapshots at different entries, so on a log of d4ca42f7 or 889d63f6 they might choose different `Dialect`s, and diverge.
+- An `If-Match` that fails at an ID's very first begin binds nothing.
+- `drain --wait` may stay with a coordinator that is out of touch. A worker that takes a stopped voter's `id` replaces its record.
 - A leader that only coordinators can't call stays leader.
 - `catalog status` may list a drill's voters. A second restore of one file gives the voters the same IDs as the first.
 - `forget` takes a worker that has not answered since a restore, whatever its disk holds. An ingest in the first seconds after a restore may go by the backup's labels.

@@ -32,7 +32,7 @@ The digest is compared wherever the checksum is. The Java client depends on no o
 | GMAC, keyed by the upload's ID | faster, but the JDK's can't be streamed or joined without arithmetic of our own, and whoever knows the ID can aim at it |
 | A SHA-256 for each slice | it depends on the cuts, and a pipe can't go back to check them |
 
-**Cost.** One SHA-256 pass on the worker that tokenizes, one in the client over what it reads from the start, and one on the coordinator's reading thread for a `PUT` with a key or a transcoded source. Timed with all other fixes, a file's ingest is level and a pipe's takes [over a third longer](../what-the-fixes-cost.md).
+**Cost.** One SHA-256 pass on the worker that tokenizes, one in the client over what it reads from the start, and one on the coordinator's reading thread for a `PUT` with a key or a transcoded source. Timed with all other fixes, a file's ingest is level and a pipe's takes [longer](../what-the-fixes-cost.md).
 A saved slice grows by about 1.5 KiB. Versions and clients of earlier releases have no digest, so the checksum still decides for them.
 
 **What has no fix.** One client that sends parts of two files after one beginning, and names no sum. Its requests are, byte for byte, those of an honest client with a third file, which the manual promises to store.

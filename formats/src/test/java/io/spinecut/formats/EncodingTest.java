@@ -24,10 +24,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.spinecut.formats.source.Encodings;
 
 /** Encodings and compression. */
 class EncodingTest {
   private static final IngestOptions XML = Outcome.whole(Format.XML);
+
+  @Test
+  @ExpectedToFail("record6/02: the JDK reads a few East Asian characters unlike iconv and browsers")
+  void theDashOfShiftJisIsTheOneThatIconvWrote() {
+    assertThat(new String(HexFormat.of().parseHex("815c"), Encodings.declared("Shift_JIS")))
+        .isEqualTo("―");
+  }
 
   @ParameterizedTest
   @CsvSource({

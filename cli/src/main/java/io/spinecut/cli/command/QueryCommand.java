@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
       "  spinecut query forum - < fold.xq"
     })
 final class QueryCommand extends ClientCommand {
-  private static final int RELEASE_TRIES = 5;
+  private static final Duration RELEASE_PATIENCE = Duration.ofSeconds(5);
 
   @Parameters(index = "0", paramLabel = "NAME", description = "The document.")
   String document;
@@ -126,18 +126,11 @@ final class QueryCommand extends ClientCommand {
     }
   }
 
-  /** It waits for no cluster that is down: the rows are deleted in an hour all the same. */
   static void release(ClientSettings settings, String queryId) {
-    var client = new SpinecutClient(settings.withPatience(Duration.ZERO));
-    for (int tries = 0; tries < RELEASE_TRIES; tries++) {
-      try {
-        client.release(queryId);
-        return;
-      } catch (ApiException e) {
-        if (!e.code().equals("REQUEST_OVERTAKEN")) {
-          return;
-        }
-      }
+    try {
+      new SpinecutClient(settings.withPatience(RELEASE_PATIENCE)).release(queryId);
+    } catch (ApiException e) {
+      // The rows are deleted in an hour all the same.
     }
   }
 

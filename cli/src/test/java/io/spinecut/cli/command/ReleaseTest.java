@@ -9,6 +9,7 @@ import io.spinecut.client.ClientSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,15 +20,19 @@ final class ReleaseTest {
   private final AtomicInteger deletions = new AtomicInteger();
 
   @ParameterizedTest
-  @CsvSource({"REQUEST_OVERTAKEN, 2, 3", "REQUEST_OVERTAKEN, 99, 5", "NO_SUCH_QUERY, 99, 1"})
-  void itIsTriedAgainAFewTimesIfItIsOvertaken(String code, int refusals, int tries)
+  @CsvSource({"REQUEST_OVERTAKEN, 2, 3", "NO_SUCH_QUERY, 99, 1"})
+  void itIsTriedAgainIfItIsOvertakenOrACoordinatorIsDown(String code, int refusals, int tries)
       throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", exchange -> serve(exchange, code, refusals));
     server.start();
+    String down;
+    try (var gone = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      down = "http://127.0.0.1:" + gone.getLocalPort();
+    }
     try {
       String url = "http://127.0.0.1:" + server.getAddress().getPort();
-      QueryCommand.release(ClientSettings.of(List.of(url), "token"), "q");
+      QueryCommand.release(ClientSettings.of(List.of(url, down), "token"), "q");
     } finally {
       server.stop(0);
     }

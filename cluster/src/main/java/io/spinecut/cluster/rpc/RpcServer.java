@@ -160,9 +160,12 @@ public final class RpcServer implements AutoCloseable {
     server.shutdownNow();
     try {
       server.awaitTermination(5, TimeUnit.SECONDS);
+      handlers.shutdownNow();
+      // An interrupted handler may still be making a file.
+      var _ = handlers.awaitTermination(2, TimeUnit.SECONDS);
     } catch (InterruptedException e) {
+      handlers.shutdownNow();
       Thread.currentThread().interrupt();
     }
-    handlers.shutdownNow();
   }
 }
