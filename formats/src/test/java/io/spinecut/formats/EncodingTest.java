@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.spinecut.formats.source.Boundary;
 import io.spinecut.formats.source.Compression;
+import io.spinecut.formats.source.Encodings;
 import io.spinecut.formats.source.SourceSlice;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -25,7 +26,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import io.spinecut.formats.source.Encodings;
 
 /** Encodings and compression. */
 class EncodingTest {
