@@ -70,12 +70,7 @@ record ClusterStatus(
         && MemberStates.isDraining(seen.member())
         && !storage.disksInUse().contains(seen.member().getDiskId())
         && openFiles.canSpare(seen.member())
-        && switch (seen.strays()) {
-          case SPARE -> true;
-          // It might have any chunk.
-          case UNKNOWN -> storage.underReplicated() == 0;
-          case PENDING, NEEDED -> false;
-        };
+        && seen.strays().allowsLeaving(storage);
   }
 
   String state(Seen seen) {

@@ -17,6 +17,7 @@ import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Healer;
+import io.spinecut.cluster.storage.Health;
 import io.spinecut.cluster.storage.Inspector;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.OpenFiles;
@@ -29,6 +30,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A coordinator's part in storage: manifests, uploads, exports, the healer and conversion. */
 public final class CoordinatorStorage implements AutoCloseable {
@@ -99,8 +101,9 @@ public final class CoordinatorStorage implements AutoCloseable {
   }
 
   /** Whether a worker has files that are short of copies, and that no placement gives it. */
-  boolean dependsOn(Member worker) {
-    return peers.census().dependsOn(worker, peers) || strays.areNeeded(worker);
+  boolean dependsOn(Member worker, Predicate<Member> up, Inspector.Findings inspected) {
+    return peers.census().dependsOn(worker, peers)
+        || strays.areNeeded(worker, Health.of(peers.view(), up, inspected));
   }
 
   Inspector newInspector(Function<Member, Optional<Heartbeat>> heartbeats) {

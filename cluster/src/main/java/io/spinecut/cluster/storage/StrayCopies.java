@@ -7,6 +7,7 @@ import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,17 @@ public final class StrayCopies {
     UNKNOWN,
     /** Part of a group that isn't complete on three machines that stay. */
     NEEDED,
-    SPARE
+    SPARE;
+
+    /** Whether the cluster can do without the worker's disk. */
+    public boolean allowsLeaving(Health storage) {
+      return switch (this) {
+        case SPARE -> true;
+        // It might have any chunk.
+        case UNKNOWN -> storage.underReplicated() == 0;
+        case PENDING, NEEDED -> false;
+      };
+    }
   }
 
   /** One order to drain one disk. */
@@ -71,21 +82,27 @@ public final class StrayCopies {
     if (!draining.isEmpty() && peers.concurrency().nanoTime() - lookedNanos >= rest) {
       lookedNanos = peers.concurrency().nanoTime();
       Set<Long> named = Health.of(view, _ -> true).disksInUse();
-      look(draining.stream().filter(it -> !named.contains(it.getDiskId())).toList());
+      var _ = look(draining.stream().filter(it -> !named.contains(it.getDiskId())).toList());
       seenRevision = revision;
     }
   }
 
   /** Asks the disks now, unless this drain is known to have ended. */
-  public boolean areNeeded(Member worker) {
-    return verdict(worker) != Verdict.SPARE && look(List.of(worker));
+  public boolean areNeeded(Member worker, Health storage) {
+    if (verdict(worker) == Verdict.SPARE) {
+      return false;
+    }
+    Verdict found = look(List.of(worker)).getFirst();
+    // A catalog of an earlier format can't record the death of a draining worker.
+    boolean mayBeGone = MemberStates.isDead(worker) || !peers.view().isGuarded();
+    return !(found.allowsLeaving(storage) || (found == Verdict.UNKNOWN && mayBeGone));
   }
 
-  /** Returns whether any of them is needed. One that falls silent is judged by what it last had. */
-  private boolean look(List<Member> workers) {
+  /** Returns a verdict for each. One that falls silent is judged by what it last had. */
+  private List<Verdict> look(List<Member> workers) {
     List<Drain> drains = workers.stream().map(this::drain).toList();
     Survey survey = Survey.take(workers, Map.of(), peers);
-    boolean anyNeeded = false;
+    List<Verdict> verdicts = new ArrayList<>();
     for (Drain drain : drains) {
       List<Holding> holdings =
           survey
@@ -98,9 +115,9 @@ public final class StrayCopies {
               ? Verdict.UNKNOWN
               : isAnyShort(holdings) ? Verdict.NEEDED : Verdict.SPARE;
       findings.put(drain, new Finding(holdings, verdict));
-      anyNeeded |= verdict == Verdict.NEEDED;
+      verdicts.add(verdict);
     }
-    return anyNeeded;
+    return verdicts;
   }
 
   private static List<Holding> holdings(Survey.Report report) {
