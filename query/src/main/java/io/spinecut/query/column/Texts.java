@@ -1,9 +1,9 @@
 package io.spinecut.query.column;
 
+import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.Utf8;
-import io.spinecut.query.physical.Cancellation;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;

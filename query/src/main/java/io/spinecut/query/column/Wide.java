@@ -1,7 +1,7 @@
 package io.spinecut.query.column;
 
+import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.physical.Cancellation;
 import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.util.function.BinaryOperator;

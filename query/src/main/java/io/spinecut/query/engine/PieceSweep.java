@@ -1,9 +1,9 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.model.Reading;
 import io.spinecut.query.physical.Boundary;
-import io.spinecut.query.physical.Cancellation;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.Origin;
 import io.spinecut.tree.Piece;

@@ -14,7 +14,7 @@ import io.spinecut.query.exchange.Ticket;
 import io.spinecut.query.group.Buckets;
 import io.spinecut.query.group.GroupAnswers;
 import io.spinecut.query.group.GroupTable;
-import io.spinecut.query.physical.Cancellation;
+import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.physical.Sink;
 import io.spinecut.query.physical.Wire;
 import java.io.DataInput;

@@ -3,10 +3,10 @@ package io.spinecut.query.engine;
 import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.operator.sink.Stretches;
-import io.spinecut.query.physical.Cancellation;
 import io.spinecut.query.physical.Wire;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.DataInput;

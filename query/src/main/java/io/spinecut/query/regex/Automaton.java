@@ -1,7 +1,7 @@
 package io.spinecut.query.regex;
 
+import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Utf8;
-import io.spinecut.query.physical.Cancellation;
 import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 import java.util.HashMap;

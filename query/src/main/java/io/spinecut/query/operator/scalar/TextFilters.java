@@ -1,8 +1,8 @@
 package io.spinecut.query.operator.scalar;
 
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Relation;
-import io.spinecut.query.physical.Cancellation;
 import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;

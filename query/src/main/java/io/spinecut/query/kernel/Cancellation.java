@@ -1,4 +1,4 @@
-package io.spinecut.query.physical;
+package io.spinecut.query.kernel;
 
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
