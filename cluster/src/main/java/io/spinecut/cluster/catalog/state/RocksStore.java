@@ -105,6 +105,7 @@ public final class RocksStore implements Store, AutoCloseable {
    * comes before it. But a checkpoint has only the tables that it needs, so one is then left over.
    */
   public static void verify(Path checkpoint) throws IOException {
+    RocksManifest.checkRecordTypes(checkpoint);
     try (RocksStore store = new RocksStore(checkpoint, true);
         Stream<Path> files = Files.list(checkpoint)) {
       store.database.verifyChecksum();
