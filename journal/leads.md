@@ -18,6 +18,7 @@ Suspicions that models testing the system had no time for. None has a script or 
 - *Seen:* pandas hands over one value of a `float32[pyarrow]` column as a widened Python float, so as a parameter it matches nothing. A column with a missing value is refused in three ways, none of which says to drop it.
 - *Seen:* the command line's CSV has no heading for an empty table, and a page of mixed values and nodes takes its columns from its own rows.
 - *Seen:* in Java, a `Stream` as a parameter throws `InaccessibleObjectException`. A `limit` of 2⁶³ − 1 is refused by a message that allows it.
+- Ctrl-C while `query` writes rows leaves its stored result for an hour. The console shows runs of spaces in a JSON string as one.
 
 ## Exchanges and results
 - *Seen:* 5 of 819 runs had no reply within 25 s of continuous resets. One cause is fixed, and the symptom isn't shown to be gone.
@@ -38,6 +39,10 @@ Suspicions that models testing the system had no time for. None has a script or 
 ## Catalog and operations
 - *Seen:* a voter with a flipped bit in its log, or with its log but no snapshot, stays `recovering` and doesn't say why. `backup --from` the first exits 0 with a smaller backup.
 - A voter with a damaged snapshot stops, though it could fetch a sound one.
+- *Seen:* some flips near the end of a table pass a snapshot's check, with no harm shown. The hourly check races with the install of a snapshot, and takes any failure for damage.
+- The lease clock runs during a hearing. One rolled-back voter and two that missed a revocation would let that token read `status` while nobody leads.
+- `forget` takes a silent worker with a draft or result if one other copy is in sight.
+- *Seen:* a version's files were still there 90 s after its removal, probably held by the tester's own abandoned queries.
 - Voters take snapshots at different entries, so on a log of d4ca42f7 or 889d63f6 they might choose different `Dialect`s, and diverge.
 - An `If-Match` that fails at an ID's very first begin binds nothing.
 - `drain --wait` may stay with a coordinator that is out of touch. A worker that takes a stopped voter's `id` replaces its record.

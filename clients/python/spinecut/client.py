@@ -354,6 +354,7 @@ class Client:
             self._cluster.send(Request("DELETE", path), patience=0)
 
     def _rows_from(self, page: Table, id: str, page_size: int, whole: bool) -> Iterator[Row]:
+        first = page
         cells = (cell for row in page.rows for cell in row.values())
         if whole and any(isinstance(cell, Node) and cell.cut for cell in cells):
             page = self.page(id, page.offset, page_size, whole=True)
@@ -361,6 +362,8 @@ class Client:
         while (end := page.offset + len(page.rows)) < page.total:
             page = self.page(id, end, page_size, whole=whole)
             yield from page.rows
+        if page is not first:
+            self._try_to_delete(_path("queries", id, "result"))
 
 
 def _new_id() -> str:

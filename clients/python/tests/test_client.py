@@ -105,6 +105,14 @@ class ClientTest(unittest.TestCase):
         self.assertEqual([row[first.columns[0]] for row in rows], texts)
         self.assertEqual(self.client.scalar("wide", "count(//t)", version=1), 40)
 
+    def test_rows_deletes_the_result_that_its_pages_had_stored(self) -> None:
+        self.client.ingest("three", b"<r><a/><a/><a/></r>")
+        for page_size, deletions in (3, 0), (1, 1):
+            with patch.object(self.client._cluster, "send", wraps=self.client._cluster.send) as spy:
+                self.assertEqual(len([*self.client.rows("three", "//a", page_size=page_size)]), 3)
+            sent = [call.args[0] for call in spy.call_args_list]
+            self.assertEqual(sum(each.method == "DELETE" for each in sent), deletions)
+
     def test_ingests_a_compressed_file_by_its_extension(self) -> None:
         path = cluster().folder / "lines.jsonl.gz"
         path.write_bytes(gzip.compress(b'{"n": 1.5}\n' * 1000))

@@ -34,6 +34,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five real voters, through failover, snapshots, lost disks and restores. */
 class VoterTest {
@@ -86,6 +87,20 @@ class VoterTest {
       voters.start(ALL);
 
       assertThat(ingest(voters.catalog(), "doc").getNumber()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("voters6/02: a voter whose very first metadata a full disk emptied doesn't start")
+  void soDoesAnEmptyVoter() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      voters.stop(0);
+      voters.wipe(0);
+      Path current = new VoterFolder(voters.config(0)).snapshots().resolveSibling("current");
+      Files.createFile(Files.createDirectories(current).resolve("raft-meta"));
+
+      voters.start(0);
+      voters.awaitAdmitted(0);
     }
   }
 
