@@ -94,12 +94,21 @@ class VoterTest {
   @ExpectedToFail("voters6/02: a voter whose very first metadata a full disk emptied doesn't start")
   void soDoesAnEmptyVoter() throws IOException {
     try (Voters voters = Voters.found(dir)) {
-      voters.stop(0);
+      voters.stopAll();
       voters.wipe(0);
+      voters.start(0);
+      voters.stop(0);
+      List<Path> metadata;
+      try (var files = Files.walk(dir.resolve("c0"))) {
+        metadata = files.filter(it -> it.getFileName().toString().contains("raft-meta")).toList();
+      }
+      for (Path file : metadata) {
+        Files.delete(file);
+      }
       Path current = new VoterFolder(voters.config(0)).snapshots().resolveSibling("current");
       Files.createFile(Files.createDirectories(current).resolve("raft-meta"));
 
-      voters.start(0);
+      voters.start(ALL);
       voters.awaitAdmitted(0);
     }
   }
