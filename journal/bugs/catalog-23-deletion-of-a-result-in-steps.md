@@ -1,4 +1,4 @@
-# record4/01, the rest: a result's deletion could be half done, and its repeat got another reply
+# record5/03, record4/01, the rest: a result's deletion could be half done, and its repeat got another reply
 
 **Found by** models checking a record of requests and testing the catalog, as leads.
 
