@@ -28,11 +28,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.LifeCycle;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of voters that meet elections and bad links. */
 class VoterChangesTest {
@@ -112,19 +116,30 @@ class VoterChangesTest {
     }
   }
 
-  @Test
-  void aNewcomerThatMissedTheNewsOfItsSeatVotesWhenTwoOthersHaveDied() throws IOException {
+  /** Ratis appends the joint entry just before it has that news, so the entry may arrive alone. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewcomerThatMissedTheNewsOfItsSeatVotesWhenTwoOthersHaveDied(boolean hasTheEntry)
+      throws IOException {
     try (Voters voters = Voters.found(dir)) {
       registerWorkers(voters.catalog(), 3);
       int leader = voters.leader();
       int leaver = (leader + 2) % ALL.length;
       voters.stop(leaver);
       voters.sift((_, to, call) ->
-          to != SPARE || !call.hasAppendEntries() || entries(call).getInitializing());
+          to != SPARE
+              || !call.hasAppendEntries()
+              || entries(call).getInitializing() && !names(call, voters.address(SPARE)));
       voters.start(SPARE);
       assertThat(replace(voters, leader, leaver)).isTrue();
       Version saved = ingest(voters.catalog(), "doc");
       assertThat(voters.status(SPARE).getState()).isEqualTo(VoterStatus.State.JOINING);
+      if (hasTheEntry) {
+        voters.voter(SPARE).replica().endpoint().handle(jointEntryAlone(voters, leader));
+        assertThat(voters.status(SPARE).getState()).isEqualTo(VoterStatus.State.FOLLOWER);
+      }
+      assertThat(division(voters, SPARE).getInfo().getLifeCycleState())
+          .isEqualTo(LifeCycle.State.STARTING);
 
       voters.stop(leader, (leader + 1) % ALL.length);
       voters.heal();
@@ -207,6 +222,27 @@ class VoterChangesTest {
     return entries(call).getEntriesList().stream()
         .flatMap(entry -> entry.getConfigurationEntry().getPeersList().stream())
         .anyMatch(peer -> peer.getAddress().equals(address));
+  }
+
+  /** What the newcomer lacks of the leader's log, up to the joint entry, as to one with no seat. */
+  private static RaftCall jointEntryAlone(Voters voters, int leader) throws IOException {
+    var request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(RaftCalls.route(voters.id(leader), voters.id(SPARE)))
+            .setLeaderTerm(voters.status(leader).getTerm())
+            .setInitializing(true);
+    long next = 0;
+    TermIndex previous = lastEntry(voters, SPARE);
+    if (previous != null) {
+      request.setPreviousLog(previous.toProto());
+      next = previous.getIndex() + 1;
+    }
+    var call = RaftCall.newBuilder().setTo(voters.id(SPARE));
+    while (!hasJointEntry(call.build())) {
+      request.addEntries(division(voters, leader).getRaftLog().get(next++));
+      call.setAppendEntries(RaftLinks.bytes(request.build()));
+    }
+    return call.build();
   }
 
   private static boolean replace(Voters voters, int leader, int leaver) throws IOException {
