@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -137,6 +138,36 @@ class StoredFormatsTest {
     Command list = Command.newBuilder().setListVersions("conditional1").build();
     assertThat(state.apply(list).getVersionsList().stream().map(Version::getNumber))
         .isEqualTo(later.apply(list).getVersionsList().stream().map(Version::getNumber).toList());
+  }
+
+  @Test
+  void anUploadInItsSnapshotShowsTheFirstDialect() throws IOException {
+    assertThat(versionsAfterUpgrade(Command::hasCommit)).containsExactly(2L, 3L);
+  }
+
+  /** A voter whose snapshot is as in the test above then has other versions than this one. */
+  @Test
+  @ExpectedToFail(
+      value = "catalog4/03: the log is read as revised, which loses version 3",
+      withExceptions = AssertionError.class)
+  void aSnapshotFromBeforeTheFirstUploadLeadsToTheSameVersions() throws IOException {
+    assertThat(versionsAfterUpgrade(Command::hasBeginUpload)).containsExactly(2L, 3L);
+  }
+
+  /** On a voter for which d4ca42f7 took its last snapshot just before the first such command. */
+  private List<Long> versionsAfterUpgrade(Predicate<Command> afterSnapshot) throws IOException {
+    unpack(FIRST);
+    List<Command> log = log("log-1").stream().map(Entry::command).toList();
+    int snapshot = log.indexOf(log.stream().filter(afterSnapshot).findFirst().orElseThrow());
+    int removal = log.indexOf(log.stream().filter(Command::hasRemove).findFirst().orElseThrow());
+    MemoryStore store = new MemoryStore();
+    log.subList(0, snapshot).forEach(new CatalogState(store)::apply);
+    store.delete(DIALECT);
+
+    CatalogState state = new CatalogState(store);
+    log.subList(snapshot, removal + 1).forEach(state::apply);
+    Command list = Command.newBuilder().setListVersions("conditional1").build();
+    return state.apply(list).getVersionsList().stream().map(Version::getNumber).toList();
   }
 
   private static long revision(CatalogState state) {
