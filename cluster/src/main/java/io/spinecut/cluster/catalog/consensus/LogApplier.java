@@ -209,6 +209,7 @@ final class LogApplier extends BaseStateMachine {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    snapshots.abandonAll();
     paused = true;
   }
 

@@ -9,8 +9,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -28,6 +31,9 @@ final class Snapshots implements StateMachineStorage {
   private final Path dir;
   private volatile @Nullable SnapshotInfo latest;
   private volatile @Nullable String damage;
+
+  /** Snapshots up to this index may vanish under a check, whose failure then means nothing. */
+  private final AtomicLong abandoned = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
 
   /** The snapshots that are being sent, once for each transfer. */
   private final List<TermIndex> lent = new CopyOnWriteArrayList<>();
@@ -76,14 +82,21 @@ final class Snapshots implements StateMachineStorage {
   }
 
   void verify(SnapshotInfo snapshot) throws IOException {
-    verifyOwn(folderOf(snapshot.getTermIndex()));
+    verify(folderOf(snapshot.getTermIndex()), () -> snapshot.getIndex() > abandoned.get());
   }
 
   /** Checks a checkpoint of this voter's store, and remembers any {@link #damage}. */
   void verifyOwn(Path checkpoint) throws IOException {
+    verify(checkpoint, () -> true);
+  }
+
+  private void verify(Path checkpoint, BooleanSupplier kept) throws IOException {
     try {
       RocksStore.verify(checkpoint);
-    } catch (IOException e) {
+    } catch (RocksStore.DamageException e) {
+      if (!kept.getAsBoolean()) {
+        throw new IOException(checkpoint + " was replaced during its check");
+      }
       damage = e.getMessage();
       throw e;
     }
@@ -108,6 +121,14 @@ final class Snapshots implements StateMachineStorage {
     }
   }
 
+  /** Ratis is about to replace the whole folder, whatever is lent, with one of a later snapshot. */
+  void abandonAll() {
+    SnapshotInfo snapshot = latest;
+    if (snapshot != null) {
+      abandoned.accumulateAndGet(snapshot.getIndex(), Math::max);
+    }
+  }
+
   Optional<String> damage() {
     return Optional.ofNullable(damage);
   }
@@ -122,6 +143,7 @@ final class Snapshots implements StateMachineStorage {
   public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) throws IOException {
     for (Path old : newestFirst().stream().skip(policy.getNumSnapshotsRetained()).toList()) {
       if (!lent.contains(position(old))) {
+        abandoned.accumulateAndGet(position(old).getIndex(), Math::max);
         FileUtils.deleteFully(old);
       }
     }

@@ -18,8 +18,10 @@ import org.slf4j.LoggerFactory;
  * VoteGate} handles.
  */
 final class SpareMetadata {
+  static final String TERM = "raft-meta";
+
   private static final Logger LOG = LoggerFactory.getLogger(SpareMetadata.class);
-  private static final List<String> NAMES = List.of("raft-meta", "raft-meta.conf");
+  private static final List<String> NAMES = List.of(TERM, "raft-meta.conf");
 
   private final Path originals;
   private final Path spares;

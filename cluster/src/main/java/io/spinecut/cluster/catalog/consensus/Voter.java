@@ -291,8 +291,8 @@ public final class Voter implements AutoCloseable {
         .ifPresent(current -> {
           try {
             current.applier().getStateMachineStorage().scrub();
-          } catch (IOException e) {
-            LOG.error("The snapshot of voter {} failed its check", config.name(), e);
+          } catch (IOException | RuntimeException e) {
+            LOG.warn("The check of voter {}'s snapshot failed", config.name(), e);
           }
         });
   }
@@ -373,7 +373,8 @@ public final class Voter implements AutoCloseable {
     try {
       folder.loadLibrary();
       spare.repair();
-      replica = new Replica(config, folder, channels, trusted);
+      boolean blank = folder.undoFailedFormat();
+      replica = new Replica(config, folder, channels, trusted && !blank);
       outOfRoom = false;
     } catch (IOException | RuntimeException e) {
       if (!folder.isFull()) {

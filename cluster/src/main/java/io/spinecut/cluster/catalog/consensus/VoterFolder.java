@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
@@ -125,6 +126,28 @@ final class VoterFolder {
     }
     // New IDs, so that no voter from before the restore can take part.
     save(founder(name -> PeerIds.of(name, checksum)));
+  }
+
+  /**
+   * Deletes an empty term's file if Ratis has written nothing else, and returns whether it did. A
+   * full disk leaves that as Ratis formats the folder, and Ratis formats only an empty one.
+   *
+   * <p>The seat stays. So should the file have held a vote, this is an old disk under the ID that
+   * voted, and {@link VoteGate} keeps it from counting.
+   */
+  boolean undoFailedFormat() throws IOException {
+    Path term = log().resolve(SpareMetadata.TERM);
+    if (!Files.exists(term) || Files.size(term) > 0 || count(log()) + count(snapshots()) > 1) {
+      return false;
+    }
+    Files.delete(term);
+    return true;
+  }
+
+  private static long count(Path folder) throws IOException {
+    try (Stream<Path> files = Files.exists(folder) ? Files.list(folder) : Stream.empty()) {
+      return files.count();
+    }
   }
 
   /** Puts a restored snapshot in place. This waits until Ratis has formatted its folder. */

@@ -254,13 +254,15 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
       Replica replica, boolean wholeLog, BiFunction<RocksStore, CatalogState, T> work)
       throws IOException {
     Path copy = scratch.resolve("backup-" + UUID.randomUUID());
-    long applied = replica.applier().checkpoint(copy);
-    try (RocksStore store = RocksStore.open(copy)) {
-      CatalogState state = new CatalogState(store);
-      if (wholeLog) {
-        LogApplier.applyRest(replica.division().getRaftLog(), applied, state);
+    try {
+      long applied = replica.applier().checkpoint(copy);
+      try (RocksStore store = RocksStore.open(copy)) {
+        CatalogState state = new CatalogState(store);
+        if (wholeLog) {
+          LogApplier.applyRest(replica.division().getRaftLog(), applied, state);
+        }
+        return work.apply(store, state);
       }
-      return work.apply(store, state);
     } finally {
       FileUtils.deleteFully(copy);
     }

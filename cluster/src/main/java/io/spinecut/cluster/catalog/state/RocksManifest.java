@@ -30,18 +30,12 @@ final class RocksManifest {
 
   /** Throws if a checkpoint's manifest has a record of another type. RocksDB checks the rest. */
   static void checkRecordTypes(Path checkpoint) throws IOException {
-    boolean sound = true;
     try (Stream<Path> files = Files.list(checkpoint)) {
       for (Path file : files.toList()) {
-        if (file.getFileName().toString().matches("MANIFEST-\\d+")) {
-          sound &= hasSoundTypes(file);
+        if (file.getFileName().toString().matches("MANIFEST-\\d+") && !hasSoundTypes(file)) {
+          throw new IOException("its manifest has a record of a wrong type");
         }
       }
-    } catch (IOException e) {
-      throw new IOException(checkpoint + " is damaged: " + e, e);
-    }
-    if (!sound) {
-      throw new IOException(checkpoint + " is damaged: its manifest has a record of a wrong type");
     }
   }
 

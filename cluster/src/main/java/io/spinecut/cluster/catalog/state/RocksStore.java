@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -35,6 +37,19 @@ import org.rocksdb.WriteOptions;
  * only a {@link #checkpoint} is durable. It must not be closed during another call.
  */
 public final class RocksStore implements Store, AutoCloseable {
+  /** A checkpoint has wrong bytes, lacks a file, or is on a disk that can't read it. */
+  public static final class DamageException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private DamageException(String message) {
+      super(message);
+    }
+  }
+
+  /** EMFILE or ENFILE, and ENOMEM. Neither Java nor RocksDB passes on more than the words. */
+  private static final List<String> SHORTAGES =
+      List.of("Too many open files", "Cannot allocate memory");
+
   private static final long CACHE_BYTES = 32 << 20;
   private static final long WRITE_BUFFER_BYTES = 8 << 20;
 
@@ -103,18 +118,30 @@ public final class RocksStore implements Store, AutoCloseable {
    *
    * <p>RocksDB takes some damage to its manifest for a write that a crash cut short, and opens what
    * comes before it. But a checkpoint has only the tables that it needs, so one is then left over.
+   *
+   * @throws DamageException if the fault is the checkpoint's, and not the process's
    */
   public static void verify(Path checkpoint) throws IOException {
+    try {
+      readThrough(checkpoint);
+    } catch (RocksDBException | IOException e) {
+      String why = e instanceof FileSystemException ? e.toString() : String.valueOf(e.getMessage());
+      if (SHORTAGES.stream().anyMatch(why::contains)) {
+        throw new IOException(checkpoint + " cannot be checked now: " + why, e);
+      }
+      throw new DamageException(checkpoint + " is damaged: " + why);
+    }
+  }
+
+  private static void readThrough(Path checkpoint) throws RocksDBException, IOException {
     RocksManifest.checkRecordTypes(checkpoint);
     try (RocksStore store = new RocksStore(checkpoint, true);
         Stream<Path> files = Files.list(checkpoint)) {
       store.database.verifyChecksum();
       long tables = files.filter(file -> file.toString().endsWith(".sst")).count();
       if (tables != store.database.getLiveFilesMetaData().size()) {
-        throw new IOException(checkpoint + " is damaged: its manifest does not list its tables");
+        throw new IOException("its manifest does not list its tables");
       }
-    } catch (RocksDBException e) {
-      throw new IOException(checkpoint + " is damaged: " + e.getMessage());
     }
   }
 

@@ -106,6 +106,20 @@ class DamagedSnapshotTest {
     assertThatThrownBy(() -> voters.start(follower)).hasMessageContaining("move it aside");
   }
 
+  /** Ratis pauses the applier, and then moves all its snapshots aside for the one received. */
+  @Test
+  void aSnapshotThatAnInstallTakesAwayIsNotDamaged() throws IOException {
+    Replica replica = voters.voter(follower).replica();
+    Files.createDirectories(
+        replica.division().getRaftStorage().getStorageDir().getTmpDir().toPath());
+    replica.applier().pause();
+    Files.move(new VoterFolder(voters.config(follower)).snapshots(), dir.resolve("aside"));
+
+    voters.voter(follower).scrub();
+
+    assertThat(replica.applier().getStateMachineStorage().damage()).isEmpty();
+  }
+
   private void replaceFollowersDisk() throws IOException {
     voters.stop(follower);
     voters.wipe(follower);

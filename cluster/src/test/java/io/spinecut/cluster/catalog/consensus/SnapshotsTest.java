@@ -1,6 +1,7 @@
 package io.spinecut.cluster.catalog.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +12,8 @@ import java.nio.file.Path;
 import java.util.Objects;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +37,33 @@ class SnapshotsTest {
     } finally {
       FileUtils.deleteFully(copy);
     }
+  }
+
+  @Test
+  void aMissingFileIsDamageOnlyInASnapshotThatIsKept(@TempDir Path dir) throws IOException {
+    Snapshots snapshots = new Snapshots(dir.resolve("snapshots"));
+    RocksStore.loadLibrary(dir.resolve("lib"));
+    try (RocksStore store = RocksStore.open(dir.resolve("store"))) {
+      snapshots.save(store, TermIndex.valueOf(1, 1));
+      SnapshotInfo first = Objects.requireNonNull(snapshots.getLatestSnapshot());
+      snapshots.save(store, TermIndex.valueOf(1, 2));
+      snapshots.cleanupOldSnapshots(
+          new SnapshotRetentionPolicy() {
+            @Override
+            public int getNumSnapshotsRetained() {
+              return 1;
+            }
+          });
+      assertThatIOException().isThrownBy(() -> snapshots.verify(first));
+      assertThat(snapshots.damage()).isEmpty();
+
+      snapshots.abandonAll();
+      snapshots.save(store, TermIndex.valueOf(1, 3));
+    }
+    Files.delete(dir.resolve("snapshots/1_3/CURRENT"));
+
+    assertThatIOException().isThrownBy(snapshots::scrub);
+    assertThat(snapshots.damage()).get().asString().contains("1_3 is damaged");
   }
 
   @Test

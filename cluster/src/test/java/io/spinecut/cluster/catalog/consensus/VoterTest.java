@@ -32,9 +32,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five real voters, through failover, snapshots, lost disks and restores. */
 class VoterTest {
@@ -91,26 +91,46 @@ class VoterTest {
   }
 
   @Test
-  @ExpectedToFail("voters6/02: a voter whose very first metadata a full disk emptied doesn't start")
   void soDoesAnEmptyVoter() throws IOException {
     try (Voters voters = Voters.found(dir)) {
       voters.stopAll();
       voters.wipe(0);
       voters.start(0);
       voters.stop(0);
-      List<Path> metadata;
-      try (var files = Files.walk(dir.resolve("c0"))) {
-        metadata = files.filter(it -> it.getFileName().toString().contains("raft-meta")).toList();
-      }
-      for (Path file : metadata) {
-        Files.delete(file);
-      }
-      Path current = new VoterFolder(voters.config(0)).snapshots().resolveSibling("current");
-      Files.createFile(Files.createDirectories(current).resolve("raft-meta"));
+      emptyTermWithoutSpare(voters);
 
       voters.start(ALL);
       voters.awaitAdmitted(0);
     }
+  }
+
+  @Test
+  void aVoterThatHasLostItsTermNeverPassesForANewOne() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      registerWorkers(voters.catalog(), 3);
+      voters.awaitCaughtUp(ALL);
+      String id = voters.id(0);
+      voters.stopAll();
+      emptyTermWithoutSpare(voters);
+      assertRefused("VOTER_FOLDER_UNUSABLE", () -> voters.start(0));
+
+      Path log = new VoterFolder(voters.config(0)).log();
+      FileUtils.deleteFully(log);
+      emptyTermWithoutSpare(voters);
+      Path snapshot = Files.createDirectories(log.resolveSibling("sm/1_1"));
+      assertRefused("VOTER_FOLDER_UNUSABLE", () -> voters.start(0));
+
+      Files.delete(snapshot);
+      voters.start(0);
+      assertThat(voters.id(0)).isEqualTo(id);
+      assertThat(voters.status(0).getState()).isEqualTo(VoterStatus.State.RECOVERING);
+    }
+  }
+
+  private static void emptyTermWithoutSpare(Voters voters) throws IOException {
+    VoterFolder folder = new VoterFolder(voters.config(0));
+    folder.spareMetadata().discard();
+    Files.write(Files.createDirectories(folder.log()).resolve("raft-meta"), new byte[0]);
   }
 
   @Test
