@@ -14,4 +14,4 @@
 
 **What it broke (catalog6/03).** A model testing the fix found that a coordinator stopped at a restore, if the backup listed a retired worker of its name. One that is running now keeps its name across an epoch. One that starts then is still refused until that worker is forgotten again.
 
-**Test.** `ClusterRecoveryTest.runningNodesCorrectWhatTheBackupSaysOfThem`.
+**Test.** `ClusterRecoveryTest.runningNodesCorrectWhatTheBackupSaysOfThem`. It fails if a new epoch doesn't make a node register: the worker keeps the backup's label.

@@ -13,4 +13,4 @@ The node's own store, or a saved copy of the view, would have been simpler. Eith
 
 **Cost.** A new call between nodes. The first reply takes up to 20 s. In such an outage, each coordinator may have the voters replay the ends of their logs every 5 s.
 
-**Test.** `ClusterStatusTest.afterAPowerCutThreeVotersServeStatusToLiveTokensAlone`, in which two of the three voters have missed a revocation.
+**Test.** `ClusterStatusTest.afterAPowerCutThreeVotersServeStatusToLiveTokensAlone`, in which two of the three voters have missed a revocation. It fails if the coordinator asks only its view: status never comes.

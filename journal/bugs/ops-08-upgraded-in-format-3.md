@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `CatalogViewTest.onlyTheNewestFormatCountsAsUpgraded`.
+**Test.** `CatalogViewTest.onlyTheNewestFormatCountsAsUpgraded`. It fails if the view compares with format 3, but passed with the status route's own line undone. `ClusterStatusTest.itSaysUpgradedOnlyInTheNewestFormat` fails then.

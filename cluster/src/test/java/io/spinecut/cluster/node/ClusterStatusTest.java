@@ -3,7 +3,21 @@ package io.spinecut.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.RemoteCatalog;
+import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.LeaderReply;
+import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.catalog.state.CatalogState;
+import io.spinecut.cluster.catalog.state.MemoryStore;
 import io.spinecut.cluster.catalog.state.TokenTable;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.Replies;
+import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.security.NodeIdentity;
+import io.spinecut.cluster.security.Tokens;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +51,38 @@ class ClusterStatusTest {
       assertThat(admin.withToken(revoked).get("/v1/status").refusal(503))
           .isEqualTo("CATALOG_UNAVAILABLE");
     }
+  }
+
+  @Test
+  void itSaysUpgradedOnlyInTheNewestFormat() {
+    CatalogState state = new CatalogState(new MemoryStore());
+    var voter =
+        new CatalogVoterGrpc.CatalogVoterImplBase() {
+          @Override
+          public synchronized void submit(Command command, StreamObserver<LeaderReply> replies) {
+            Replies.unary(
+                replies, () -> LeaderReply.newBuilder().setResult(state.apply(command)).build());
+          }
+        };
+    state.apply(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT - 1).build());
+    try (TestCluster cluster = new TestCluster(dir)) {
+      NodeIdentity identity = NodeIdentity.load(dir.resolve("secrets"));
+      try (RpcServer older = RpcServer.start("127.0.0.1", 0, identity, List.of(voter));
+          Channels channels = new Channels(identity);
+          Catalog catalog = RemoteCatalog.connect(channels, List.of(older.address()))) {
+        catalog.addToken("admin", Token.Role.ADMIN, Tokens.hash(cluster.adminToken));
+        cluster.start("q2", Map.of("catalog", "c9@" + older.address()));
+
+        assertThat(upgraded(cluster.admin("q2"))).isEqualTo("false");
+        TestCluster.await(() -> upgraded(cluster.admin("q1")).equals("true"));
+        cluster.stop("q2");
+      }
+    }
+  }
+
+  private static String upgraded(ApiUser user) {
+    TestCluster.await(() -> user.get("/v1/status").status() == 200);
+    return user.get("/v1/status").expect(200).at("/catalog/upgraded").asText();
   }
 
   @Test

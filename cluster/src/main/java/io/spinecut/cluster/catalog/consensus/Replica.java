@@ -46,8 +46,11 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +144,7 @@ final class Replica implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(GROUP);
+      dropOutrunLog(division.getRaftLog(), applier.getLatestSnapshot());
     } catch (IOException | RuntimeException e) {
       server.close();
       applier.close();
@@ -150,6 +154,17 @@ final class Replica implements AutoCloseable {
     forks.started(division);
     endpoint = new RaftEndpoint(division, gate, rpc, timeouts, guard, forks, objection, probe);
     witnesses = new Witnesses(this, channels, config.grace());
+  }
+
+  /**
+   * Does the last step of an install, if the log ends before the snapshot. Ratis would keep the
+   * log's open segment, and refuse every entry for the gap between the two.
+   */
+  private static void dropOutrunLog(RaftLog log, @Nullable SnapshotInfo snapshot) {
+    TermIndex last = log.getLastEntryTermIndex();
+    if (snapshot != null && last != null && last.getIndex() < snapshot.getIndex()) {
+      var _ = log.onSnapshotInstalled(snapshot.getIndex());
+    }
   }
 
   static Command testifying(Testimony testimony) {
