@@ -92,7 +92,11 @@ class EncodingTest {
     "cp949, 8c 63 b0 a1 81 41, 똠가갂",
     "windows-949, 8c 63, 똠",
     "cp950, a3 e1 a4 40 b3 5c f9 d6, €一許碁",
-    "ms950, a3 e1, €"
+    "ms950, a3 e1, €",
+    "latin-1, e9, é",
+    "latin_1, e9, é",
+    "utf_8, c3 a9, é",
+    "GBK, bc d7 a8 92 a2 e3 fe 9f, 甲⊕€䶮"
   })
   void knowsEncodingsByTheirUsualNames(String declared, String hex, String text) {
     String saved = new String(HexFormat.ofDelimiter(" ").parseHex(hex), ISO_8859_1);
@@ -147,6 +151,20 @@ class EncodingTest {
     for (Charset charset : List.of(UTF_8, UTF_16LE)) {
       assertThat(Cuts.everywhere("\ufeff[\"é\"]\r\n".getBytes(charset), Outcome.whole(Format.JSON)))
           .isEqualTo("(json:array(_:string 'é'))");
+    }
+  }
+
+  @Test
+  void readsJoinedJsonLinesThatEachHaveAMark() {
+    IngestOptions lines = Outcome.whole(Format.JSONL);
+    String joined = "\ufeff{\"a\":1}\r\n\ufeff\ufeff[2]\ufeff\"3\"\n\ufeff4\n\ufeff";
+    String expected = Outcome.of(joined.replace("\ufeff", "").getBytes(UTF_8), lines);
+    assertThat(expected).startsWith("(json:array");
+    for (Charset charset : List.of(UTF_8, UTF_16LE)) {
+      assertThat(Cuts.everywhere(joined.getBytes(charset), lines)).isEqualTo(expected);
+    }
+    for (String misplaced : List.of("1\ufeff2", "[\ufeff1]", "1,\ufeff200")) {
+      assertThat(Cuts.everywhere(misplaced.getBytes(UTF_8), lines)).startsWith("!");
     }
   }
 

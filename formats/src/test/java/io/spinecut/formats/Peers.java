@@ -33,7 +33,7 @@ final class Peers {
           .build();
 
   private static final Pattern BETWEEN_VALUES =
-      Pattern.compile("[ \t\r\n\036]+|,(?=[ \t\r\n\036{\\[]|\\z)");
+      Pattern.compile("[ \t\r\n\036\ufeff]+|,(?=[ \t\r\n\036{\\[]|\\z)");
   private static final Pattern BARE_VALUE = Pattern.compile("[^ \t\r\n\036{\\[\",]+");
 
   private Peers() {}

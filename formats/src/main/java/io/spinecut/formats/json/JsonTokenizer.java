@@ -166,13 +166,17 @@ public final class JsonTokenizer extends Tokenizer {
   }
 
   /**
-   * Reads a value of JSON Lines, or one byte between two. It looks only ahead, so a cut changes
-   * nothing. Neither 1,200 nor 2024-11-12 may pass for several numbers.
+   * Reads a value of JSON Lines, or what stands between two: one byte, or the byte-order mark of a
+   * file that was joined on. It looks only ahead, so a cut changes nothing. Neither 1,200 nor
+   * 2024-11-12 may pass for several numbers.
    */
   private int nextValue(int at) {
     byte first = in[at];
     if (JsonSkimmer.separates(first) || (first == ',' && isBreak(at + 1, "{["))) {
       return at + 1;
+    }
+    if (first < 0 && Utf8.markLength(in, at) > 0) {
+      return at + Utf8.markLength(in, at);
     }
     int next = value(ITEM, 0, 1, at);
     if (first != '"' && (first | 0x20) != '{' && !isBreak(next, "{[\",")) {

@@ -1,5 +1,6 @@
 package io.spinecut.formats.source;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
@@ -22,7 +23,6 @@ public final class Encodings {
           "EUC-JP",
           "EUC-KR",
           "GB2312",
-          "GBK",
           "GB18030",
           "Big5",
           "x-windows-949",
@@ -59,6 +59,10 @@ public final class Encodings {
       // A declaration readable as ASCII isn't in UTF-16, whatever it says.
       return UTF_8;
     }
+    if (charset.name().equals("GBK")) {
+      // As in browsers. The JDK's GBK has one wrong symbol, and private codes for 99 characters.
+      return Charset.forName("GB18030");
+    }
     boolean singleByte = charset.canEncode() && charset.newEncoder().maxBytesPerChar() == 1;
     if (MULTI_BYTE.contains(charset.name())
         || (singleByte && Arrays.equals("<?xml".getBytes(charset), "<?xml".getBytes(US_ASCII)))) {
@@ -75,6 +79,8 @@ public final class Encodings {
       case "iso-8859-14", "iso-ir-199", "latin8", "l8", "iso-celtic" -> TableCharset.CELTIC;
       case "iso-8859-6-e", "iso-8859-6-i" -> Charset.forName("ISO-8859-6");
       case "iso-8859-8-e", "iso-8859-8-i" -> Charset.forName("ISO-8859-8");
+      case "latin-1", "latin_1" -> ISO_8859_1;
+      case "utf_8" -> UTF_8;
       case "cp932" -> Charset.forName("windows-31j");
       case "cp949", "uhc" -> Charset.forName("x-windows-949");
       case "cp950" -> Charset.forName("x-windows-950");
