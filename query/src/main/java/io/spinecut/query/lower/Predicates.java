@@ -52,7 +52,10 @@ final class Predicates {
     }
   }
 
-  /** With a literal for each variable, sum or difference that is a number from the query's text. */
+  /**
+   * With a literal for each variable, negation, sum or difference that is a number from the query's
+   * text.
+   */
   private Expr withNumbers(Expr expr) {
     if (expr instanceof Expr.Variable(int position, String name)
         && context.variables().get(name) instanceof Context.Binding(Numeric number, _)
@@ -62,6 +65,10 @@ final class Predicates {
       return new Expr.NumberLiteral(position, literal);
     }
     Expr mapped = Exprs.map(expr, this::withNumbers);
+    if (mapped instanceof Expr.Negation(int position, Expr operand)
+        && number(operand) instanceof BigDecimal value) {
+      return new Expr.NumberLiteral(position, value.negate());
+    }
     if (mapped instanceof Expr.Arithmetic(int position, var operator, Expr left, Expr right)
         && (operator == Expr.Operator.ADD || operator == Expr.Operator.SUBTRACT)
         && number(left) instanceof BigDecimal first

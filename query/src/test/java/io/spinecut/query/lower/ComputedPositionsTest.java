@@ -29,7 +29,17 @@ class ComputedPositionsTest {
     "position() < last() - ($n - 3), 9",
     "position() <= last() - ($n - 3), 9",
     "position() > last() - ($n - 3), 0",
-    "last() - ($n - 3), 0"
+    "last() - ($n - 3), 0",
+    "position() > -1, 9",
+    "position() <= -2, 0",
+    "-$n < position(), 9",
+    "position() <= -(-3), 3",
+    "position() <= -$n + 5, 3",
+    "position() <= last() - -2, 9",
+    "-2, 0",
+    "position() = (-1 to 3), 3",
+    "position() = ($n - 3 to $n + 3), 5",
+    "position() = (-3 to -1), 0"
   })
   void onAnAxisThatTakesNoOther(String predicate, String count) {
     String query = "let $n := 2 return count(//b/ancestor::*[" + predicate + "])";

@@ -78,9 +78,9 @@ public record PositionRange(boolean fromEnd, int low, int high) {
   private static @Nullable PositionRange compared(Relation relation, boolean swapped, Expr other) {
     if (relation == Relation.EQUAL
         && other instanceof Expr.Range(_, Expr from, Expr to)
-        && constant(from) >= 0
-        && constant(to) >= 0) {
-      return new PositionRange(false, Math.max(1, constant(from)), constant(to));
+        && rangeEnd(from) >= 0
+        && rangeEnd(to) >= 0) {
+      return new PositionRange(false, Math.max(1, rangeEnd(from)), rangeEnd(to));
     }
     PositionRange bound = bound(other);
     if (bound == null) {
@@ -124,11 +124,21 @@ public record PositionRange(boolean fromEnd, int low, int high) {
     return expr instanceof Expr.NumberLiteral(_, BigDecimal value) && value.signum() < 0;
   }
 
+  private static boolean isWhole(Expr expr) {
+    return expr instanceof Expr.NumberLiteral(_, BigDecimal value)
+        && value.stripTrailingZeros().scale() <= 0;
+  }
+
+  /** The same as {@link #constant}, but 0 for a negative whole number. */
+  private static int rangeEnd(Expr expr) {
+    return isNegative(expr) && isWhole(expr) ? 0 : constant(expr);
+  }
+
   /** The value of a small whole literal, or -1. */
   static int constant(Expr expr) {
     return expr instanceof Expr.NumberLiteral(_, BigDecimal value)
             && value.signum() >= 0
-            && value.stripTrailingZeros().scale() <= 0
+            && isWhole(expr)
             && value.compareTo(BigDecimal.valueOf(LARGEST_CONSTANT)) <= 0
         ? value.intValue()
         : -1;
