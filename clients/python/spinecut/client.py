@@ -31,6 +31,7 @@ if TYPE_CHECKING:
 _T = TypeVar("_T")
 _WAIT_MILLIS = 1000
 _PAGE_ROWS = 10_000
+_RELEASE_PATIENCE_SECONDS = 5.0
 # Lets the cluster say that the time is up, and stop the query.
 _TIMEOUT_GRACE_SECONDS = 1.0
 # An upload's activity ends this wait long before.
@@ -296,7 +297,7 @@ class Client:
         try:
             return read_result(self._finish(request, on_progress))
         except KeyboardInterrupt:
-            self._try_to_delete(_path("queries", id))
+            self._try_to_delete(_path("queries", id), patience=0)
             raise
 
     def _finish(self, request: Request, on_progress: Callable[[Json], object] | None) -> Json:
@@ -328,7 +329,7 @@ class Client:
                 Request("GET", _path("queries", id, "result", wait=_WAIT_MILLIS)), None
             )
         finally:
-            self._try_to_delete(_path("queries", id, "result"))
+            self._release(id)
 
     def _download(self, stored: Json, format: str) -> Iterator[bytes]:
         """The parts of a file with every row."""
@@ -349,9 +350,13 @@ class Client:
 
         return ranges(stored, fetch)
 
-    def _try_to_delete(self, path: str) -> None:
+    def _release(self, id: str) -> None:
+        """Deletes a query's stored rows. If that fails, they expire in an hour."""
+        self._try_to_delete(_path("queries", id, "result"), _RELEASE_PATIENCE_SECONDS)
+
+    def _try_to_delete(self, path: str, patience: float) -> None:
         with suppress(SpinecutError):
-            self._cluster.send(Request("DELETE", path), patience=0)
+            self._cluster.send(Request("DELETE", path), patience)
 
     def _rows_from(self, page: Table, id: str, page_size: int, whole: bool) -> Iterator[Row]:
         first = page
@@ -363,7 +368,7 @@ class Client:
             page = self.page(id, end, page_size, whole=whole)
             yield from page.rows
         if page is not first:
-            self._try_to_delete(_path("queries", id, "result"))
+            self._release(id)
 
 
 def _new_id() -> str:

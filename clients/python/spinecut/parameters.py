@@ -17,7 +17,7 @@ def to_json(value: object) -> str:
     """Unlike `json.dumps`, keeps every digit of a Decimal, and takes sets and pandas columns."""
     if "pyarrow" in sys.modules and isinstance(value, sys.modules["pyarrow"].Scalar):
         value = _unwrapped(value)
-    if "pyarrow" in sys.modules and isinstance(value, sys.modules["pyarrow"].ChunkedArray):
+    if "pyarrow" in sys.modules:
         value = _decoded(value)
     if hasattr(value, "__array__") and "numpy" in sys.modules:
         value = _checked(value, sys.modules["numpy"].asanyarray(value))
@@ -63,10 +63,20 @@ def _unwrapped(scalar: Any) -> object:
     return scalar.values if isinstance(scalar, sys.modules["pyarrow"].ListScalar) else scalar
 
 
-def _decoded(column: Any) -> object:
-    """On the way to NumPy, a dictionary column's null would become one of its values."""
-    is_encoded = sys.modules["pyarrow"].types.is_dictionary(column.type)
-    return column.cast(column.type.value_type) if is_encoded else column
+def _decoded(value: Any) -> object:
+    """On the way to NumPy, a dictionary column's null would become one of its values.
+
+    Arrow can't cast a dictionary of every type, so all but floats go one scalar at a time.
+    """
+    arrow = sys.modules["pyarrow"]
+    type_in_pandas = getattr(getattr(value, "dtype", None), "pyarrow_dtype", None)
+    if isinstance(type_in_pandas, arrow.DictionaryType):
+        value = arrow.array(value)
+    is_column = isinstance(value, (arrow.Array, arrow.ChunkedArray))
+    if not is_column or not arrow.types.is_dictionary(value.type):
+        return value
+    plain = value.type.value_type
+    return value.cast(plain) if arrow.types.is_floating(plain) else list(value)
 
 
 def _checked(value: object, array: Any) -> object:

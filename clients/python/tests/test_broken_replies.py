@@ -15,6 +15,7 @@ from spinecut import Client, SpinecutError
 
 BODY = b'{"documents":[]}'
 SIZED = b"HTTP/1.1 200 OK\r\nContent-Length: 16\r\n\r\n" + BODY
+RESULT = b"/v1/queries/q/result"
 CHUNKED = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n10\r\n" + BODY + b"\r\n0\r\n\r\n"
 
 
@@ -127,6 +128,18 @@ class BrokenRepliesTest(unittest.TestCase):
             server.planned = [of_version(1, SIZED)[:-2], gone]
             with self.assertRaisesRegex(SpinecutError, "CUT_SHORT"):
                 Client(server.url, "token").export("d", io.BytesIO())
+
+    def test_an_overtaken_deletion_of_a_result_is_repeated_but_not_for_ever(self) -> None:
+        error = b'{"error":{"code":"REQUEST_OVERTAKEN","message":"why","retryable":true}}'
+        overtaken = b"HTTP/1.1 503 Late\r\nContent-Length: %d\r\n\r\n%b" % (len(error), error)
+        with serving(SIZED) as server:
+            server.planned = [overtaken]
+            Client(server.url, "token")._release("q")
+            self.assertEqual([path.split(b"?")[0] for path in server.targets], [RESULT] * 2)
+        with serving(overtaken) as server:
+            start = time.monotonic()
+            Client(server.url, "token", patience=120)._release("q")
+            self.assertLess(time.monotonic() - start, 100)
 
     def test_a_short_write_is_finished_or_reported(self) -> None:
         with serving(SIZED) as server:

@@ -56,6 +56,22 @@ class ParametersTest(unittest.TestCase):
         self.assertEqual(to_json(column[:1]), "[0.1]")
         self.assertRaises(ValueError, to_json, column)
 
+    def test_a_dictionary_column_of_any_type_is_sent_as_the_plain_one(self) -> None:
+        def forms(values: object) -> list[object]:
+            array = pa.DictionaryArray.from_arrays(pa.array([1, None, 0]), values)
+            chunked = pa.chunked_array([array[:1], array[1:]])
+            return [array, chunked, pd.Series(pd.arrays.ArrowExtensionArray(chunked))]
+
+        for plain, expected in (
+            (pa.array(["a", "b"], pa.string_view()), '["b",null,"a"]'),
+            (pa.array([Decimal("0.10"), Decimal("2.25")]), "[2.25,null,0.10]"),
+            (pa.array([1, 2**60 + 1]), f"[{2**60 + 1},null,1]"),
+        ):
+            for column in forms(plain):
+                self.assertEqual(to_json(column), expected)
+        for column in forms(pa.array([1, 2], pa.timestamp("ns"))):
+            self.assertRaisesRegex(TypeError, "a time", to_json, column)
+
     def test_a_fraction_is_sent_exactly_or_not_at_all(self) -> None:
         self.assertEqual(Decimal(to_json(Fraction(-3, 8))), Decimal("-0.375"))
         self.assertEqual(to_json(Fraction(12)), "12")
