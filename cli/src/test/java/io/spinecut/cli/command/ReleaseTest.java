@@ -10,8 +10,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,20 +27,33 @@ final class ReleaseTest {
   @CsvSource({"REQUEST_OVERTAKEN, 2, 3", "NO_SUCH_QUERY, 99, 1"})
   void itIsTriedAgainIfItIsOvertakenOrACoordinatorIsDown(String code, int refusals, int tries)
       throws IOException {
-    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/", exchange -> serve(exchange, code, refusals));
-    server.start();
     String down;
     try (var gone = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
       down = "http://127.0.0.1:" + gone.getLocalPort();
     }
+    release(code, refusals, List.of(down));
+    assertThat(deletions).hasValue(tries);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void itIsGivenUpIfItIsAlwaysOvertaken() throws IOException {
+    release("REQUEST_OVERTAKEN", Integer.MAX_VALUE, List.of());
+    assertThat(deletions).hasPositiveValue();
+  }
+
+  /** The user's own patience is too long to end the tries. */
+  private void release(String code, int refusals, List<String> otherUrls) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", exchange -> serve(exchange, code, refusals));
+    server.start();
     try {
-      String url = "http://127.0.0.1:" + server.getAddress().getPort();
-      QueryCommand.release(ClientSettings.of(List.of(url, down), "token"), "q");
+      List<String> urls = new ArrayList<>(otherUrls);
+      urls.addFirst("http://127.0.0.1:" + server.getAddress().getPort());
+      QueryCommand.release(ClientSettings.of(urls, "token").withPatience(Duration.ofDays(1)), "q");
     } finally {
       server.stop(0);
     }
-    assertThat(deletions).hasValue(tries);
   }
 
   private void serve(HttpExchange exchange, String code, int refusals) throws IOException {
