@@ -4,7 +4,9 @@ import java.util.Arrays;
 import java.util.Calendar;
 import java.util.Collection;
 import java.util.Date;
+import java.util.Iterator;
 import java.util.Map;
+import java.util.stream.BaseStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,8 @@ final class ParameterValues {
       case Float number when !Float.isFinite(number) -> throw refusal(name, number);
       case Date _, Calendar _, byte[] _ ->
           throw refusal(name, "a " + value.getClass().getSimpleName());
+      case BaseStream<?, ?> _, Iterator<?> _ ->
+          throw refusal(name, "a stream or an iterator: collect its items in a list");
       case Collection<?> items -> items.forEach(item -> check(name, item));
       case Object[] items -> check(name, Arrays.asList(items));
       case double[] items -> Arrays.stream(items).forEach(item -> check(name, item));

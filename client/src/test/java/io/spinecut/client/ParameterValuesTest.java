@@ -10,6 +10,8 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +40,12 @@ final class ParameterValuesTest {
             new Date(0),
             new byte[] {1});
     values.forEach(value -> assertRefused("BAD_PARAMETER", value));
+  }
+
+  @Test
+  void aValueThatCanBeReadOnlyOnceIsRefused() {
+    List.of(Stream.of(1), IntStream.of(1), List.of(1).iterator())
+        .forEach(value -> assertRefused("BAD_PARAMETER", value));
   }
 
   @Test

@@ -34,6 +34,7 @@ import java.util.function.BooleanSupplier;
 public final class QueryRoutes {
   private static final long DEFAULT_WAIT_MILLIS = 10_000;
   private static final long MAX_WAIT_MILLIS = 60_000;
+  private static final long MAX_PAGE_OFFSET = 1L << 62;
   private static final long MAX_TIMEOUT_MILLIS = Duration.ofDays(1).toMillis();
 
   /** Asks the client to send its next query here too. */
@@ -113,7 +114,7 @@ public final class QueryRoutes {
   }
 
   private void get(Context context, Caller caller) {
-    OptionalLong offset = Requests.number(context, "offset", Long.MAX_VALUE);
+    OptionalLong offset = Requests.number(context, "offset", MAX_PAGE_OFFSET);
     OptionalLong limit = Requests.number(context, "limit", Page.MAX_LIMIT);
     boolean whole = Requests.flag(context, "whole");
     Page page = new Page(offset.orElse(0), (int) limit.orElse(Page.FIRST.limit()), whole);

@@ -38,7 +38,7 @@ final class Requests {
   private static final long TREE_BYTES = 10;
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
-  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,19}");
   private static final int PEEKED_BYTES = 4 << 10;
 
   private Requests() {}
@@ -104,8 +104,9 @@ final class Requests {
     if (value == null) {
       return OptionalLong.empty();
     }
-    return inRange(
-        parameter, NUMBER.matcher(value).matches() ? Long.parseLong(value) : -1, 0, most);
+    // Nineteen digits that are too much for a long come out negative.
+    long number = NUMBER.matcher(value).matches() ? Long.parseUnsignedLong(value) : -1;
+    return inRange(parameter, number, 0, most);
   }
 
   /** A query parameter that is "true" or "false", and false if it isn't there. */

@@ -81,6 +81,10 @@ class ClusterResultsTest {
     assertThat(rows(first, "deep", "format=jsonl&offset=59999&limit=2"))
         .isEqualTo("59999\n60000\n");
     assertThat(rows(first, "deep", "offset=999999")).isEqualTo("value\n");
+    assertThat(rows(first, "deep", "offset=" + Long.MAX_VALUE)).isEqualTo("value\n");
+    assertThat(rows(first, "deep", "offset=70001&limit=" + Long.MAX_VALUE))
+        .isEqualTo(rows(first, "deep", "offset=70001"));
+    first.get("/v1/queries/deep/rows?limit=9223372036854775808").expect(400);
     JsonNode page = first.get("/v1/queries/deep?offset=5&limit=1&whole=true").expect(200);
     assertThat(page.at("/answer/rows/0/0").asText()).isEqualTo("5");
     assertThat(tasks).hasValue(0);
