@@ -3,6 +3,7 @@ package io.spinecut.cluster.queries;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.results.ResultName;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
@@ -108,6 +109,26 @@ final class Leases implements AutoCloseable {
     return entry.toBuilder()
         .setVersion(catalog.resolve(entry.getDocument(), entry.getVersion().getNumber(), LEASE))
         .build();
+  }
+
+  /**
+   * The same for storing its rows. Once any coordinator has accepted that, it may be tried again
+   * for as long as the files are held, though the version is removed.
+   */
+  QueryEntry hold(QueryEntry entry, Storing storing) {
+    ResultName name = storing.nameOf(entry);
+    QueryEntry held;
+    try {
+      held = hold(entry);
+    } catch (SpinecutException e) {
+      if (e.kind() != SpinecutException.Kind.NOT_FOUND || !storing.results().isOwed(name)) {
+        throw e;
+      }
+      catalog.hold(entry.getVersion(), LEASE);
+      return entry;
+    }
+    storing.results().accept(name);
+    return held;
   }
 
   @Override

@@ -115,12 +115,13 @@ public final class QueryService implements AutoCloseable {
 
   /** Computes a later page of a finished table. It is a function of the entry, so not recorded. */
   QueryState page(QueryEntry entry, Page page, Duration wait) {
-    return join(new Key(entry.getUser(), entry.getId(), page), entry, wait);
+    return join(
+        new Key(entry.getUser(), entry.getId(), page), entry, () -> leases.hold(entry), wait);
   }
 
   /** Stores every row of a finished table. */
   QueryState store(QueryEntry entry, Storing storing, Duration wait) {
-    return join(keyOf(entry, storing), entry, wait);
+    return join(keyOf(entry, storing), entry, () -> leases.hold(entry, storing), wait);
   }
 
   void stopStoring(QueryEntry entry, Storing storing) {
@@ -135,13 +136,13 @@ public final class QueryService implements AutoCloseable {
     return new Key(entry.getUser(), entry.getId(), new Page(0, 0), storing);
   }
 
-  private QueryState join(Key key, QueryEntry entry, Duration wait) {
+  private QueryState join(Key key, QueryEntry entry, Supplier<QueryEntry> hold, Duration wait) {
     Execution known = executions.get(key);
     if (known != null) {
       return executions.await(known, wait);
     }
     QueryState ended = executions.collect(key);
-    return ended != null ? ended : adopt(key, entry, () -> leases.hold(entry), wait);
+    return ended != null ? ended : adopt(key, entry, hold, wait);
   }
 
   public static SpinecutException noSuchQuery(String id) {

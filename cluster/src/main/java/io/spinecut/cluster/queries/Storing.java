@@ -15,13 +15,15 @@ import java.util.function.Function;
 
 /** The wish to have every row of a query's table stored, with whole values or cut ones. */
 public record Storing(StoredResults results, boolean whole) {
+  ResultName nameOf(QueryEntry entry) {
+    return ResultName.of(entry, Outcomes.ENGINE, whole);
+  }
+
   /** Stores the table of a pinned query, and reads its first rows back. */
   Query.Result store(
       QueryEntry entry, int limit, Function<Page, Query.Result> run, BooleanSupplier stopped) {
     return results.store(
-        ResultName.of(entry, Outcomes.ENGINE, whole),
-        stopped,
-        shelf -> run.apply(new Page(0, limit, whole).storingOn(shelf)));
+        nameOf(entry), stopped, shelf -> run.apply(new Page(0, limit, whole).storingOn(shelf)));
   }
 
   /**

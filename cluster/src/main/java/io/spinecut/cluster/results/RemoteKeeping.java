@@ -22,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Calls another worker over gRPC. */
 record RemoteKeeping(Function<String, Channel> channels, String address) implements Keeping {
@@ -32,13 +33,21 @@ record RemoteKeeping(Function<String, Channel> channels, String address) impleme
   private static final Duration MERGE_TIMEOUT = Duration.ofMinutes(30);
   private static final Duration BETWEEN_PINGS = Duration.ofSeconds(1);
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MOST_REPEATS = 3;
+
+  /** A call that breaks this long after its first break is not repeated again. */
+  private static final Duration REPEATING = Duration.ofSeconds(5);
 
   private static final MethodDescriptor<GetRequest, byte[]> GET =
       BulkMessages.replyingBytes(ResultsGrpc.getGetMethod());
 
-  /** A task's thread waits for this, so it waits for a slow disk but not for a silent worker. */
   @Override
   public void put(PutRequest request) {
+    var _ = despiteBreaks(() -> putOnce(request));
+  }
+
+  /** A task's thread waits for this, so it waits for a slow disk but not for a silent worker. */
+  private Bytes putOnce(PutRequest request) {
     Future<Bytes> reply =
         ClientCalls.futureUnaryCall(
             channels.apply(address).newCall(ResultsGrpc.getPutMethod(), within(FILE_TIMEOUT)),
@@ -49,6 +58,7 @@ record RemoteKeeping(Function<String, Channel> channels, String address) impleme
           throw SpinecutException.unavailable(SILENT, "the worker does not answer");
         }
       }
+      return Bytes.getDefaultInstance();
     } finally {
       reply.cancel(true);
     }
@@ -69,17 +79,51 @@ record RemoteKeeping(Function<String, Channel> channels, String address) impleme
 
   /** An earlier release refuses the ping, which is an answer too. A failure to connect is none. */
   private boolean isSilent() {
+    return ping(within(PING_TIMEOUT).withWaitForReady()) == Status.Code.DEADLINE_EXCEEDED;
+  }
+
+  /** This doesn't wait for a worker that refuses connections. */
+  private boolean answers() {
+    Status.Code reply = ping(within(PING_TIMEOUT));
+    return reply == Status.Code.OK || reply == Status.Code.UNIMPLEMENTED;
+  }
+
+  private Status.Code ping(CallOptions options) {
     try {
       var _ =
           ClientCalls.blockingUnaryCall(
               channels.apply(Channels.aside(address)),
               ResultsGrpc.getPingMethod(),
-              within(PING_TIMEOUT).withWaitForReady(),
+              options,
               Bytes.getDefaultInstance());
-      return false;
+      return Status.Code.OK;
     } catch (StatusRuntimeException e) {
-      return e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED;
+      return e.getStatus().getCode();
     }
+  }
+
+  /** Repeats a call whose connection broke, if the worker is still there. */
+  private <R> R despiteBreaks(Supplier<R> call) {
+    long lastChance = 0;
+    for (int repeats = 0; ; repeats++) {
+      try {
+        return call.get();
+      } catch (SpinecutException e) {
+        long now = System.nanoTime();
+        if (repeats == 0) {
+          lastChance = now + REPEATING.toNanos();
+        }
+        if (!isBreak(e) || repeats == MOST_REPEATS || now - lastChance > 0 || !answers()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Whether the connection broke or couldn't be made. A call that was only late is neither. */
+  static boolean isBreak(SpinecutException failure) {
+    return failure.code().equals("NODE_UNREACHABLE")
+        && Status.fromThrowable(failure).getCode() != Status.Code.DEADLINE_EXCEEDED;
   }
 
   private static CallOptions within(Duration timeout) {
@@ -93,7 +137,9 @@ record RemoteKeeping(Function<String, Channel> channels, String address) impleme
 
   @Override
   public byte[] merge(MergeRequest request) {
-    return call(ResultsGrpc.getMergeMethod(), MERGE_TIMEOUT, request).getData().toByteArray();
+    return despiteBreaks(() -> call(ResultsGrpc.getMergeMethod(), MERGE_TIMEOUT, request))
+        .getData()
+        .toByteArray();
   }
 
   private <Q, R> R call(MethodDescriptor<Q, R> method, Duration timeout, Q request) {

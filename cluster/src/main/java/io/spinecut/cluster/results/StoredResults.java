@@ -142,6 +142,17 @@ public final class StoredResults {
     }
   }
 
+  /** Lets every coordinator know that these rows are to be stored. */
+  public void accept(ResultName name) {
+    new Lease(catalog, present(name), name.user(), KEPT).close();
+  }
+
+  /** Whether a coordinator has accepted to store these rows, and none has recorded them. */
+  public boolean isOwed(ResultName name) {
+    String upload = present(name);
+    return catalog.upload(upload).isPresent() && recordIn(upload).isEmpty();
+  }
+
   /** Runs a query for a table on a shelf, and records the table. Only then may rows be shown. */
   public Query.Result store(
       ResultName name, BooleanSupplier stopped, Function<Shelf, Query.Result> query) {

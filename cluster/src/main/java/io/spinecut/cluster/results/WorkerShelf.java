@@ -1,7 +1,6 @@
 package io.spinecut.cluster.results;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.grpc.Status;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.results.Shelves.Reply;
 import io.spinecut.cluster.results.proto.GetRequest;
@@ -133,9 +132,7 @@ final class WorkerShelf implements Shelf {
     return reply.failure() instanceof SpinecutException failure
         && (failure.code().equals(WorkerStore.DRAINING)
             || failure.code().equals(RemoteKeeping.SILENT)
-            || failure.code().equals("NODE_UNREACHABLE")
-                && Status.fromThrowable(failure).getCode() != Status.Code.DEADLINE_EXCEEDED
-                && !shelves.hasLongFailed(reply.keeper()));
+            || RemoteKeeping.isBreak(failure) && !shelves.hasLongFailed(reply.keeper()));
   }
 
   static SpinecutException noRoom(long machines, String causes) {

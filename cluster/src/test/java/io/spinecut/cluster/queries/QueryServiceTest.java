@@ -262,6 +262,44 @@ class QueryServiceTest {
     assertPage(results, new Page(10, 5), numbers(10, 15, 30));
   }
 
+  /**
+   * The first coordinator fails before it has stored a row, as it would if it were still queued.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "accepted, WENT_ON",
+    "only paged, NO_SUCH_VERSION",
+    "deleted, NO_SUCH_VERSION",
+    "files gone, NO_SUCH_VERSION"
+  })
+  void anAcceptedStoringIsTakenOverThoughRetentionTookTheVersion(String history, String ending) {
+    recordTable(Outcomes.ENGINE, numbers(0, 10, 30));
+    var results = new ResultService(queries, storedResults());
+    meanwhile =
+        () -> {
+          throw SpinecutException.unavailable("WENT_ON", "it got as far as the files");
+        };
+    assertRetryable(() -> queries.page(recorded(), new Page(10, 5), WAIT));
+    if (!history.equals("only paged")) {
+      assertRetryable(() -> results.rows(USER, "q", true, WAIT));
+    }
+    ingest(catalog, "doc");
+    catalog.setRetention("doc", 1);
+    if (history.equals("deleted")) {
+      results.release(recorded(), catalog);
+    }
+    pause(history.equals("files gone") ? Leases.LEASE.multipliedBy(2) : Duration.ofSeconds(30));
+
+    try (var other = new QueryService(catalog, this::open, (_, _, _) -> {}, 4, 4)) {
+      var elsewhere = new ResultService(other, storedResults());
+      assertRefused(ending, () -> elsewhere.rows(USER, "q", true, WAIT));
+    }
+    pause(Duration.ofSeconds(45));
+    assertThat(catalog.placement(version.getUploadId()).isPresent())
+        .as("the files are held anew")
+        .isEqualTo(ending.equals("WENT_ON"));
+  }
+
   private void recordTable(int engine, Answer.Table first) {
     pinElsewhere(TEXT);
     var outcome = QueryOutcome.newBuilder().setEngine(engine).setType("table");
@@ -348,7 +386,7 @@ class QueryServiceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"new, RESULT_LOST", "repeated, WENT_ON", "refused, WENT_ON"})
+  @CsvSource({"new, RESULT_LOST", "repeated, WENT_ON", "refused, WENT_ON", "old, WENT_ON"})
   void onlyADeletionThatIsCarriedOutStopsAStoring(String ticket, String ending) {
     pinElsewhere(TEXT);
     answerElsewhere();
@@ -356,10 +394,15 @@ class QueryServiceTest {
     String token = catalog.addToken(USER, Token.Role.READ, Tokens.hash("secret")).getId();
     var mandate = Mandate.newBuilder().setTokenId(token).setTicket("repeated");
     results.release(recorded(), catalog.under(mandate.build()));
-    Catalog late = catalog.under(mandate.setTicket(ticket).build());
     meanwhile =
         () -> {
-          if (ticket.equals("refused")) {
+          if (ticket.equals("new") || ticket.equals("refused")) {
+            mandate.setRevision(catalog.changes(0, 0).getRevision());
+          }
+          Catalog late = catalog.under(mandate.setTicket(ticket).build());
+          if (ticket.equals("old")) {
+            assertRefused("REQUEST_OVERTAKEN", () -> results.release(recorded(), late));
+          } else if (ticket.equals("refused")) {
             catalog.revokeToken(token);
             assertRefused("TOKEN_INVALID", () -> results.release(recorded(), late));
           } else {

@@ -18,7 +18,6 @@ import io.spinecut.results.store.Run;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stored sort's merge on three workers that are alive, while calls to them break. */
 class BrokenMergeTest {
@@ -27,23 +26,22 @@ class BrokenMergeTest {
 
   @Test
   void goesOnToTheLastWorker() {
-    assertThat(mergeAfterBreaks(WORKERS - 1)).containsExactly(MERGED);
+    assertThat(mergeAfterBreaks(WORKERS - 1, Status.DEADLINE_EXCEEDED)).containsExactly(MERGED);
   }
 
   @Test
-  @ExpectedToFail("windows/03: a merge is tried only once on each worker")
   void isResumedAfterABreakOnEach() {
-    assertThat(mergeAfterBreaks(WORKERS)).containsExactly(MERGED);
+    assertThat(mergeAfterBreaks(WORKERS, Status.UNAVAILABLE)).containsExactly(MERGED);
   }
 
-  private static List<Run> mergeAfterBreaks(int breaks) {
+  private static List<Run> mergeAfterBreaks(int breaks, Status failure) {
     AtomicInteger calls = new AtomicInteger();
     var workers =
         new ResultsGrpc.ResultsImplBase() {
           @Override
           public void merge(MergeRequest request, StreamObserver<Bytes> reply) {
             if (calls.incrementAndGet() <= breaks) {
-              reply.onError(Status.UNAVAILABLE.withDescription("reset").asRuntimeException());
+              reply.onError(failure.asRuntimeException());
               return;
             }
             ByteString run = ByteString.copyFrom(Wire.encode(MERGED::write));

@@ -26,10 +26,12 @@ import io.spinecut.results.store.Shelf;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RemoteKeepingTest {
@@ -39,6 +41,54 @@ final class RemoteKeepingTest {
 
     @Override
     public void ping(Bytes request, StreamObserver<Bytes> reply) {}
+  }
+
+  /** Its first puts fail, and each ping ends as given. */
+  private static final class Breaking extends ResultsGrpc.ResultsImplBase {
+    final AtomicInteger puts = new AtomicInteger();
+    private final int breaks;
+    private final Status.Code put;
+    private final Status.Code ping;
+
+    Breaking(int breaks, Status.Code put, Status.Code ping) {
+      this.breaks = breaks;
+      this.put = put;
+      this.ping = ping;
+    }
+
+    @Override
+    public void put(PutRequest request, StreamObserver<Bytes> reply) {
+      end(reply, puts.incrementAndGet() <= breaks ? put : Status.Code.OK);
+    }
+
+    @Override
+    public void ping(Bytes request, StreamObserver<Bytes> reply) {
+      end(reply, ping);
+    }
+
+    private static void end(StreamObserver<Bytes> reply, Status.Code code) {
+      if (code == Status.Code.OK) {
+        Replies.unary(reply, Bytes::getDefaultInstance);
+      } else {
+        reply.onError(code.toStatus().asException());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OK", "UNIMPLEMENTED"})
+  void aPutIsRepeatedAfterABreakIfTheWorkerAnswers(Status.Code ping) {
+    var worker = new Breaking(2, Status.Code.UNAVAILABLE, ping);
+    putOn(worker);
+    assertThat(worker.puts).hasValue(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNAVAILABLE, UNAVAILABLE, 1", "DEADLINE_EXCEEDED, OK, 1", "UNAVAILABLE, OK, 4"})
+  void butNotIfItIsDownOrLateAndNotForEver(Status.Code put, Status.Code ping, int mostPuts) {
+    var worker = new Breaking(Integer.MAX_VALUE, put, ping);
+    assertRefused("NODE_UNREACHABLE", () -> putOn(worker));
+    assertThat(worker.puts).hasValueBetween(1, mostPuts);
   }
 
   @Test
