@@ -84,14 +84,19 @@ final class Endpoint {
   }
 
   private void checkHealth() {
+    HttpURLConnection connection = null;
     try {
-      HttpURLConnection connection = open("/health");
+      connection = open("/health");
       connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
       connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
       connection.getInputStream().close();
       markHeard();
     } catch (IOException e) {
       markSuspect();
+      // The JDK leaves the socket open if its handshake has timed out.
+      if (connection != null) {
+        connection.disconnect();
+      }
     } finally {
       probedNanos = System.nanoTime();
       probing.set(false);

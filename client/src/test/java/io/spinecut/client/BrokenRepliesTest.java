@@ -153,9 +153,12 @@ class BrokenRepliesTest {
       var settings = ClientSettings.of(List.of("https://127.0.0.1:" + paused.getLocalPort()), "t");
       var transport = new Transport(settings.withPatience(Duration.ofSeconds(2)));
       assertThatExceptionOfType(ApiException.class).isThrownBy(() -> transport.call(request()));
-      try (Socket first = paused.accept()) {
-        first.setSoTimeout(20_000);
-        assertThatCode(first.getInputStream()::readAllBytes).doesNotThrowAnyException();
+      // The request's connection and a probe's, in either order.
+      for (int count = 0; count < 2; count++) {
+        try (Socket each = paused.accept()) {
+          each.setSoTimeout(20_000);
+          assertThatCode(each.getInputStream()::readAllBytes).doesNotThrowAnyException();
+        }
       }
     }
   }
