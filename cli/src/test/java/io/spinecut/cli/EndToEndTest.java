@@ -45,6 +45,14 @@ class EndToEndTest {
     return new Shell(Map.of("SPINECUT_DIR", dir().toString()), "");
   }
 
+  private static List<Shell> shellOfEachCoordinator() throws IOException {
+    var cluster = ClusterFile.read(dir());
+    return cluster.urls().stream()
+        .map(url -> Map.of("SPINECUT_URL", url.toString(), "SPINECUT_TOKEN", cluster.token()))
+        .map(environment -> new Shell(environment, ""))
+        .toList();
+  }
+
   private static List<Long> pids() throws IOException {
     return JsonObject.parse(Files.readAllBytes(ClusterFile.in(dir()))).objects("nodes").stream()
         .map(node -> node.number("pid"))
@@ -196,13 +204,20 @@ class EndToEndTest {
   @Test
   void statusNamesTheVersionsThatAreOutOfReach() throws IOException, InterruptedException {
     shell().withInput("<r/>").output("ingest", "unreached", "-");
-    assertThat(shell().output("status")).doesNotContain("unreached");
+    // Each coordinator learns of a version, and of a death, in its own time.
+    List<Shell> coordinators = shellOfEachCoordinator();
+    for (Shell each : coordinators) {
+      each.output("query", "unreached", "count(/r)");
+      assertThat(each.output("status")).doesNotContain("unreached");
+    }
     try {
       for (String worker : List.of("w1", "w2", "w3")) {
         new NodeGroup(dir()).node(worker).kill();
       }
-      while (shell().output("status").matches("(?s).*w[123] +worker +up.*")) {
-        Thread.sleep(100);
+      for (Shell each : coordinators) {
+        while (each.output("status").matches("(?s).*w[123] +worker +up.*")) {
+          Thread.sleep(100);
+        }
       }
       assertThat(shell().output("status")).contains("out of reach: unreached version 1\n");
     } finally {
