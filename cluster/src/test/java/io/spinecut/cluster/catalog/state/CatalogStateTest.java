@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The state machine below the client: repeats, clocks, restores and determinism. */
 class CatalogStateTest {
@@ -117,6 +118,34 @@ class CatalogStateTest {
     again.apply(open("a", "doc", "", 1_000).setStamp(aSecondLater).build());
     assertThat(again.apply(commitOf("a").setStamp(aSecondLater).build()).getVersions(0).getNumber())
         .isGreaterThan(last);
+  }
+
+  @Test
+  void aRestoreKeepsARetention() {
+    assertThat(firstVersionAfterARestore(false)).isEqualTo(Upload.State.DELETED);
+  }
+
+  @Test
+  @ExpectedToFail("operator7/03: a backup can't tell that a retention was lifted after it")
+  void aRestoreLosesNoVersionToARetentionThatWasLifted() {
+    assertThat(firstVersionAfterARestore(true)).isEqualTo(Upload.State.COMMITTED);
+  }
+
+  /** Its state once the restored catalog has got a second version. */
+  private Upload.State firstVersionAfterARestore(boolean liftedAfterTheBackup) {
+    apply(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT));
+    apply(open("a", "doc", "", 1_000));
+    apply(commitOf("a"));
+    var retention = Command.Retention.newBuilder().setDocument("doc");
+    apply(Command.newBuilder().setSetRetention(retention.setKeepVersions(1)));
+    CatalogState restored = restoredCopy();
+    if (liftedAfterTheBackup) {
+      apply(Command.newBuilder().setSetRetention(retention.setKeepVersions(0)));
+    }
+    restored.apply(open("b", "doc", "", 1_000).setStamp(stamp).build());
+    restored.apply(commitOf("b").setStamp(stamp).build());
+    Command first = Command.newBuilder().setGetUpload("a").setStamp(stamp).build();
+    return restored.apply(first).getUpload().getState();
   }
 
   @Test
