@@ -6,6 +6,7 @@ import io.spinecut.cli.option.UsageException;
 import io.spinecut.client.ApiException;
 import io.spinecut.client.ClientSettings;
 import io.spinecut.client.ClusterStatus;
+import io.spinecut.client.Request;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.io.DurableFiles;
@@ -74,6 +75,7 @@ public final class LocalCluster {
     try (var _ = group.lock()) {
       boolean isNew = isNew();
       define();
+      group.killThoseWithoutFolders();
       group.avoidMixingBuilds();
       requireOwnPorts();
       if (Files.exists(ClusterFile.in(group.dir())) && ClusterFile.isCopied(group.dir())) {
@@ -84,7 +86,7 @@ public final class LocalCluster {
       if (!isNew) {
         LostVoters.reseat(group);
       }
-      if (!isNew && isTokenRefused()) {
+      if (!isNew && isTokenRefused(clientSettings(), group.nodes())) {
         renewToken();
       }
       awaitReady();
@@ -142,10 +144,10 @@ public final class LocalCluster {
   }
 
   /** Waits until the catalog says. A restore revokes every token, and an admin may revoke any. */
-  private boolean isTokenRefused() throws IOException, InterruptedException {
+  boolean isTokenRefused(ClientSettings settings, List<NodeProcess> watched)
+      throws IOException, InterruptedException {
     try {
-      awaitReady(
-          new SpinecutClient(clientSettings().withPatience(Duration.ZERO)), group.nodes(), true);
+      awaitReady(new SpinecutClient(settings.withPatience(Duration.ZERO)), watched, true);
       return false;
     } catch (ApiException refused) {
       return true;
@@ -294,6 +296,10 @@ public final class LocalCluster {
       try {
         Set<String> missing = missing(client.status(), nodes);
         if (missing.isEmpty()) {
+          if (refusalIsFinal) {
+            // Status is served to any token that the coordinator last knew. This is not.
+            var _ = client.call(new Request("GET", "whoami"));
+          }
           return;
         }
         if (missing.size() < fewestMissing) {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.spinecut.cluster.io.DurableFiles;
+import io.spinecut.cluster.node.Node;
 import io.spinecut.cluster.node.NodeConfig;
 import io.spinecut.cluster.node.NodeConfig.Role;
 import io.spinecut.tree.error.SpinecutException;
@@ -155,6 +156,11 @@ public final class NodeGroup {
     if (anyDown) {
       stop(others, GRACE);
     }
+  }
+
+  /** A node whose folder is lost may run on, of no use. Only a start fills a new one. */
+  void killThoseWithoutFolders() throws IOException, InterruptedException {
+    stop(nodes().stream().filter(node -> Node.lacksFolder(node.config())).toList(), Duration.ZERO);
   }
 
   /** Kills every node, all at once. */

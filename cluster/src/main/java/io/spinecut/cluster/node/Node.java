@@ -40,6 +40,8 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
+  private static final String LOCK = "lock";
+
   private final Parts parts = new Parts();
 
   /** Completes with the reason if the node can no longer work. */
@@ -75,6 +77,11 @@ public final class Node implements AutoCloseable {
     if (config.role() == NodeConfig.Role.CATALOG) {
       Voter.bootstrap(voterConfig(config));
     }
+  }
+
+  /** Whether no node has started in its folder. One that runs has then lost the one it had. */
+  public static boolean lacksFolder(NodeConfig config) {
+    return Files.notExists(config.dir().resolve(LOCK));
   }
 
   /** The settings of a catalog node's voter. */
@@ -214,7 +221,7 @@ public final class Node implements AutoCloseable {
       FileChannel file =
           parts.add(
               FileChannel.open(
-                  dir.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+                  dir.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
       if (file.tryLock() == null) {
         throw new OverlappingFileLockException();
       }

@@ -8,6 +8,7 @@ import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -353,6 +354,10 @@ public final class Voter implements AutoCloseable {
     try {
       if (!outOfRoom) {
         replica().close();
+      }
+      if (Files.notExists(config.dir())) {
+        stop("its folder " + config.dir() + " is gone");
+        return;
       }
       if (!folder.hasRoom()) {
         awaitRoom();

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -113,6 +114,20 @@ class VoterHealthTest {
       voters.full().clear();
       Voters.await("its return", () -> counting(voters).size() == ALL.length);
       assertThat(voters.stops()).isEmpty();
+    }
+  }
+
+  /** The system reports no free space for a folder that is missing. */
+  @Test
+  void aVoterWhoseFolderIsGoneStopsAndDoesNotWaitForRoom() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      LogApplier applier = voters.voter(0).replica().applier();
+      voters.full().add(0);
+      Files.move(voters.dir(0), dir.resolve("lost"));
+      applier.notifyLogFailed(new IOException("no such file"), LogEntryProto.getDefaultInstance());
+
+      Voters.await("its end", () -> !voters.stops().isEmpty());
+      assertThat(voters.stops()).singleElement().asString().contains("Voter c0 has stopped");
     }
   }
 
