@@ -13,4 +13,4 @@ An age limit alone was considered. It would have left a window, and made the sta
 
 **Cost.** While a drained worker is listed, a status or a scrape adds a log entry, at most 20 a second for each coordinator. Without a leader, a drained worker shows as `draining` or `down`. A repeated `drain` shows `draining` for about half a second. `forget` may wait 10 s for a paused worker.
 
-**Tests.** `ClusterDrainTest`, `CensusTest.aSurveyFromAnEarlierDrainSaysNothingAboutThisOne`, and the command's `DrainTest`.
+**Tests.** `ClusterDrainTest`, `CensusTest.aSurveyFromAnEarlierDrainSaysNothingAboutThisOne`, and the command's `DrainTest`. Each was seen to fail with its part undone: `drained` while out of touch, `forget` on the last census, a census without the drain's order, and `drain --wait` on any reply.

@@ -10,4 +10,4 @@
 
 **Cost.** `up` on a running cluster asks each voter once.
 
-**Test.** `EndToEndTest.upAlsoRecoversNodesThatAnInterruptedUpHasStarted`.
+**Test.** `EndToEndTest.upAlsoRecoversNodesThatAnInterruptedUpHasStarted`. With the fix undone it passed, run after [`up` had come to restart nodes without a folder](voters-08-a-folder-lost-under-its-node.md), as the two had not made theirs yet. It now waits for that, and then fails without the fix.

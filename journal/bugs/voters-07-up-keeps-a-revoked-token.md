@@ -2,7 +2,7 @@
 
 **Found by** a model testing the operator's tools.
 
-**How it showed.** In about one restore of four, `up` waited three minutes and exited with `NOT_READY: the token is unknown or revoked`. A second `up` mended it.
+**How it showed.** In 2 of 7 restores `up` hung. Left to itself, it exited after three minutes with `NOT_READY: the token is unknown or revoked`. A second `up` mended it.
 
 **Cause.** `up` tried its token on `status`, which a coordinator serves to any token that it last knew. One that had not yet heard of the restore let it pass, and refused it a moment later.
 

@@ -10,6 +10,7 @@ import io.spinecut.cli.launch.ClusterFile;
 import io.spinecut.cli.launch.JvmSizing;
 import io.spinecut.cli.launch.NodeGroup;
 import io.spinecut.client.JsonObject;
+import io.spinecut.cluster.node.Node;
 import io.spinecut.reference.workload.CheckedQuery;
 import io.spinecut.reference.workload.QueryClass;
 import io.spinecut.reference.workload.Workload;
@@ -166,6 +167,11 @@ class EndToEndTest {
     NodeGroup group = new NodeGroup(dir());
     var sizing = new JvmSizing(2, 8L << 30, 256 << 20, List.of("-XX:TieredStopAtLevel=1"));
     group.start(group.nodes(), sizing, true);
+    // Otherwise up would itself restart the two, and so know to look at the voters.
+    while (group.nodes().stream().anyMatch(node -> Node.lacksFolder(node.config()))) {
+      NodeGroup.requireRunning(group.nodes());
+      Thread.sleep(50);
+    }
 
     shell().output("up", QUICK_START);
 
