@@ -1,13 +1,16 @@
 package io.spinecut.client;
 
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Calendar;
 import java.util.Collection;
 import java.util.Date;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.BaseStream;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +20,18 @@ import org.jspecify.annotations.Nullable;
 final class ParameterValues {
   private ParameterValues() {}
 
-  static void check(Map<String, ?> parameters) {
-    parameters.forEach(ParameterValues::check);
+  /** The values to send. An iterable is read only once, since it may have nothing to give again. */
+  static Map<String, @Nullable Object> checked(Map<String, ?> parameters) {
+    Map<String, @Nullable Object> values = new LinkedHashMap<>(parameters);
+    values.replaceAll((_, value) -> listed(value));
+    values.forEach(ParameterValues::check);
+    return values;
+  }
+
+  private static @Nullable Object listed(@Nullable Object value) {
+    return value instanceof Iterable<?> items && !(value instanceof Path)
+        ? StreamSupport.stream(items.spliterator(), false).toList()
+        : value;
   }
 
   private static void check(String name, @Nullable Object value) {

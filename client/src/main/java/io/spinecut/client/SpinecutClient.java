@@ -73,8 +73,7 @@ public final class SpinecutClient {
       body.put("version", query.version());
     }
     if (!query.parameters().isEmpty()) {
-      ParameterValues.check(query.parameters());
-      body.put("parameters", query.parameters());
+      body.put("parameters", ParameterValues.checked(query.parameters()));
     }
     return body;
   }

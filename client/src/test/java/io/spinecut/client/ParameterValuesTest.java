@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Date;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,7 @@ final class ParameterValuesTest {
             Double.NaN,
             Float.POSITIVE_INFINITY,
             Set.of(1.5, Double.NaN),
+            (Iterable<Double>) () -> Stream.of(Double.NaN).iterator(),
             new Double[] {Double.NaN},
             new double[] {Double.NaN},
             new float[] {Float.NaN},
@@ -53,6 +55,13 @@ final class ParameterValuesTest {
     assertRefused("WAS_SENT", Arrays.asList(0.1, 0.1f, new BigDecimal("1e400"), "NaN", true, null));
     assertThat(coordinator.requests.getFirst().body())
         .contains("[0.1,0.1,1E+400,\"NaN\",true,null]");
+  }
+
+  @Test
+  void anIterableThatCanBeReadOnlyOnceLosesNoItem() {
+    Iterator<Integer> items = List.of(1, 2).iterator();
+    assertRefused("WAS_SENT", (Iterable<Integer>) () -> items);
+    assertThat(coordinator.requests.getFirst().body()).contains("[1,2]");
   }
 
   private void assertRefused(String code, Object value) {
