@@ -68,7 +68,7 @@ final class Commands {
     return words;
   }
 
-  /** Asks of the latest version, with the API's default limit, which is part of the query. */
+  /** Asks of the latest version, with the API's default limit. */
   static Reply query(Api api, Ask ask) throws InterruptedException {
     String text = ask.question().text(ask.json());
     Reply reply =

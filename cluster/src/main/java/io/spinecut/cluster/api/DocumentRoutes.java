@@ -86,7 +86,8 @@ public final class DocumentRoutes {
     Json.reply(context, 200, body);
   }
 
-  private void remove(Context context) {
+  private void remove(Context context) throws IOException {
+    Requests.allowNoBody(context);
     Requests.allowOnly(context, "version", Tickets.PARAMETER);
     OptionalLong version = Requests.version(context);
     ObjectNode body = Json.object().put("document", name(context)).put("removed", true);

@@ -86,7 +86,7 @@ public final class QueryRoutes {
     QueryService.Request request =
         new QueryService.Request(
             document(body),
-            Requests.number(body, "version", 1, Long.MAX_VALUE).orElse(Conventions.LATEST),
+            Requests.versionOrLatest(context, body),
             text(body),
             Requests.queryParameters(body),
             (int) Requests.number(body, "limit", 0, Page.MAX_LIMIT).orElse(Page.FIRST.limit()),
@@ -98,11 +98,38 @@ public final class QueryRoutes {
                 : null);
     Guard.audit(context, "document", request.document());
     Guard.audit(context, "query", request.text());
-    QueryState state = queries.submit(caller.user(), id(context), request, waitOf(context));
+    QueryState state = submit(caller.user(), id(context), request, waitOf(context));
     if (invitesAfter(state)) {
       context.header(INVITATION, "1");
     }
     reply(context, state);
+  }
+
+  /** The ledger pins an ID to its first page's size, so a repeat is asked with that size. */
+  private QueryState submit(String user, String id, QueryService.Request asked, Duration wait) {
+    try {
+      return queries.submit(user, id, asked, wait);
+    } catch (SpinecutException refusal) {
+      if (!refusal.code().equals("QUERY_ID_CONFLICT")) {
+        throw refusal;
+      }
+      int limit =
+          catalog
+              .query(user, id)
+              .map(ResultService::firstPageLimit)
+              .filter(pinned -> pinned != asked.limit())
+              .orElseThrow(() -> refusal);
+      var repeat =
+          new QueryService.Request(
+              asked.document(),
+              asked.version(),
+              asked.text(),
+              asked.parameters(),
+              limit,
+              asked.timeout(),
+              asked.storing());
+      return queries.submit(user, id, repeat, wait);
+    }
   }
 
   /** A query here saves the round trip to the leader, whom many or long ones would slow. */

@@ -1,10 +1,13 @@
 package io.spinecut.cluster.api;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.javalin.http.Context;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
@@ -39,6 +42,8 @@ final class Requests {
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,19}");
+  private static final Pattern EMPTY_BODY = Pattern.compile("\\s*(\\{\\s*}\\s*)?");
+  private static final int EMPTY_BODY_BYTES = 16;
   private static final int PEEKED_BYTES = 4 << 10;
 
   private Requests() {}
@@ -84,6 +89,23 @@ final class Requests {
         throw bad("unknown parameter '" + name + "'; expected " + String.join(", ", allowed));
       }
     }
+  }
+
+  /** For a request that would do harm if what its body says were passed over. */
+  static void allowNoBody(Context context) throws IOException {
+    byte[] start = context.bodyInputStream().readNBytes(EMPTY_BODY_BYTES + 1);
+    if (start.length > EMPTY_BODY_BYTES
+        || !EMPTY_BODY.matcher(new String(start, US_ASCII)).matches()) {
+      throw bad("this request takes no body; give its parameters in the URL");
+    }
+  }
+
+  /** The field that names one version of a document. In the URL it is refused, not passed over. */
+  static long versionOrLatest(Context context, JsonNode body) {
+    if (parameter(context, "version").isPresent()) {
+      throw bad("'version' goes in this request's body, not in its URL");
+    }
+    return number(body, "version", 1, Long.MAX_VALUE).orElse(Conventions.LATEST);
   }
 
   /** Javalin's own reading drops whatever it can't decode, without a word. */

@@ -3,7 +3,6 @@ package io.spinecut.cluster.api;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.catalog.proto.Version;
-import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.ingest.Exports;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.results.StoredResults;
@@ -36,7 +35,7 @@ public final class SubtreeRoute {
     String text = QueryRoutes.text(body);
     Guard.audit(context, "document", document);
     Guard.audit(context, "query", text);
-    long number = Requests.number(body, "version", 1, Long.MAX_VALUE).orElse(Conventions.LATEST);
+    long number = Requests.versionOrLatest(context, body);
     Version version = exports.resolve(document, number);
     boolean xml = Format.parse(VersionInfo.of(version).format()) == Format.XML;
     try (StoredResults.Temporary positions = results.temporary(caller.user())) {

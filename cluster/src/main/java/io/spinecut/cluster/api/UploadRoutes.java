@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class UploadRoutes {
   private static final Pattern VERSION = Pattern.compile("\"?([0-9]{1,18})\"?");
   private static final Pattern DIGEST = Pattern.compile("[0-9a-fA-F]{64}");
+  private static final Pattern FROM_START = Pattern.compile("bytes 0-([0-9]{1,18})/(.+)");
   private static final long MAX_OFFSET = 1L << 56;
   private static final long MAX_CHECKSUM = 0xffff_ffffL;
 
@@ -54,10 +55,21 @@ public final class UploadRoutes {
   }
 
   private void put(Context context, Caller caller) throws IOException {
+    String range = context.header("Content-Range");
+    if (range != null && !isWhole(range)) {
+      throw SpinecutException.invalid(
+          "BAD_REQUEST", "Content-Range names a part: send the whole file, or use /v1/uploads");
+    }
     long length = Math.max(0, context.req().getContentLengthLong());
     Uploads.Request request = request(context, caller, context.pathParam("name"), length);
     InputStream body = source(context);
     replySaved(context, withDtd(context, body, dtd -> uploads.put(request, dtd, body)));
+  }
+
+  private static boolean isWhole(String contentRange) {
+    Matcher range = FROM_START.matcher(contentRange);
+    return range.matches()
+        && range.group(2).equals(Long.toString(Long.parseLong(range.group(1)) + 1));
   }
 
   private void begin(Context context, Caller caller) {
@@ -81,6 +93,11 @@ public final class UploadRoutes {
 
   private void send(Context context, Caller caller) throws IOException {
     long offset = Requests.number(context, "offset", MAX_OFFSET).orElse(0);
+    String range = context.header("Content-Range");
+    if (offset == 0 && range != null && !FROM_START.matcher(range).matches()) {
+      throw SpinecutException.invalid(
+          "BAD_REQUEST", "Content-Range is not read: give the range's start as 'offset'");
+    }
     OptionalLong stop = Requests.number(context, "stop", MAX_OFFSET);
     if (stop.isPresent() && stop.getAsLong() <= offset) {
       throw SpinecutException.invalid("BAD_REQUEST", "'stop' must be greater than 'offset'");

@@ -61,6 +61,11 @@ public final class ResultService {
     this.results = results;
   }
 
+  /** The most rows of the page that the ledger holds for an entry. */
+  public static int firstPageLimit(QueryEntry entry) {
+    return Outcomes.firstPage(entry).limit();
+  }
+
   public Storing storing(boolean whole) {
     return new Storing(results, whole);
   }

@@ -101,11 +101,15 @@ record ApiUser(HttpClient http, URI url, String token) {
     return socket;
   }
 
-  Reply send(String method, String path, String body) {
+  /** {@code headers} has names and values in turn. */
+  Reply send(String method, String path, String body, String... headers) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(url.resolve(path))
             .timeout(Duration.ofMinutes(2))
             .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
     if (!token.isEmpty()) {
       request.header("Authorization", "Bearer " + token);
     }

@@ -82,6 +82,48 @@ class ClusterQueriesTest {
   }
 
   @Test
+  void anIdKeepsItsFirstPageWhateverLimitIsGivenLater() {
+    String path = "/v1/queries/limited?wait=60000";
+    Function<String, Map<String, ?>> unlimited = text -> Map.of("document", "small", "query", text);
+    JsonNode answered =
+        first.put(path, Map.of("document", "small", "query", "//a", "limit", 1)).expect(200);
+    assertThat(second.put(path, unlimited.apply("//a")).expect(200)).isEqualTo(answered);
+    assertThat(second.put(path, unlimited.apply("//r")).refusal(409))
+        .isEqualTo("QUERY_ID_CONFLICT");
+  }
+
+  @Test
+  void aVersionInTheWrongPartOfARequestIsNotTakenForNone() {
+    first.ingest("slipped", SMALL);
+    first.ingest("slipped", SMALL);
+    for (String body : List.of("{\"version\": 1}", "version=1", " ".repeat(999) + "version=1")) {
+      assertThat(first.send("DELETE", "/v1/documents/slipped", body).refusal(400))
+          .isEqualTo("BAD_REQUEST");
+    }
+    Map<String, ?> query = Map.of("document", "slipped", "query", "//a");
+    first.put("/v1/queries/slipped?version=1", query).refusal(400);
+    first.post("/v1/export?version=1", query).refusal(400);
+    assertThat(first.send("DELETE", "/v1/documents/slipped", "{}").expect(200).path("versions"))
+        .hasSize(2);
+  }
+
+  @Test
+  void aPartOfAFileIsNotStoredAsTheWhole() {
+    String path = "/v1/documents/partial?format=jsonl";
+    for (String range : List.of("bytes 2-3/4", "bytes 0-1/4", "bytes 0-1/*")) {
+      assertThat(first.send("PUT", path, "1\n", "Content-Range", range).refusal(400))
+          .isEqualTo("BAD_REQUEST");
+    }
+    JsonNode upload = first.send("POST", "/v1/uploads?document=partial", "").expect(200);
+    String ranges = "/v1/uploads/" + upload.path("upload").asText();
+    first.send("PUT", ranges, "<r/>", "Content-Range", "bytes 2-5/6").refusal(400);
+    first.send("PUT", ranges, "<r/>", "Content-Range", "bytes 0-3/4").expect(200);
+    first.delete(ranges).expect(200);
+    first.get("/v1/documents/partial").refusal(404);
+    first.send("PUT", path, "1\n", "Content-Range", "bytes 0-1/2").expect(201);
+  }
+
+  @Test
   void anIdIsPinnedToItsParametersAndAnotherCoordinatorPagesWithThem() {
     String text = "declare variable $ids external; //a[@w = $ids]/number(@w)";
     // Nineteen digits each, which comes close to the limit on bytes.
