@@ -6,7 +6,7 @@
 
 **Cause.** Each route looked for `version` in one part of the request, and took its absence there for "all" or "the latest".
 
-**Fix.** The removal refuses a body, unless it is blank or `{}`. A query and an export of subtrees refuse `version` in the URL.
+**Fix.** The removal refuses a body, unless its first 4 KiB are blank or `{}`. A first try refused any long body, which broke the test of a client that leaves with its body unread. A query and an export of subtrees refuse `version` in the URL.
 
 **Cost.** A program that sent either, to no effect, now gets 400.
 

@@ -43,7 +43,6 @@ final class Requests {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,19}");
   private static final Pattern EMPTY_BODY = Pattern.compile("\\s*(\\{\\s*}\\s*)?");
-  private static final int EMPTY_BODY_BYTES = 16;
   private static final int PEEKED_BYTES = 4 << 10;
 
   private Requests() {}
@@ -91,11 +90,10 @@ final class Requests {
     }
   }
 
-  /** For a request that would do harm if what its body says were passed over. */
+  /** For a request that would do harm if its body were passed over. This reads only its start. */
   static void allowNoBody(Context context) throws IOException {
-    byte[] start = context.bodyInputStream().readNBytes(EMPTY_BODY_BYTES + 1);
-    if (start.length > EMPTY_BODY_BYTES
-        || !EMPTY_BODY.matcher(new String(start, US_ASCII)).matches()) {
+    byte[] start = context.bodyInputStream().readNBytes(PEEKED_BYTES);
+    if (!EMPTY_BODY.matcher(new String(start, US_ASCII)).matches()) {
       throw bad("this request takes no body; give its parameters in the URL");
     }
   }
