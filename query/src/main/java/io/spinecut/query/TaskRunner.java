@@ -51,6 +51,7 @@ public final class TaskRunner {
   private final RecentlyUsed<Prepared> sweeps = new RecentlyUsed<>();
   private final RecentlyUsed<Reduction> reductions = new RecentlyUsed<>();
   private final @Nullable Site site;
+  private final Supplier<Scratch> newScratch;
   private final Deque<Scratch> idleScratch = new ConcurrentLinkedDeque<>();
 
   /** Tasks share the heap, until one finds it full and asks to have it alone. */
@@ -69,8 +70,13 @@ public final class TaskRunner {
 
   /** Without a site it holds no groups. */
   public TaskRunner(Shelf.Opener shelves, @Nullable Site site) {
+    this(shelves, site, Scratch::new);
+  }
+
+  TaskRunner(Shelf.Opener shelves, @Nullable Site site, Supplier<Scratch> newScratch) {
     this.shelves = shelves;
     this.site = site;
+    this.newScratch = newScratch;
   }
 
   /** As {@link #run(byte[], int, Chunk, byte[], BooleanSupplier)}, where no groups are held. */
@@ -174,7 +180,7 @@ public final class TaskRunner {
       kept = summaries.compute(chunk, (_, left) -> prepared.sweep.keep(left));
     }
     Scratch idle = idleScratch.pollFirst();
-    Scratch scratch = idle == null ? new Scratch() : idle;
+    Scratch scratch = idle == null ? newScratch.get() : idle;
     try {
       return Wire.encode(out ->
           prepared.sweep.run(number, chunk, kept, scratch, cancelled, Wire.reader(input), out));

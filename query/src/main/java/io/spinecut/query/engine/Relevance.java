@@ -43,6 +43,7 @@ final class Relevance {
   private final int[][] guards;
   private final long[] present;
   private final long[] wanted;
+  private final boolean readsOtherFields;
 
   Relevance(Graph graph, Predicate<LabelTest> mayOccur) {
     this.graph = graph;
@@ -57,6 +58,21 @@ final class Relevance {
     for (int id = graph.size() - 1; id >= 0; id--) {
       passOnWanted(id);
     }
+    readsOtherFields = IntStream.range(0, graph.size()).anyMatch(this::readsOtherFields);
+  }
+
+  private boolean readsOtherFields(int id) {
+    Operator<?> operator = graph.operator(id);
+    long read =
+        operator.inputOnFields() instanceof Operator<?> input
+            ? wanted[graph.id(input)]
+            : graph.isSink(id) && operator.scope().isSpread() ? wanted[id] : 0;
+    return (read & OTHER_FIELDS) != 0;
+  }
+
+  /** Whether the plan may be evaluated on fields that it doesn't name, as {@code *} is. */
+  boolean readsOtherFields() {
+    return readsOtherFields;
   }
 
   /** The rows of parts have no labels, so a sink of parts goes by the lists that they come from. */

@@ -27,10 +27,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's frame, which visits tiles. It shows each as it is stored, with its fields as {@link
- * FieldFrame}s, unless an operator that has work there needs a row for each of them, or none needs
- * what lies below the roots.
+ * FieldFrame}s, unless an operator that has work there needs a row for each of them, they are too
+ * many and too sparse, or none needs what lies below the roots.
  */
 final class TileFrame extends MemoFrame {
+  /**
+   * A field's frame takes a cell for each row of the tile, however few have that field, and a cell
+   * takes some bytes for each operator. So many cells may be empty.
+   */
+  private static final long MAX_IDLE_CELLS = 1 << 18;
+
   private final Guesses guesses;
   private final @Nullable Object[] results;
   private final List<@Nullable IntFunction<Boundary<Object>>> boundaries;
@@ -132,16 +138,29 @@ final class TileFrame extends MemoFrame {
     if (tile().fields() == 0 && !tile().hasFoldedText()) {
       return;
     }
+    boolean mayWaste =
+        relevance.readsOtherFields()
+            && (long) tile().fields() * (tile().rows() + scratch().excess()) > MAX_IDLE_CELLS;
+    long fieldsRead = 0;
     boolean serves = true;
     for (world = 0; serves && world < guesses.worlds(); world++) {
       for (int at = 0; serves && mayBeIn(world) && at < targets.length; at++) {
-        serves = servesFolded(targets[at]);
+        if (!isIdle(targets[at])) {
+          serves = servesFolded(targets[at]);
+          fieldsRead = Math.max(fieldsRead, serves && mayWaste ? fieldsRead(targets[at]) : 0);
+        }
       }
     }
     world = 0;
-    if (!serves) {
+    if (!serves || isSparse(fieldsRead * tile().rows())) {
       show(tile().unfolded());
-    } else if (tile().hasFewRoots()
+      return;
+    }
+    if (fieldsRead * scratch().excess() > MAX_IDLE_CELLS) {
+      scratch().shrinkOnReset();
+      show(tile());
+    }
+    if (tile().hasFewRoots()
         && guesses.isEmpty()
         && haveWorkOnlyOnRoots(targets)
         && tile().onlyRoots() instanceof Tile roots) {
@@ -151,6 +170,28 @@ final class TileFrame extends MemoFrame {
       shape = null;
       fields.narrow(roots);
     }
+  }
+
+  /** Whether so many cells are far more than the tile has rows once it is unfolded. */
+  private boolean isSparse(long cells) {
+    return cells > MAX_IDLE_CELLS && cells > 2L * tile().unfolded().rows();
+  }
+
+  /** The most fields on which a target, or an operator that it needs here, is evaluated. */
+  private int fieldsRead(int target) {
+    int most = graph.isSink(target) ? fields.having(target).size() : 0;
+    BitSet needed = new BitSet();
+    for (int id = target; id >= 0; id = needed.previousSetBit(id - 1)) {
+      Operator<?> operator = graph.operator(id);
+      boolean isHere = operator.scope() == Operator.Scope.DOCUMENT;
+      if (id == target || !graph.isSink(id) && !(isHere && isAbsent(id))) {
+        graph.inputs(id).forEach(needed::set);
+        if (operator.inputOnFields() instanceof Operator<?> input) {
+          most = Math.max(most, fieldsWith(input).size());
+        }
+      }
+    }
+    return most;
   }
 
   private boolean haveWorkOnlyOnRoots(int[] targets) {
@@ -206,11 +247,14 @@ final class TileFrame extends MemoFrame {
     return keptToRoots.get(id);
   }
 
+  private boolean isIdle(int target) {
+    return graph.isSink(target)
+        ? lacksPrerequisite(target) || isAbsent(target)
+        : graph.scan(target).isBlank(this);
+  }
+
   private boolean servesFolded(int target) {
     boolean isSink = graph.isSink(target);
-    if (isSink ? lacksPrerequisite(target) || isAbsent(target) : graph.scan(target).isBlank(this)) {
-      return true;
-    }
     if (isSink && fields.mayBeOnFoldedText(target)) {
       return false;
     }

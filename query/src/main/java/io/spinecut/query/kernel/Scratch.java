@@ -39,7 +39,7 @@ public final class Scratch {
     boolean outgrown = rows + SPARE_ROWS > capacity;
     if (outgrown) {
       Heap.expect(6L * rows);
-      capacity = rows + rows / 4 + SPARE_ROWS;
+      capacity = capacityFor(rows);
       intStack = new int[capacity];
       temporary = new long[capacity / 64 + 2];
     }
@@ -53,6 +53,20 @@ public final class Scratch {
     selections.clear();
     all = null;
     none = null;
+  }
+
+  private static int capacityFor(int rows) {
+    return rows + rows / 4 + SPARE_ROWS;
+  }
+
+  /** By how many rows the arrays are longer than new ones would be, after a larger tile. */
+  public int excess() {
+    return Math.max(0, capacity - capacityFor(rows));
+  }
+
+  /** Has the next {@link #reset} size the arrays anew. */
+  public void shrinkOnReset() {
+    capacity = 0;
   }
 
   public int rows() {

@@ -156,6 +156,11 @@ public abstract class Operator<C> {
     return false;
   }
 
+  /** The input, if any, that it evaluates on each of the {@link Frame#fieldsWith} that input. */
+  public @Nullable Operator<?> inputOnFields() {
+    return null;
+  }
+
   /**
    * For an operator that {@link #evaluatesFolded} here: whether it is still right on the tile's
    * roots and their fields once all other nodes are left out.

@@ -134,6 +134,11 @@ final class Summons<V> extends Homomorphism<Summons.Summary, BitSet> {
   }
 
   @Override
+  public Operator<?> inputOnFields() {
+    return fronts;
+  }
+
+  @Override
   public boolean evaluatesFolded(Frame frame) {
     return !frame.mayBeOnFoldedText(fronts);
   }

@@ -135,6 +135,11 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
   }
 
   @Override
+  public @Nullable Operator<?> inputOnFields() {
+    return axis.looksInside() ? input : null;
+  }
+
+  @Override
   public boolean evaluatesFolded(Frame frame) {
     boolean joins = monoid instanceof Monoid.Joining;
     return frame.isRuledOut(this)

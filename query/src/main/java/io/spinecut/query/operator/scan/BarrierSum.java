@@ -72,6 +72,11 @@ public final class BarrierSum extends Homomorphism<BarrierSum.Summary, Numbers> 
   }
 
   @Override
+  public Operator<?> inputOnFields() {
+    return numbers;
+  }
+
+  @Override
   public boolean evaluatesFolded(Frame frame) {
     return !frame.mayBeOnFoldedText(numbers);
   }

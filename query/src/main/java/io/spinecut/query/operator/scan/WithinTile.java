@@ -8,6 +8,7 @@ import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
 import io.spinecut.tree.bits.Bits;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The rows that see a mark in their own tile, which is the same whatever the boundary. */
 class WithinTile extends Filter {
@@ -120,6 +121,11 @@ class WithinTile extends Filter {
   @Override
   public Sight sight() {
     return axis.looksInside() ? Sight.ANY_ROWS : Sight.ROWS_ABOVE;
+  }
+
+  @Override
+  public @Nullable Operator<?> inputOnFields() {
+    return axis.looksInside() ? marks : null;
   }
 
   @Override
