@@ -241,6 +241,8 @@ class Client:
                 lambda: _path("documents", document, "content", version=wanted()),
                 silence=_DOWNLOAD_SILENCE_SECONDS,
             )
+        copy.headers.update(request.headers)
+        request = replace(request, headers=copy.headers)
         while True:
             copied = copy.size
             try:

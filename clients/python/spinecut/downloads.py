@@ -72,6 +72,8 @@ class ResumingCopy:
         self.size = 0
         self.version: int | None = None
         """Of the bytes copied. Only a byte of the body shows that a header is whole."""
+        self.headers: dict[str, str] = {}
+        """For a repeated request. They let it go on though that version has been removed."""
 
     def __call__(self, reply: HTTPResponse) -> None:
         checksum = 0
@@ -88,6 +90,8 @@ class ResumingCopy:
             self._write(block)
             version = reply.getheader("Spinecut-Version")
             self.version = int(version) if version else None
+            if resume := reply.getheader("Spinecut-Resume"):
+                self.headers["Spinecut-Resume"] = resume
         if reply.length:
             raise IncompleteRead(b"", reply.length)
 

@@ -28,6 +28,7 @@ class Server:
     planned: list[bytes | None] = field(default_factory=list)
     requests: list[bytes] = field(default_factory=list)
     targets: list[bytes] = field(default_factory=list)
+    last_head: list[bytes] = field(default_factory=list)
 
 
 @contextmanager
@@ -43,6 +44,7 @@ def serving(usual: bytes | None) -> Iterator[Server]:
             lengths = (int(line[15:]) for line in head if line.startswith(b"Content-Length:"))
             server.requests.append(lines.read(next(lengths, 0)))
             server.targets.append(head[0].split()[1])
+            server.last_head = head
             text = server.planned.pop(0) if server.planned else server.usual
             if text is None:
                 lines.read()
@@ -61,7 +63,8 @@ def serving(usual: bytes | None) -> Iterator[Server]:
 
 
 def of_version(number: int, reply: bytes) -> bytes:
-    return reply.replace(b"\r\n\r\n", b"\r\nSpinecut-Version: %d\r\n\r\n" % number, 1)
+    headers = b"\r\nSpinecut-Version: %d\r\nSpinecut-Resume: files%d\r\n\r\n" % (number, number)
+    return reply.replace(b"\r\n\r\n", headers, 1)
 
 
 class SmallFile(io.RawIOBase):
@@ -116,10 +119,12 @@ class BrokenRepliesTest(unittest.TestCase):
                 server.planned = [whole[:cut]]
                 client.export("d", io.BytesIO())
                 self.assertEqual(server.targets[-1].split(b"?")[1], b"version=12" * has_bytes)
+                self.assertEqual(b"Spinecut-Resume: files12" in server.last_head, has_bytes)
                 server.planned = [whole[:cut]]
                 client.export("d", io.BytesIO(), path="/r")
                 asked = json.loads(server.requests[-1]).get("version")
                 self.assertEqual(asked, 12 if has_bytes else None)
+                self.assertEqual(b"Spinecut-Resume: files12" in server.last_head, has_bytes)
 
     def test_an_export_whose_version_is_gone_is_cut_short(self) -> None:
         error = b'{"error":{"code":"NO_SUCH_VERSION","message":"why","retryable":false}}'

@@ -30,6 +30,7 @@ final class Attempt {
   private volatile boolean replying;
   private volatile boolean readingSource;
   private volatile long version;
+  private volatile @Nullable String resume;
   private volatile long movedNanos = startNanos;
   private final AtomicLong sentBytes = new AtomicLong();
 
@@ -63,6 +64,7 @@ final class Attempt {
       if (!isJson) {
         requireFraming(http);
         version = http.getHeaderFieldLong("Spinecut-Version", 0);
+        resume = http.getHeaderField(Request.RESUME);
       }
       return reader.read(watched(http.getInputStream()));
     } catch (IOException e) {
@@ -202,6 +204,10 @@ final class Attempt {
   /** The version that a download is of, or 0. */
   long version() {
     return version;
+  }
+
+  @Nullable String resume() {
+    return resume;
   }
 
   long sentBytes() {

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One call of the HTTP API. It must be safe to repeat, since it may reach several coordinators. */
 public final class Request {
+  /** An export that sends back this header of its last reply goes on if its version is removed. */
+  static final String RESUME = "Spinecut-Resume";
+
   /** Opens a streamed body from its first byte, once for each attempt. */
   public interface Body {
     InputStream open() throws IOException;
@@ -37,6 +40,9 @@ public final class Request {
 
   /** The version that its last download was of, or 0. */
   long answeredVersion;
+
+  /** That download's {@link #RESUME} header. */
+  @Nullable String answeredResume;
 
   /** A request for /v1/SEGMENT/SEGMENT...; the segments are escaped here. */
   public Request(String method, String... segments) {

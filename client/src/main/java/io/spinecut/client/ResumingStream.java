@@ -3,24 +3,29 @@ package io.spinecut.client;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** A reply that is asked for again if it breaks off. What was read is then checked and skipped. */
 final class ResumingStream extends InputStream {
   /** With no new byte between them. */
   private static final int MOST_BREAKS = 3;
 
-  /** The version is 0 if the reply doesn't say. */
-  record Reply(InputStream body, long version) {}
+  /** What a reply is of. The version is 0 if the reply doesn't say. */
+  record Origin(long version, @Nullable String resume) {
+    static final Origin UNKNOWN = new Origin(0, null);
+  }
 
-  private final LongFunction<Reply> request;
+  record Reply(InputStream body, Origin origin) {}
+
+  private final Function<Origin, Reply> request;
   private CheckedInputStream reply;
-  private long replyVersion;
+  private Origin replyOrigin = Origin.UNKNOWN;
 
   /** Of the bytes read. Only a byte of the body shows that a header is whole. */
-  private long version;
+  private Origin origin = Origin.UNKNOWN;
 
   private long position;
   private long checksum;
@@ -28,15 +33,15 @@ final class ResumingStream extends InputStream {
   /** Whether {@link #reply} is known to go on where the caller has got to. */
   private boolean inStep = true;
 
-  /** {@code request} is given the version to go on with, or 0 if there is none yet. */
-  ResumingStream(LongFunction<Reply> request) {
+  /** {@code request} is given what to go on with, which at first is unknown. */
+  ResumingStream(Function<Origin, Reply> request) {
     this.request = request;
     reply = open();
   }
 
   private CheckedInputStream open() {
-    Reply next = request.apply(version);
-    replyVersion = next.version();
+    Reply next = request.apply(origin);
+    replyOrigin = next.origin();
     return new CheckedInputStream(next.body(), new CRC32C());
   }
 
@@ -58,7 +63,7 @@ final class ResumingStream extends InputStream {
         inStep = true;
         if (count > 0) {
           position += count;
-          version = replyVersion;
+          origin = replyOrigin;
         }
         checksum = reply.getChecksum().getValue();
         return count;

@@ -192,9 +192,12 @@ public final class SpinecutClient {
   private InputStream resuming(Request asGiven, LongFunction<Request> ofVersion) {
     return new ResumingStream(begun -> {
       try {
-        return reply(begun == 0 ? asGiven : ofVersion.apply(begun));
+        return reply(
+            begun.version() == 0
+                ? asGiven
+                : ofVersion.apply(begun.version()).header(Request.RESUME, begun.resume()));
       } catch (ApiException e) {
-        if (begun == 0 || !e.code().equals("NO_SUCH_VERSION")) {
+        if (begun.version() == 0 || !e.code().equals("NO_SUCH_VERSION")) {
           throw e;
         }
         return reply(asGiven);
@@ -204,7 +207,8 @@ public final class SpinecutClient {
 
   private ResumingStream.Reply reply(Request request) {
     InputStream body = download(request);
-    return new ResumingStream.Reply(body, request.answeredVersion);
+    return new ResumingStream.Reply(
+        body, new ResumingStream.Origin(request.answeredVersion, request.answeredResume));
   }
 
   /** Removes every version. It never removes one that is stored after it has returned or thrown. */

@@ -185,6 +185,7 @@ final class Transport {
               T result = outcome.result().get();
               request.answeredBy = outcome.attempt().endpoint;
               request.answeredVersion = outcome.attempt().version();
+              request.answeredResume = outcome.attempt().resume();
               return result;
             } catch (ApiException e) {
               fail(outcome.attempt(), e);

@@ -127,9 +127,11 @@ class BrokenRepliesTest {
         server.next(new Reply(whole.substring(0, cut), true));
         assertThat(client.export("d", null)).hasContent(BODY);
         assertThat(server.last).contains(hasBytes ? "/content?version=12 " : "/content ");
+        assertThat(server.last.contains("Spinecut-Resume: files12\r\n")).isEqualTo(hasBytes);
         server.next(new Reply(whole.substring(0, cut), true));
         assertThat(client.exportSubtrees(QueryRequest.of("d", "/r"))).hasContent(BODY);
         assertThat(server.last).endsWith(hasBytes ? "\"version\":12}" : "\"/r\"}");
+        assertThat(server.last.contains("Spinecut-Resume: files12\r\n")).isEqualTo(hasBytes);
       }
     }
   }
@@ -164,11 +166,13 @@ class BrokenRepliesTest {
   }
 
   private static String ofVersion(int number, String reply) {
-    return reply.replace("\r\n\r\n", "\r\nSpinecut-Version: " + number + "\r\n\r\n");
+    String headers = "\r\nSpinecut-Version: %d\r\nSpinecut-Resume: files%d\r\n\r\n";
+    return reply.replace("\r\n\r\n", headers.formatted(number, number));
   }
 
   private static InputStream resuming(Supplier<InputStream> request) {
-    return new ResumingStream(_ -> new ResumingStream.Reply(request.get(), 0));
+    return new ResumingStream(
+        _ -> new ResumingStream.Reply(request.get(), ResumingStream.Origin.UNKNOWN));
   }
 
   private static InputStream bytes(String text) {
@@ -188,7 +192,7 @@ class BrokenRepliesTest {
     final AtomicInteger requests = new AtomicInteger();
     volatile Reply usual;
 
-    /** The first line and the body of the last request. */
+    /** The head and the body of the last request. */
     volatile String last = "";
 
     private final Queue<Reply> planned = new ConcurrentLinkedQueue<>();
@@ -218,7 +222,7 @@ class BrokenRepliesTest {
           Reply reply = new Reply(SIZED, true);
           if (!head.isEmpty() && !head.getFirst().contains("/health")) {
             requests.incrementAndGet();
-            last = head.getFirst() + body(head, lines);
+            last = String.join("\r\n", head) + "\r\n" + body(head, lines);
             reply = Objects.requireNonNullElse(planned.poll(), usual);
           }
           caller.getOutputStream().write(reply.text().getBytes(US_ASCII));

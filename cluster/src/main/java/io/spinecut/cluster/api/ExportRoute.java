@@ -13,6 +13,9 @@ import java.io.OutputStream;
 
 /** Streams a version's text. */
 public final class ExportRoute {
+  /** A reply names its version's files in this header, and a retry sends it back. */
+  static final String RESUME = "Spinecut-Resume";
+
   private final Exports exports;
 
   public ExportRoute(Exports exports) {
@@ -30,7 +33,7 @@ public final class ExportRoute {
   private void export(Context context) throws IOException {
     String document = Requests.document(context.pathParam("name"));
     long number = Requests.version(context).orElse(Conventions.LATEST);
-    Version version = exports.resolve(document, number);
+    Version version = exports.resolve(document, number, context.header(RESUME));
     Format format =
         Format.parse(
             Requests.parameter(context, "format").orElse(VersionInfo.of(version).format()));
@@ -41,7 +44,8 @@ public final class ExportRoute {
   static OutputStream download(Context context, Version version, Format format) throws IOException {
     context
         .header("Content-Disposition", "attachment")
-        .header("Spinecut-Version", Long.toString(version.getNumber()));
+        .header("Spinecut-Version", Long.toString(version.getNumber()))
+        .header(RESUME, version.getUploadId());
     return ApiServer.stream(context, "application/" + format);
   }
 }

@@ -36,7 +36,7 @@ public final class SubtreeRoute {
     Guard.audit(context, "document", document);
     Guard.audit(context, "query", text);
     long number = Requests.versionOrLatest(context, body);
-    Version version = exports.resolve(document, number);
+    Version version = exports.resolve(document, number, context.header(ExportRoute.RESUME));
     boolean xml = Format.parse(VersionInfo.of(version).format()) == Format.XML;
     try (StoredResults.Temporary positions = results.temporary(caller.user())) {
       Subtrees roots =

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.ingest;
 
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Concurrency.Pending;
@@ -26,6 +27,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Ingest in reverse: streams a version back as text, reading its chunks from the workers. */
 public final class Exports {
@@ -53,6 +55,30 @@ public final class Exports {
   /** Finds a version, or the latest, and keeps its files for a while even if it is removed. */
   public Version resolve(String document, long version) {
     return peers.catalog().resolve(document, version, HOLD);
+  }
+
+  /**
+   * The same for an export that broke off, which may have been reading a removed version.
+   *
+   * @param files the upload ID of the version that it read, if the client has said
+   */
+  public Version resolve(String document, long version, @Nullable String files) {
+    try {
+      return resolve(document, version);
+    } catch (SpinecutException e) {
+      if (files == null || e.kind() != SpinecutException.Kind.NOT_FOUND) {
+        throw e;
+      }
+      Version removed =
+          peers
+              .catalog()
+              .upload(files)
+              .map(Upload::getVersion)
+              .filter(it -> it.getDocument().equals(document) && it.getNumber() == version)
+              .orElseThrow(() -> e);
+      peers.catalog().hold(removed, HOLD);
+      return removed;
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.storage.simulation;
 
+import static io.spinecut.cluster.catalog.Samples.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.catalog.proto.Version;
@@ -51,6 +52,32 @@ final class SlowExportTest {
 
     waitAndHeal();
     assertThat(Stage.paths(stage.cluster.workers.getFirst(), "holdings/")).isEmpty();
+  }
+
+  @Test
+  void anExportThatBrokeOffGoesOnWithItsRemovedVersionWhileThatIsHeld() {
+    stage.addWorkers(3);
+    Sample sample = Sample.xml(TEXT);
+    stage.ingest(sample);
+    Exports exports = stage.coordinator.uploads().exports();
+    var text = new ByteArrayOutputStream();
+    stage.coordinator.run(() -> {
+      String files = exports.resolve("d", 1).getUploadId();
+      stage.cluster.catalog.removeDocument("d");
+      assertRefused("NO_SUCH_DOCUMENT", () -> exports.resolve("d", 1, null));
+      assertRefused("NO_SUCH_DOCUMENT", () -> exports.resolve("d", 1, "unknown"));
+      assertRefused("NO_SUCH_DOCUMENT", () -> exports.resolve("d", 2, files));
+      assertRefused("NO_SUCH_DOCUMENT", () -> exports.resolve("other", 1, files));
+      try {
+        exports.export(exports.resolve("d", 1, files), sample.format(), text);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      waitAndHeal();
+      assertRefused("NO_SUCH_DOCUMENT", () -> exports.resolve("d", 1, files));
+      return files;
+    });
+    assertThat(text).hasToString(TEXT);
   }
 
   private void waitAndHeal() {
