@@ -11,9 +11,9 @@ With no fault, a poll that a balancer sent to the other coordinator got the same
 
 **Rejected.** Always falling back to the files. Any page holds them for a minute, so new downloads of a removed document could begin, one after another, for ever.
 
-**What is left.** The files are held for a minute after the last attempt. A later retry gets the final error, as in known/4. A single page still lasts only as long as its version, as the manual says.
+**What is left.** The files are held for a minute after the last renewal, and a storing that is queued renews only every 15 s. The manual first said a minute, until a model testing the fix was refused at 50 s (results8/02). A later retry gets the final error, as in known/4. A single page still lasts only as long as its version, as the manual says.
 
-**Cost.** Three more calls to the catalog before rows are stored. It also closes a lead: a deletion with an old ticket could stop a storing that was still queued, as it found no upload to check the ticket against.
+**Cost.** About six more calls to the catalog before rows are stored. It also closes a lead: a deletion with an old ticket could stop a storing that was still queued, as it found no upload to check the ticket against.
 
 **Test.** `QueryServiceTest.anAcceptedStoringIsTakenOver…` fails without the fix, and the find's script holds with it.
 `onlyADeletionThatIsCarriedOut…` had passed off a ticket of revision 0 as new. Its new ticket now is new, and the old one is a case of its own, which must be refused.

@@ -14,3 +14,4 @@ There are at most three repeats, and none after a break that comes over 5 s afte
 
 **Test.** `BrokenMergeTest.isResumedAfterABreakOnEach` and `RemoteKeepingTest.aPutIsRepeated…` fail without the fix. `goesOnToTheLastWorker` now has its workers time out, since a break would no longer make it go on.
 On five workers, under some 3,700 resets and then kills, 16 of 67 requests got a retryable error before, and 6 of 74 after. That was one run each on a loaded machine, so it shows little.
+A model testing the fix ran 26 stored sorts under about 2,100 resets: 25 were right, one got a retryable error, and none got "no worker could sort". At its highest rate a result took up to four times its usual space on one worker; it didn't measure that before the fix.

@@ -166,8 +166,8 @@ class BrokenRepliesTest {
   }
 
   private static String ofVersion(int number, String reply) {
-    String headers = "\r\nSpinecut-Version: %d\r\nSpinecut-Resume: files%d\r\n\r\n";
-    return reply.replace("\r\n\r\n", headers.formatted(number, number));
+    String headers = "\r\nSpinecut-Version: " + number + "\r\nSpinecut-Resume: files" + number;
+    return reply.replace("\r\n\r\n", headers + "\r\n\r\n");
   }
 
   private static InputStream resuming(Supplier<InputStream> request) {

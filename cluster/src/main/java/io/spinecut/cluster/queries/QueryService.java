@@ -289,7 +289,7 @@ public final class QueryService implements AutoCloseable {
       Evaluation.Method method =
           key.laterPage() == null
               ? (first, run, stopped) -> storing.firstPage(pinned, first, run, stopped)
-              : (_, run, stopped) -> storing.store(pinned, 0, run, stopped);
+              : (_, run, stopped) -> storing.later(pinned, run, stopped);
       evaluation = new Evaluation(key, query, page, pinned.getVersion(), method);
       return evaluation;
     }

@@ -19,8 +19,14 @@ public record Storing(StoredResults results, boolean whole) {
     return ResultName.of(entry, Outcomes.ENGINE, whole);
   }
 
+  /** Stores the table of an answered query, once the storing that was accepted has its turn. */
+  Query.Result later(QueryEntry entry, Function<Page, Query.Result> run, BooleanSupplier stopped) {
+    results.requireAccepted(nameOf(entry));
+    return store(entry, 0, run, stopped);
+  }
+
   /** Stores the table of a pinned query, and reads its first rows back. */
-  Query.Result store(
+  private Query.Result store(
       QueryEntry entry, int limit, Function<Page, Query.Result> run, BooleanSupplier stopped) {
     return results.store(
         nameOf(entry), stopped, shelf -> run.apply(new Page(0, limit, whole).storingOn(shelf)));

@@ -147,6 +147,13 @@ public final class StoredResults {
     new Lease(catalog, present(name), name.user(), KEPT).close();
   }
 
+  /** Throws if the rows have been deleted since {@link #accept}, through any coordinator. */
+  public void requireAccepted(ResultName name) {
+    if (catalog.upload(present(name)).isEmpty()) {
+      throw deletedMeanwhile();
+    }
+  }
+
   /** Whether a coordinator has accepted to store these rows, and none has recorded them. */
   public boolean isOwed(ResultName name) {
     String upload = present(name);

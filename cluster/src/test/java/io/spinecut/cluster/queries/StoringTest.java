@@ -17,6 +17,7 @@ import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Reading;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** Recording an answer frees its version, so rows that weren't stored may never be had. */
@@ -56,6 +57,19 @@ class StoringTest {
     assertThat(firstPage(NO_ROOM)).isSameAs(PAGE);
     catalog.removeDocument("doc");
     assertRefused(NO_ROOM, () -> firstPage(NO_ROOM));
+  }
+
+  @Test
+  void aDeletionThroughAnotherCoordinatorStopsAStoringThatIsQueued() {
+    Function<Page, Query.Result> run =
+        _ -> {
+          throw SpinecutException.unavailable("WENT_ON", "the query ran");
+        };
+    storing.results().accept(storing.nameOf(entry));
+    assertRefused("WENT_ON", () -> storing.later(entry, run, () -> false));
+
+    storing.results().release(List.of(storing.nameOf(entry)), catalog);
+    assertRefused("RESULT_LOST", () -> storing.later(entry, run, () -> false));
   }
 
   private Query.Result firstPage(String failureOfStoring) {

@@ -23,6 +23,7 @@ import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.security.TestIdentity;
 import io.spinecut.results.store.Shelf;
+import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -89,6 +90,23 @@ final class RemoteKeepingTest {
     var worker = new Breaking(Integer.MAX_VALUE, put, ping);
     assertRefused("NODE_UNREACHABLE", () -> putOn(worker));
     assertThat(worker.puts).hasValueBetween(1, mostPuts);
+  }
+
+  @Test
+  void norLongAfterTheFirstBreak() {
+    var puts = new AtomicInteger();
+    var worker =
+        new ResultsGrpc.ResultsImplBase() {
+          @Override
+          public void put(PutRequest request, StreamObserver<Bytes> reply) {
+            if (puts.incrementAndGet() == 2) {
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5_100));
+            }
+            reply.onError(Status.UNAVAILABLE.asException());
+          }
+        };
+    assertThatThrownBy(() -> putOn(worker)).isInstanceOf(SpinecutException.class);
+    assertThat(puts).hasValueBetween(1, 2);
   }
 
   @Test
