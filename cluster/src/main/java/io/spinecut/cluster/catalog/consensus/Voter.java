@@ -378,6 +378,7 @@ public final class Voter implements AutoCloseable {
     try {
       folder.loadLibrary();
       spare.repair();
+      folder.undoBrokenInstall();
       boolean blank = folder.undoFailedFormat();
       replica = new Replica(config, folder, channels, trusted && !blank);
       outOfRoom = false;

@@ -21,6 +21,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -137,16 +138,38 @@ final class VoterFolder {
    */
   boolean undoFailedFormat() throws IOException {
     Path term = log().resolve(SpareMetadata.TERM);
-    if (!Files.exists(term) || Files.size(term) > 0 || count(log()) + count(snapshots()) > 1) {
+    if (!Files.exists(term)
+        || Files.size(term) > 0
+        || list(log()).size() + list(snapshots()).size() > 1) {
       return false;
     }
     Files.delete(term);
     return true;
   }
 
-  private static long count(Path folder) throws IOException {
+  /**
+   * Clears up after a crash in an install. Ratis sets the snapshots aside, under a name that ends
+   * in the time, before it puts the new one in their place and deletes them.
+   */
+  void undoBrokenInstall() throws IOException {
+    String prefix = snapshots().getFileName() + ".tmp";
+    List<Path> aside =
+        list(snapshots().resolveSibling("")).stream()
+            .filter(path -> path.getFileName().toString().startsWith(prefix))
+            .sorted()
+            .toList();
+    if (!aside.isEmpty() && list(snapshots()).isEmpty()) {
+      Files.move(aside.getLast(), snapshots(), StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.sync(snapshots().resolveSibling(""));
+    }
+    for (Path old : aside) {
+      FileUtils.deleteFully(old);
+    }
+  }
+
+  private static List<Path> list(Path folder) throws IOException {
     try (Stream<Path> files = Files.exists(folder) ? Files.list(folder) : Stream.empty()) {
-      return files.count();
+      return files.toList();
     }
   }
 

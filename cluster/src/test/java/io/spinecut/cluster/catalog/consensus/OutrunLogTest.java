@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A crash in an install, or damage to the log, leaves a log that ends before the snapshot. */
 class OutrunLogTest {
@@ -47,6 +49,31 @@ class OutrunLogTest {
         voters.stop(0);
       }
       assertThat(voters.stops()).isEmpty();
+    }
+  }
+
+  /** The crash came before the new snapshot was in place, or before the old ones were deleted. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orFromOneThatAnInstallHadSetAside(boolean isReplaced, @TempDir Path dir) throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      registerWorkers(voters.catalog(), 3);
+      voters.awaitCaughtUp(0);
+      long snapshot = voters.voter(0).replica().applier().takeSnapshot();
+      voters.stop(0);
+      Path snapshots = new VoterFolder(voters.config(0)).snapshots();
+      Path aside = snapshots.resolveSibling("sm.tmp20270108-094500_000");
+      if (isReplaced) {
+        Files.createDirectories(aside.resolve("1_1"));
+      } else {
+        Files.move(snapshots, aside);
+      }
+
+      voters.start(0);
+      assertThat(aside).doesNotExist();
+      assertThat(voters.voter(0).replica().applier().getLatestSnapshot().getIndex())
+          .isGreaterThanOrEqualTo(snapshot);
+      voters.awaitAdmitted(0);
     }
   }
 }
