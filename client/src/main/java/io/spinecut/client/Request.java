@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.net.URLEncoder;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One call of the HTTP API. It must be safe to repeat, since it may reach several coordinators. */
@@ -117,6 +118,16 @@ public final class Request {
     copy.separator = separator;
     copy.headers.putAll(headers);
     copy.bytes = bytes;
+    return copy;
+  }
+
+  /** A copy whose body, a JSON object that has members, ends in one more. */
+  Request withMember(String name, long value) {
+    String json = new String(Objects.requireNonNull(bytes), UTF_8);
+    Request copy = copy();
+    copy.bytes =
+        (json.substring(0, json.lastIndexOf('}')) + ",\"" + name + "\":" + value + "}")
+            .getBytes(UTF_8);
     return copy;
   }
 

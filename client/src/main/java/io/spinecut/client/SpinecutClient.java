@@ -181,11 +181,11 @@ public final class SpinecutClient {
    * The elements that a query selects, each whole and then a newline. Its ID and limit aren't used.
    */
   public InputStream exportSubtrees(QueryRequest query) {
-    return resuming(subtrees(query), number -> subtrees(query.withVersion(number)));
-  }
-
-  private static Request subtrees(QueryRequest query) {
-    return new Request("POST", "export").json(body(query));
+    // The parameters are read once, since they may have changed by the time that a reply breaks.
+    Request first = new Request("POST", "export").json(body(query));
+    return resuming(
+        first,
+        number -> query.version() == null ? first.withMember("version", number) : first.copy());
   }
 
   /** If the version that it began with is gone, the latest may still start the same. */

@@ -17,7 +17,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -133,6 +135,26 @@ class BrokenRepliesTest {
         assertThat(server.last).endsWith(hasBytes ? "\"version\":12}" : "\"/r\"}");
         assertThat(server.last.contains("Spinecut-Resume: files12\r\n")).isEqualTo(hasBytes);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andWithTheParametersThatItBeganWith(boolean namesVersion) throws IOException {
+    String whole = ofVersion(12, SIZED);
+    try (Server server = new Server(whole)) {
+      server.next(new Reply(whole.substring(0, whole.length() - 1), true));
+      List<Integer> ids = new ArrayList<>(List.of(7));
+      QueryRequest query = QueryRequest.of("d", "/r").withParameters(Map.of("ids", ids));
+      InputStream export =
+          new SpinecutClient(server.settings())
+              .exportSubtrees(namesVersion ? query.withVersion(12L) : query);
+      ids.clear();
+
+      assertThat(export).hasContent(BODY);
+      assertThat(server.last)
+          .contains("Spinecut-Resume: files12", "\"ids\":[7]")
+          .containsOnlyOnce("\"version\":12");
     }
   }
 

@@ -79,9 +79,9 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** Whether no node has started in its folder. One that runs has then lost the one it had. */
+  /** Whether its folder lacks what a start leaves there. A node that runs has then lost that. */
   public static boolean lacksFolder(NodeConfig config) {
-    return Files.notExists(config.dir().resolve(LOCK));
+    return Files.notExists(config.dir().resolve(LOCK)) || startsEmpty(config);
   }
 
   /** The settings of a catalog node's voter. */

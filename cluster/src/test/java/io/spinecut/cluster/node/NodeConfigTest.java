@@ -46,6 +46,15 @@ class NodeConfigTest {
   }
 
   @Test
+  void aWorkersFolderIsLostThoughItsLockIsLeft(@TempDir Path dir) throws IOException {
+    NodeConfig config = config(Map.of("dir", dir.toString(), "role", "worker"));
+    Files.createFile(dir.resolve("lock"));
+    assertThat(Node.lacksFolder(config)).isTrue();
+    Files.createDirectory(dir.resolve("data"));
+    assertThat(Node.lacksFolder(config)).isFalse();
+  }
+
+  @Test
   void mistakesAreNamedAtOnce() {
     Map.of(
             "prot", "1", "role", "boss", "id", "../x", "catalog", "c1", "port", "70000", "warmup",
