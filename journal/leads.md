@@ -11,13 +11,17 @@ Suspicions that models testing the system had no time for. None has a script or 
 - *Seen:* a chain of conditional nested `replace` calls is refused from 45 links. `=` against windows that jump, such as `following`, took up to ten times as long as in 889d63f6.
 - Plans near 40,000 operators on small heaps; a piece past `Stretches.MAX_TOTALS`; faults aimed at the repeated pass of settled groups.
 - Whether workers with different vector widths seal the same bytes.
+- *Seen:* `position() != -1` is refused on paths that take only constants.
+- *Seen:* a wildcard's memory still grows with operators times a tile's nodes. On 100 records of 2,000 keys, a median by key ran out of memory; that was before clients7/05 was fixed.
+- *Seen:* under the tests' flaky workers, `for $n in //* group by $g := name($n), $h := $n/(string(.)) group by $g return [$g, string-join($h, '/'), $h[last()]]` on 2,000 records was still in `RunStore.merge` after a minute.
 
 ## Files and clients
 - *Seen:* the JDK's IBM 856, 868, 874, 922, 1006 and 1046 differ from Python's or iconv's in 1 to 78 bytes.
-- *Seen:* refused, JSON Lines files with byte order marks that were joined by `cat`; Python's spellings `latin-1` and `utf_8`; a gzip header whose extra field has no subfields.
+- *Seen:* refused, Python's spellings `mac_roman` and `mac-cyrillic`; a gzip header whose extra field has no subfields; a file whose name isn't UTF-8, as "no such file".
 - *Seen:* pandas hands over one value of a `float32[pyarrow]` column as a widened Python float, so as a parameter it matches nothing. A column with a missing value is refused in three ways, none of which says to drop it.
 - *Seen:* the command line's CSV has no heading for an empty table, and a page of mixed values and nodes takes its columns from its own rows.
-- *Seen:* in Java, a `Stream` as a parameter throws `InaccessibleObjectException`. A `limit` of 2⁶³ − 1 is refused by a message that allows it.
+- *Seen:* in Python, `timeout=inf` raises `OverflowError`, `dtd="x.dtd"` an obscure `TypeError`, and a pandas column of `string_view` a `NotImplementedError`. `If-None-Match: *` on an ingest is ignored.
+- If a Java attempt is given up before its socket exists, `Attempt.abort` closes nothing, and a later handshake with a paused coordinator waits for up to a day.
 - Ctrl-C while `query` writes rows leaves its stored result for an hour. The console shows runs of spaces in a JSON string as one.
 
 ## Exchanges and results
@@ -27,23 +31,28 @@ Suspicions that models testing the system had no time for. None has a script or 
 - `WorkerShelf.put` tries one worker for each machine, though its neighbours may have room. With no spare machine, a worker that answers while its disk hangs holds task threads for 30 s.
 - A task's single loss of a worker isn't carried into a resumed wave.
 - If only the connection that carries rows is cut, the ping is answered, and puts wait for the keepalive.
-- A result's deletion that finds no upload checks no ticket, so it can stop a storing that is still queued.
+- A repeated put counts twice in `ResultSpace`. With the spare files of repeated merges, that could give `NO_ROOM_FOR_RESULT` near a user's share.
+- A storing that keeps failing, or an export that keeps resuming, holds a removed version for as long as it is retried.
+- `Roster.team` may acknowledge a version on two racks for 30 s after one worker's brief failure.
 - A query that joins a running attempt takes that attempt's deadline.
 
 ## Ingest and export
 - *Seen:* a commit that races an abort gets `NO_SOURCE` after up to 20 s, not `UPLOAD_CLOSED`.
 - *Seen:* tight polling of a committed upload's status delays `rm` and `keep`.
 - A compressed pipe that is damaged, and not just cut short, keeps its drafts for a day.
-- A broken export can't resume once its version is removed. An export's hold may lapse while it waits for memory.
+- An export's hold may lapse while it waits for memory.
 
 ## Catalog and operations
-- *Seen:* a voter with a flipped bit in its log, or with its log but no snapshot, stays `recovering` and doesn't say why. `backup --from` the first exits 0 with a smaller backup.
+- *Seen:* a voter with its log but no snapshot stays `recovering`, and doesn't say why. Ratis cuts a log at a flipped bit as it starts, so `backup --from` that voter exits 0 with a smaller backup.
+- *Seen:* a voter that is killed while it takes a snapshot leaves a `.tmp` folder. Without `up`, a worker whose folder is deleted under it shows as `full` until it is restarted.
+- *Seen:* going back to 65baa26b by a restore, after one by this release, makes version numbers fall. None was given twice.
+- `status` counts five voters though two are on one machine. `Witnesses.hear` doesn't ask `isStranger`. `VoterAddresses.isOwn` compares addresses as text.
+- `spinecut_accepts_ingest` stays 1 while the catalog has no leader. A repeated `forget` or `drain` may not get its first reply if the worker has registered again since.
 - A voter with a damaged snapshot stops, though it could fetch a sound one.
-- *Seen:* some flips near the end of a table pass a snapshot's check, with no harm shown. The hourly check races with the install of a snapshot, and takes any failure for damage.
+- *Seen:* some flips near the end of a table pass a snapshot's check, with no harm shown. Where the system's messages are translated, a check that runs out of file descriptors counts as damage.
 - The lease clock runs during a hearing. One rolled-back voter and two that missed a revocation would let that token read `status` while nobody leads.
 - `forget` takes a silent worker with a draft or result if one other copy is in sight.
 - *Seen:* a version's files were still there 90 s after its removal, probably held by the tester's own abandoned queries.
-- Voters take snapshots at different entries, so on a log of d4ca42f7 or 889d63f6 they might choose different `Dialect`s, and diverge.
 - An `If-Match` that fails at an ID's very first begin binds nothing.
 - `drain --wait` may stay with a coordinator that is out of touch. A worker that takes a stopped voter's `id` replaces its record.
 - A leader that only coordinators can't call stays leader.
@@ -58,5 +67,8 @@ Suspicions that models testing the system had no time for. None has a script or 
 - Each renewal of a pin carries the query's parameters, and 100,000 UUIDs in many queries have overloaded the catalog.
 - Local clusters: `up --port` on a copy ignores the original's port; a copy whose original is then moved keeps its URLs; `catalog --config` on a copy reaches the original; `down` after `mv` stops nothing. `up` has not been tried under a power cut. `workers` doesn't restart workers of another build.
 
+## Tests
+- `Voter.close` and `Chore.close` interrupt their threads but don't wait for them, so a last write could meet the deletion of a test's folder. Several tests of consensus assume that the leader stays. Neither failed in about 18,000 runs of single tests.
+
 ## Not covered
-Real power cuts and hung disks under a load; clock jumps under a load; a power cut in a snapshot's transfer; expiry at the default lengths; the systemd unit; the alerts in Prometheus; hang-ups over TLS; pandas 3; several machines.
+Real power cuts; a power cut in a snapshot's transfer; expiry at the default lengths; the systemd unit; the alerts in Prometheus; hang-ups over TLS; pandas 3; several machines.
