@@ -32,6 +32,7 @@ Suspicions that models testing the system had no time for. None has a script or 
 - A task's single loss of a worker isn't carried into a resumed wave.
 - If only the connection that carries rows is cut, the ping is answered, and puts wait for the keepalive.
 - A repeated put counts twice in `ResultSpace`. With the spare files of repeated merges, that could give `NO_ROOM_FOR_RESULT` near a user's share.
+- *Seen:* deleting the result of a query that is still queued with `?store=true` doesn't keep it from storing its rows (mixed8/04). We left that: there is no result yet, and a cancel stops it.
 - A storing that keeps failing, or an export that keeps resuming, holds a removed version for as long as it is retried.
 - `Roster.team` may acknowledge a version on two racks for 30 s after one worker's brief failure.
 - A query that joins a running attempt takes that attempt's deadline.

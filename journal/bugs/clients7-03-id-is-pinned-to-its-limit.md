@@ -1,4 +1,4 @@
-# clients7/03: the same query under its ID was refused if its `limit` differed
+# clients7/03: the same query under its ID was refused if its `limit` differed (open)
 
 **Found by** a model testing the clients.
 
@@ -6,8 +6,9 @@
 
 **Cause.** The first page's size is among the options that the ledger's fingerprint covers.
 
-**Fix.** After a conflict, the coordinator looks up the ID's limit, and asks again with that if it differs. The reply has the ID's own first page, which the command line already expected. The fingerprint stays as it is, so that old logs replay as they did.
+**A fix that was undone.** After a conflict, the coordinator asked again with the ID's own limit, and gave that page. A model testing it saw `query --id X --json --limit 5` print 2 rows of 30 and exit 0,
+and Python give 1,000 rows for a limit of 3 (mixed8/06). A refusal is better than that. A right fix would serve the repeat as a later page, at each poll too. The fingerprint can't drop the limit, since old logs must replay as they did.
 
-**Cost.** A conflict takes one more read of the catalog, and a second pin if the limits differ. A repeat's page may be longer or shorter than its `limit`.
+**Cost.** None. The API's page now says what an ID is pinned to.
 
-**Test.** `ClusterQueriesTest.anIdKeepsItsFirstPageWhateverLimitIsGivenLater`.
+**Test.** `ClusterQueriesTest.aRepeatMayAskForALongerFirstPage` is expected to fail.

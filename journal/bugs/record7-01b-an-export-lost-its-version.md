@@ -10,6 +10,7 @@
 The catalog has no way from a removed version's number to its files, and adding one would have changed its format.
 
 **What is left.** The retry must come while the files are held, which is about a minute. A client of an earlier release doesn't send the header.
+A model testing the fix found that this minute also runs out for a reader that pauses for 200 s, since the API drops an idle connection after 120 s (mixed8/05). It found mixed8/02 and 03 too.
 
 **Cost.** One header. Nothing else without a fault.
 

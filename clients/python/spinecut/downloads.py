@@ -86,7 +86,8 @@ class ResumingCopy:
         if left > 0 or checksum != self._checksum:
             message = "the export broke off, and the document has a new version since"
             raise SpinecutError("CUT_SHORT", message, False)
-        while block := reply.read(_BLOCK_BYTES):
+        # A read that breaks off returns nothing, and the first byte says what to go on with.
+        while block := reply.read(_BLOCK_BYTES if self.size else 1):
             self._write(block)
             version = reply.getheader("Spinecut-Version")
             self.version = int(version) if version else None

@@ -126,6 +126,14 @@ class BrokenRepliesTest(unittest.TestCase):
                 self.assertEqual(asked, 12 if has_bytes else None)
                 self.assertEqual(b"Spinecut-Resume: files12" in server.last_head, has_bytes)
 
+    def test_so_does_one_that_breaks_inside_its_first_chunk(self) -> None:
+        whole = of_version(12, CHUNKED)
+        with serving(whole) as server:
+            server.planned = [whole[: whole.index(BODY) + 5]]
+            Client(server.url, "token").export("d", out := io.BytesIO())
+            self.assertEqual(out.getvalue(), BODY)
+            self.assertIn(b"Spinecut-Resume: files12", server.last_head)
+
     def test_an_export_whose_version_is_gone_is_cut_short(self) -> None:
         error = b'{"error":{"code":"NO_SUCH_VERSION","message":"why","retryable":false}}'
         gone = b"HTTP/1.1 404 Not Found\r\nContent-Length: %d\r\n\r\n%b" % (len(error), error)

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
@@ -67,6 +68,22 @@ class ManyKeysTest {
     assertThat(worker.footprint()).isLessThan(MAX_BYTES);
   }
 
+  /** Whether a text can be tested in the stored view depends on the condition before it. */
+  @Test
+  void aTestOfTextBehindAWildcard() {
+    String record = "<e> <k%1$d>%2$d</k%1$d> <j%1$d>77</j%1$d> </e>";
+    String xml =
+        IntStream.range(0, 30_000)
+            .mapToObj(id -> record.formatted(id % 60, id % 10))
+            .collect(joining("", "<r>", "</r>"));
+    LocalDocument document = LocalIngest.inMemory(xml, IngestOptions.of(Format.XML));
+    Worker worker = new Worker();
+
+    assertThat(worker.answer("count(/r/e[sum(*) > 80][matches(., '77')])", document))
+        .isEqualTo(18_000);
+    assertThat(worker.footprint()).isLessThan(MAX_BYTES);
+  }
+
   private static int max(List<Integer> values) {
     return values.stream().reduce(0, Math::max);
   }
@@ -107,7 +124,10 @@ class ManyKeysTest {
     }
 
     long answer(String query, Records records) {
-      LocalDocument document = records.document;
+      return answer(query, records.document);
+    }
+
+    long answer(String query, LocalDocument document) {
       SuperstepExecutor executor =
           superstep ->
               superstep.tasks().stream()

@@ -98,38 +98,11 @@ public final class QueryRoutes {
                 : null);
     Guard.audit(context, "document", request.document());
     Guard.audit(context, "query", request.text());
-    QueryState state = submit(caller.user(), id(context), request, waitOf(context));
+    QueryState state = queries.submit(caller.user(), id(context), request, waitOf(context));
     if (invitesAfter(state)) {
       context.header(INVITATION, "1");
     }
     reply(context, state);
-  }
-
-  /** The ledger pins an ID to its first page's size, so a repeat is asked with that size. */
-  private QueryState submit(String user, String id, QueryService.Request asked, Duration wait) {
-    try {
-      return queries.submit(user, id, asked, wait);
-    } catch (SpinecutException refusal) {
-      if (!refusal.code().equals("QUERY_ID_CONFLICT")) {
-        throw refusal;
-      }
-      int limit =
-          catalog
-              .query(user, id)
-              .map(ResultService::firstPageLimit)
-              .filter(pinned -> pinned != asked.limit())
-              .orElseThrow(() -> refusal);
-      var repeat =
-          new QueryService.Request(
-              asked.document(),
-              asked.version(),
-              asked.text(),
-              asked.parameters(),
-              limit,
-              asked.timeout(),
-              asked.storing());
-      return queries.submit(user, id, repeat, wait);
-    }
   }
 
   /** A query here saves the round trip to the leader, whom many or long ones would slow. */

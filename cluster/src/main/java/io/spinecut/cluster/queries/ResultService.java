@@ -61,11 +61,6 @@ public final class ResultService {
     this.results = results;
   }
 
-  /** The most rows of the page that the ledger holds for an entry. */
-  public static int firstPageLimit(QueryEntry entry) {
-    return Outcomes.firstPage(entry).limit();
-  }
-
   public Storing storing(boolean whole) {
     return new Storing(results, whole);
   }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries through the HTTP API of real nodes. */
 class ClusterQueriesTest {
@@ -82,14 +83,12 @@ class ClusterQueriesTest {
   }
 
   @Test
-  void anIdKeepsItsFirstPageWhateverLimitIsGivenLater() {
+  @ExpectedToFail("clients7/03: an ID is pinned to the size of its first page")
+  void aRepeatMayAskForALongerFirstPage() {
     String path = "/v1/queries/limited?wait=60000";
-    Function<String, Map<String, ?>> unlimited = text -> Map.of("document", "small", "query", text);
-    JsonNode answered =
-        first.put(path, Map.of("document", "small", "query", "//a", "limit", 1)).expect(200);
-    assertThat(second.put(path, unlimited.apply("//a")).expect(200)).isEqualTo(answered);
-    assertThat(second.put(path, unlimited.apply("//r")).refusal(409))
-        .isEqualTo("QUERY_ID_CONFLICT");
+    first.put(path, Map.of("document", "small", "query", "//a", "limit", 1)).expect(200);
+    JsonNode longer = second.put(path, Map.of("document", "small", "query", "//a")).expect(200);
+    assertThat(longer.findPath("rows")).hasSize(2);
   }
 
   @Test

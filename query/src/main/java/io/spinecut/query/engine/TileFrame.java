@@ -138,27 +138,26 @@ final class TileFrame extends MemoFrame {
     if (tile().fields() == 0 && !tile().hasFoldedText()) {
       return;
     }
-    boolean mayWaste =
-        relevance.readsOtherFields()
-            && (long) tile().fields() * (tile().rows() + scratch().excess()) > MAX_IDLE_CELLS;
-    long fieldsRead = 0;
-    boolean serves = true;
-    for (world = 0; serves && world < guesses.worlds(); world++) {
-      for (int at = 0; serves && mayBeIn(world) && at < targets.length; at++) {
-        if (!isIdle(targets[at])) {
-          serves = servesFolded(targets[at]);
-          fieldsRead = Math.max(fieldsRead, serves && mayWaste ? fieldsRead(targets[at]) : 0);
-        }
-      }
-    }
-    world = 0;
-    if (!serves || isSparse(fieldsRead * tile().rows())) {
+    // This comes first, since asking whether the stored view serves may evaluate a wildcard on it.
+    long fieldsRead = mayWaste() ? fieldsRead(targets) : 0;
+    if (isSparse(fieldsRead * tile().rows())) {
       show(tile().unfolded());
       return;
     }
     if (fieldsRead * scratch().excess() > MAX_IDLE_CELLS) {
       scratch().shrinkOnReset();
       show(tile());
+    }
+    boolean serves = true;
+    for (world = 0; serves && world < guesses.worlds(); world++) {
+      for (int at = 0; serves && mayBeIn(world) && at < targets.length; at++) {
+        serves = isIdle(targets[at]) || servesFolded(targets[at]);
+      }
+    }
+    world = 0;
+    if (!serves) {
+      show(tile().unfolded());
+      return;
     }
     if (tile().hasFewRoots()
         && guesses.isEmpty()
@@ -170,6 +169,22 @@ final class TileFrame extends MemoFrame {
       shape = null;
       fields.narrow(roots);
     }
+  }
+
+  private boolean mayWaste() {
+    return relevance.readsOtherFields()
+        && (long) tile().fields() * (tile().rows() + scratch().excess()) > MAX_IDLE_CELLS;
+  }
+
+  private int fieldsRead(int[] targets) {
+    int most = 0;
+    for (world = 0; world < guesses.worlds(); world++) {
+      for (int at = 0; mayBeIn(world) && at < targets.length; at++) {
+        most = isIdle(targets[at]) ? most : Math.max(most, fieldsRead(targets[at]));
+      }
+    }
+    world = 0;
+    return most;
   }
 
   /** Whether so many cells are far more than the tile has rows once it is unfolded. */

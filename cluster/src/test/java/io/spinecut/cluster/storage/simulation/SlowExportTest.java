@@ -2,6 +2,7 @@ package io.spinecut.cluster.storage.simulation;
 
 import static io.spinecut.cluster.catalog.Samples.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.Exports;
@@ -11,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SlowExportTest {
   private static final String TEXT = "<r>" + "<p>some words</p>".repeat(20_000) + "</r>\n";
@@ -78,6 +80,23 @@ final class SlowExportTest {
       return files;
     });
     assertThat(text).hasToString(TEXT);
+  }
+
+  @Test
+  @ExpectedToFail("mixed8/02: nothing ties the header of a resumed export to a break")
+  void anExportThatEndedWholeGivesNoWayIntoItsRemovedVersion() {
+    stage.addWorkers(3);
+    Sample sample = Sample.xml(TEXT);
+    stage.ingest(sample);
+    Exports exports = stage.coordinator.uploads().exports();
+    stage.coordinator.run(() -> {
+      Version version = exports.resolve("d", 1);
+      assertThatCode(() -> exports.export(version, sample.format(), new ByteArrayOutputStream()))
+          .doesNotThrowAnyException();
+      stage.cluster.catalog.removeDocument("d");
+      assertRefused("NO_SUCH_DOCUMENT", () -> exports.resolve("d", 1, version.getUploadId()));
+      return version;
+    });
   }
 
   private void waitAndHeal() {
