@@ -269,7 +269,7 @@ class Client:
     def explain(self, text: str, *, parameters: Parameters | None = None) -> str:
         """The plan of a query, without running it."""
         body: Json = {"query": text, "parameters": parameters} if parameters else {"query": text}
-        return str(self._cluster.send(_with_json("POST", "/v1/explain", body))["plan"])
+        return str(self._cluster.send(_with_json("POST", "/v1/explain", to_json(body)))["plan"])
 
     def documents(self) -> list[Version]:
         """The latest version of each document."""
@@ -287,7 +287,7 @@ class Client:
     def _submit(
         self,
         id: str,
-        body: Json,
+        body: str,
         on_progress: Callable[[Json], object] | None = None,
         store: bool = False,
         timeout: float | None = None,
@@ -404,11 +404,11 @@ def _body(
     version: int | None,
     parameters: Parameters | None,
     limit: int | None = None,
-) -> Json:
+) -> str:
+    """Its JSON is written once for all attempts, since a generator gives its items only once."""
     given = {"version": version, "parameters": parameters or None, "limit": limit}
-    return {"document": document, "query": text} | {
-        key: value for key, value in given.items() if value is not None
-    }
+    members = {key: value for key, value in given.items() if value is not None}
+    return to_json({"document": document, "query": text} | members)
 
 
 def _path(collection: str, name: str, *below: str, **parameters: str | int | None) -> str:
@@ -440,5 +440,5 @@ def _with_member(request: Request, name: str, value: Callable[[], int | None]) -
     return replace(request, body=body)
 
 
-def _with_json(method: str, path: str, body: Json) -> Request:
-    return Request(method, path, {"Content-Type": "application/json"}, to_json(body).encode)
+def _with_json(method: str, path: str, body: str) -> Request:
+    return Request(method, path, {"Content-Type": "application/json"}, body.encode)

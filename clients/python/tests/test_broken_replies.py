@@ -92,6 +92,9 @@ class BrokenRepliesTest(unittest.TestCase):
                 self.assertRaises(SpinecutError, client.query, "doc", "1", id=id)
                 self.assertRaises(SpinecutError, client.ingest, "doc", b"<r/>", id=id)
                 self.assertEqual(len(server.requests), 2 * attempts)
+                ids = {"ids": iter([7])}
+                self.assertRaises(SpinecutError, client.query, "doc", "1", parameters=ids, id=id)
+                self.assertEqual(json.loads(server.requests[-1])["parameters"], {"ids": [7]})
 
     def test_a_reply_that_is_cut_at_any_byte_is_asked_for_again(self) -> None:
         for whole in SIZED, CHUNKED:

@@ -38,6 +38,12 @@ class EncodingTest {
         .isEqualTo("―");
   }
 
+  @Test
+  @ExpectedToFail("engine8/02: the JDK's GBK and GB18030 lack the euro of one byte")
+  void theEuroOfGbkIsTheOneThatIconvWrote() {
+    assertThat(new String(HexFormat.of().parseHex("80"), Encodings.declared("GBK"))).isEqualTo("€");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "UTF-8, UTF-8, true, é€𝄞",

@@ -71,10 +71,10 @@ class ManyKeysTest {
   /** Whether a text can be tested in the stored view depends on the condition before it. */
   @Test
   void aTestOfTextBehindAWildcard() {
-    String record = "<e> <k%1$d>%2$d</k%1$d> <j%1$d>77</j%1$d> </e>";
     String xml =
         IntStream.range(0, 30_000)
-            .mapToObj(id -> record.formatted(id % 60, id % 10))
+            .mapToObj(
+                id -> "<e> <k%1$d>%2$d</k%1$d> <j%1$d>77</j%1$d> </e>".formatted(id % 60, id % 10))
             .collect(joining("", "<r>", "</r>"));
     LocalDocument document = LocalIngest.inMemory(xml, IngestOptions.of(Format.XML));
     Worker worker = new Worker();

@@ -89,14 +89,18 @@ final class SlowExportTest {
     Sample sample = Sample.xml(TEXT);
     stage.ingest(sample);
     Exports exports = stage.coordinator.uploads().exports();
-    stage.coordinator.run(() -> {
-      Version version = exports.resolve("d", 1);
-      assertThatCode(() -> exports.export(version, sample.format(), new ByteArrayOutputStream()))
-          .doesNotThrowAnyException();
-      stage.cluster.catalog.removeDocument("d");
-      assertRefused("NO_SUCH_DOCUMENT", () -> exports.resolve("d", 1, version.getUploadId()));
-      return version;
-    });
+    Version version =
+        stage.coordinator.run(() -> {
+          Version whole = exports.resolve("d", 1);
+          assertThatCode(() -> exports.export(whole, sample.format(), new ByteArrayOutputStream()))
+              .doesNotThrowAnyException();
+          return whole;
+        });
+    stage.cluster.catalog.removeDocument("d");
+
+    assertRefused(
+        "NO_SUCH_DOCUMENT",
+        () -> stage.coordinator.run(() -> exports.resolve("d", 1, version.getUploadId())));
   }
 
   private void waitAndHeal() {
