@@ -23,6 +23,20 @@ The Python client then asks one query at a time, each with a new literal; a figu
 At the median the fold takes 30% longer, presumably for passing NaN through it, and a piped ingest 16%, presumably for the client's SHA-256. The search takes 12% longer and the sorted download 8%, with ranges that overlap.
 Earlier timings were worse. At d85ad089 the fold gave 43.7, 35.2, 35.8 against 54.6, 54.0, 49.0, the pipe 4,584, 4,035, 4,090 against 5,682, 5,606, 5,175, and the filter 13.8, 12.7, 12.4 against 14.8, 13.4, 13.4.
 At 8df30c9d, with no pipe, the fold gave 44.4, 46.8, 48.3 against 62.8, 62.1, 62.2, and the filter 16.9, 18.0, 15.5 against 19.8, 18.4, 18.6.
+
+**The last fixes** changed how a wildcard reads a tile, and added calls to the catalog before rows are stored. So we timed 65baa26b and 75b79b63 in the same way, on another such host, but with Python writing the CSV to memory.
+
+| In ms | 65baa26b | With the fixes |
+|---|---|---|
+| the filter | 18.9, 17.4, 16.4 | 17.0, 18.7, 16.0 |
+| the search | 136, 124, 109 | 134, 136, 112 |
+| the heaviest path | 46.4, 46.2, 41.6 | **54.6, 51.2, 46.7** |
+| `count(/json/_/*[. > N])` on 300,000 records with 10 of 100 keys, 60 times | 29.0, 29.0, 28.6 | **35.9, 33.4, 31.9** |
+| `sum(/json/_/*)` on those, 60 times | 26.4, 26.2, 21.9 | **32.9, 32.3, 30.9** |
+| every post's `@id` as CSV, 4 times | 514, 635, 532 | 550, 502, 471 |
+
+The two wildcards take 15% and 23% longer at the median. One run on a busy machine was [far worse](bugs/engine-06-wildcard-took-a-column-for-each-key.md): three to ten times.
+
 Not timed: many analysts at once, exchanges, chunks that 65baa26b stored, patterns, DTDs, exports, and anything across machines. Each file in [bugs/](bugs/) has its fix's other costs.
 
 **A mistake.** Our first timing filtered and grouped on `@score`. In this document `score` is an element, so those queries matched nothing and read almost nothing, and we reported "no change" for them.
