@@ -45,7 +45,7 @@ Suspicions that models testing the system had no time for. None has a script or 
 
 ## Catalog and operations
 - *Seen:* a voter with its log but no snapshot stays `recovering`, and doesn't say why. Ratis cuts a log at a flipped bit as it starts, so `backup --from` that voter exits 0 with a smaller backup.
-- *Seen:* a voter that is killed while it takes a snapshot leaves a `.tmp` folder. Without `up`, a worker whose folder is deleted under it shows as `full` until it is restarted.
+- *Seen:* a voter that is killed while it takes a snapshot leaves a `.tmp` folder. Without `up`, a worker whose folder is deleted under it shows as `full` until it is restarted, and one that lacks only `holdings` shows as `up` and fails each write.
 - *Seen:* going back to 65baa26b by a restore, after one by this release, makes version numbers fall. None was given twice.
 - `status` counts five voters though two are on one machine. `Witnesses.hear` doesn't ask `isStranger`. `VoterAddresses.isOwn` compares addresses as text.
 - `spinecut_accepts_ingest` stays 1 while the catalog has no leader. A repeated `forget` or `drain` may not get its first reply if the worker has registered again since.

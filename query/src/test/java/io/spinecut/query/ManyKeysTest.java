@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A wildcard takes memory in proportion to a tile's nodes, and not to its rows times its keys. */
 class ManyKeysTest {
@@ -81,6 +82,18 @@ class ManyKeysTest {
 
     assertThat(worker.answer("count(/r/e[sum(*) > 80][matches(., '77')])", document))
         .isEqualTo(18_000);
+    assertThat(worker.footprint()).isLessThan(MAX_BYTES);
+  }
+
+  @Test
+  @ExpectedToFail("last8/01: in an unfolded tile, each named field takes arrays for all nodes")
+  void manyNamedFieldsBesideAWildcard() {
+    String terms =
+        IntStream.range(0, 40).mapToObj(key -> "2 * sum(k" + key + ")").collect(joining(" + "));
+    Worker worker = new Worker();
+
+    var _ =
+        worker.answer("sum(/json/_[count(*) > 2]/(" + terms + "))", new Records(10_000, 120, 20));
     assertThat(worker.footprint()).isLessThan(MAX_BYTES);
   }
 

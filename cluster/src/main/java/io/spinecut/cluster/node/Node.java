@@ -15,6 +15,7 @@ import io.spinecut.cluster.scheduler.TaskService;
 import io.spinecut.cluster.security.ClusterSecrets;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.storage.Chore;
+import io.spinecut.cluster.storage.WorkerStore;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.file.NativeCodecs;
 import java.io.IOException;
@@ -81,7 +82,16 @@ public final class Node implements AutoCloseable {
 
   /** Whether its folder lacks what a start leaves there. A node that runs has then lost that. */
   public static boolean lacksFolder(NodeConfig config) {
-    return Files.notExists(config.dir().resolve(LOCK)) || startsEmpty(config);
+    // A voter that has kept its log can't start without its seat, so it must be left to run.
+    boolean lacksData =
+        switch (config.role()) {
+          case CATALOG ->
+              startsEmpty(config) && Files.notExists(voterConfig(config).dir().resolve("raft"));
+          case WORKER ->
+              Files.notExists(config.dir().resolve("data").resolve(WorkerStore.HOLDINGS));
+          case COORDINATOR -> false;
+        };
+    return lacksData || Files.notExists(config.dir().resolve(LOCK));
   }
 
   /** The settings of a catalog node's voter. */

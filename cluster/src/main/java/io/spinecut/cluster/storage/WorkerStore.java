@@ -55,7 +55,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class WorkerStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerStore.class);
-  private static final String HOLDINGS = "holdings";
+  public static final String HOLDINGS = "holdings";
   private static final String PARTIAL = "partial-";
   private static final String CORRUPT_SUFFIX = ".corrupt";
   private static final int CHECK_BYTES = 256 << 10;

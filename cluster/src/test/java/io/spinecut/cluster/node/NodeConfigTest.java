@@ -51,6 +51,17 @@ class NodeConfigTest {
     Files.createFile(dir.resolve("lock"));
     assertThat(Node.lacksFolder(config)).isTrue();
     Files.createDirectory(dir.resolve("data"));
+    assertThat(Node.lacksFolder(config)).isTrue();
+    Files.createDirectory(dir.resolve("data/holdings"));
+    assertThat(Node.lacksFolder(config)).isFalse();
+  }
+
+  @Test
+  void aVotersIsNotWhileItHasItsLog(@TempDir Path dir) throws IOException {
+    NodeConfig config = config(Map.of("dir", dir.toString(), "role", "catalog", "id", "c1"));
+    Files.createFile(dir.resolve("lock"));
+    assertThat(Node.lacksFolder(config)).isTrue();
+    Files.createDirectories(dir.resolve("catalog/raft"));
     assertThat(Node.lacksFolder(config)).isFalse();
   }
 
