@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.file.StoredFormat;
 import io.spinecut.tree.format.v3.ChunkFile;
 import io.spinecut.tree.spine.ChunkPlan;
 import io.spinecut.tree.spine.ChunkReport;
@@ -136,7 +137,7 @@ class DamageTest {
   @Test
   void aLaterVersionIsRefusedAndNotTakenForDamage() {
     byte[] manifest = ingested.manifest().toBytes();
-    Bytes.setInt(manifest, 8, Bytes.getInt(manifest, 8) + 1);
+    Bytes.setInt(manifest, 8, StoredFormat.MANIFEST.version() + 1);
     Bytes.setInt(manifest, 0, Bytes.checksum(manifest, 4, manifest.length));
     assertThatThrownBy(() -> Manifest.fromBytes(manifest))
         .isInstanceOfSatisfying(

@@ -254,6 +254,19 @@ public final class CatalogView {
         .orElseThrow(() -> Refusals.noSuchVersion(version.getDocument(), version.getNumber()));
   }
 
+  /** The same for a segment that the version names. The empty ID stands for its own. */
+  public Placement placement(Version version, String segment) {
+    if (segment.isEmpty()) {
+      return placement(version);
+    }
+    if (!copy.placements.containsKey(segment)) {
+      refresh();
+    }
+    return Optional.ofNullable(copy.placements.get(segment))
+        .or(() -> catalog.placement(segment))
+        .orElseThrow(() -> Refusals.noSuchVersion(version.getDocument(), version.getNumber()));
+  }
+
   /** The version that a placement is of, unless it is removed. This asks the catalog. */
   public Optional<Version> versionOf(String uploadId) {
     return catalog

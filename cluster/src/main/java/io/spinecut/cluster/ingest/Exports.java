@@ -24,8 +24,8 @@ import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.PrimitiveIterator;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -99,7 +99,7 @@ public final class Exports {
     try (var _ = hold(held);
         var _ = renewing(upload::renew)) {
       return checksumOfExport(reader(held, manifests.load(held)))
-          == checksumOfExport(new Reader(sealed, () -> placement));
+          == checksumOfExport(new Reader(sealed, _ -> placement));
     }
   }
 
@@ -134,7 +134,7 @@ public final class Exports {
   }
 
   private Reader reader(Version version, Manifest manifest) {
-    return new Reader(manifest, () -> peers.view().placement(version));
+    return new Reader(manifest, segment -> peers.view().placement(version, segment));
   }
 
   private static long readerBytes(Manifest manifest) {
@@ -148,11 +148,11 @@ public final class Exports {
 
   private final class Reader {
     private final Manifest manifest;
-    private final Supplier<Placement> placements;
+    private final Function<String, Placement> placements;
     private final LinkedHashMap<Integer, Pending<Chunk>> recent = new LinkedHashMap<>();
     private int last = -1;
 
-    Reader(Manifest manifest, Supplier<Placement> placements) {
+    Reader(Manifest manifest, Function<String, Placement> placements) {
       this.manifest = manifest;
       this.placements = placements;
     }
@@ -186,9 +186,8 @@ public final class Exports {
     }
 
     private Chunk read(int chunk) {
-      Placement placement = placements.get();
       FileName file = Manifests.chunkFile(manifest, chunk);
-      var sources = Groups.sources(peers.view(), placement, placement.getChunkGroups(chunk));
+      var sources = Groups.sources(peers.view(), placements, manifest, chunk);
       return Chunks.open(MemorySegment.ofArray(new Copies(peers.network()).read(file, sources)));
     }
   }

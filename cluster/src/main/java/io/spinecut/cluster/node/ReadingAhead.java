@@ -44,7 +44,7 @@ record ReadingAhead(TaskService.Engine engine, WorkerStore store, ReadAhead ahea
     @Override
     public void open(int index, BiConsumer<Chunk, byte[]> reader) {
       TaskRequest.Task task = tasks.get(index);
-      try (OpenChunk copy = store.open(upload, task.getChunk(), task.getChecksum())) {
+      try (OpenChunk copy = TaskFile.of(upload, task).open(store)) {
         Heap.expect(task.getInput().size());
         var _ =
             WorkerStore.readMapping(() -> {

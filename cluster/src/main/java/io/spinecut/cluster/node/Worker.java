@@ -128,7 +128,7 @@ final class Worker {
           // The check reads the whole file, and the task must not wait for it.
           Thread.ofVirtual()
               .name("recheck")
-              .start(() -> store.reportCorrupt(upload, task.getChunk(), task.getChecksum()));
+              .start(() -> TaskFile.of(upload, task).reportCorrupt(store));
         }
         throw e;
       }
@@ -148,7 +148,7 @@ final class Worker {
   /** What is wrong with this worker's copy must never be recorded as the query's own error. */
   private static OpenChunk open(WorkerStore store, String upload, TaskRequest.Task task) {
     try {
-      return store.open(upload, task.getChunk(), task.getChecksum());
+      return TaskFile.of(upload, task).open(store);
     } catch (SpinecutException e) {
       throw e.retryable()
           ? e

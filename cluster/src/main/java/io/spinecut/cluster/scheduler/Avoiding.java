@@ -16,6 +16,16 @@ public record Avoiding(Locations all, Set<String> avoided) implements Locations 
   }
 
   @Override
+  public String segment(int chunk) {
+    return all.segment(chunk);
+  }
+
+  @Override
+  public int fileShift(int chunk) {
+    return all.fileShift(chunk);
+  }
+
+  @Override
   public int checksum(int chunk) {
     return all.checksum(chunk);
   }

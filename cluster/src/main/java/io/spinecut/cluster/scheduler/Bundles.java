@@ -48,6 +48,7 @@ final class Bundles {
   private final int[] chunks;
   private final int[] checksums;
   private final byte[][] inputs;
+  private final byte[][] files;
 
   /** Most first passes over a version have the same tasks, which are then bundled only once. */
   @SuppressWarnings("ReferenceEquality")
@@ -79,6 +80,7 @@ final class Bundles {
     chunks = new int[all.size()];
     checksums = new int[all.size()];
     inputs = new byte[all.size()][];
+    files = new byte[all.size()][];
     int[] next = firstPlaces.clone();
     for (int index = 0; index < all.size(); index++) {
       Superstep.Task task = all.get(index);
@@ -86,7 +88,9 @@ final class Bundles {
       int place = next[bundle]++;
       costs[bundle] += locations.cost(task.chunk());
       inputBytes[bundle] += task.input().length;
-      encodedStarts[bundle + 1] += EncodedTasks.size(place, task.chunk(), task.input());
+      files[place] = EncodedTasks.file(locations, task.chunk());
+      encodedStarts[bundle + 1] +=
+          EncodedTasks.size(place, task.chunk(), task.input(), files[place]);
       bundles[place] = bundle;
       tasks[place] = index;
       chunks[place] = task.chunk();
@@ -193,7 +197,8 @@ final class Bundles {
         return;
       }
       for (int place = firstPlaces[bundle]; place < firstPlaces[bundle + 1]; place++) {
-        EncodedTasks.write(place, chunks[place], inputs[place], checksums[place], suspect, out);
+        EncodedTasks.write(
+            place, chunks[place], inputs[place], files[place], checksums[place], suspect, out);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

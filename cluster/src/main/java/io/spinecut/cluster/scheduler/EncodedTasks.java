@@ -21,11 +21,22 @@ import java.io.IOException;
  * kept, and any run of them is itself a request that has only tasks.
  */
 final class EncodedTasks {
+  private static final byte[] NO_FIELDS = {};
+
   private EncodedTasks() {}
 
+  /** The fields that tell where a chunk's file is. Most chunks need none. */
+  static byte[] file(Locations locations, int chunk) {
+    String segment = locations.segment(chunk);
+    int shift = locations.fileShift(chunk);
+    return segment.isEmpty() && shift == 0
+        ? NO_FIELDS
+        : Task.newBuilder().setSegment(segment).setFileShift(shift).build().toByteArray();
+  }
+
   /** It is the same for a suspect task. */
-  static int size(int place, int chunk, byte[] input) {
-    int fields = fieldBytes(place, chunk, input);
+  static int size(int place, int chunk, byte[] input, byte[] file) {
+    int fields = fieldBytes(place, chunk, input) + file.length;
     return computeTagSize(TaskRequest.TASKS_FIELD_NUMBER) + computeUInt32SizeNoTag(fields) + fields;
   }
 
@@ -38,15 +49,22 @@ final class EncodedTasks {
   }
 
   static void write(
-      int place, int chunk, byte[] input, int checksum, boolean suspect, CodedOutputStream out)
+      int place,
+      int chunk,
+      byte[] input,
+      byte[] file,
+      int checksum,
+      boolean suspect,
+      CodedOutputStream out)
       throws IOException {
     out.writeTag(TaskRequest.TASKS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-    out.writeUInt32NoTag(fieldBytes(place, chunk, input));
+    out.writeUInt32NoTag(fieldBytes(place, chunk, input) + file.length);
     out.writeInt32(Task.SLOT_FIELD_NUMBER, place);
     out.writeInt32(Task.CHUNK_FIELD_NUMBER, chunk);
     out.writeByteArray(Task.INPUT_FIELD_NUMBER, input);
     out.writeFixed32(Task.CHECKSUM_FIELD_NUMBER, checksum);
     out.writeBool(Task.SUSPECT_FIELD_NUMBER, suspect);
+    out.writeRawBytes(file);
   }
 
   /**

@@ -22,6 +22,16 @@ public interface Locations {
   /** Names the version's files on the workers. */
   String upload();
 
+  /** Names a chunk's file in place of {@link #upload}, unless it is empty. */
+  default String segment(int chunk) {
+    return "";
+  }
+
+  /** The number of a chunk's file, less the chunk's own. */
+  default int fileShift(int chunk) {
+    return 0;
+  }
+
   /** From the manifest. A worker uses no file that has another. */
   int checksum(int chunk);
 

@@ -75,6 +75,8 @@ final class PracticeOffers {
     request
         .addTasksBuilder()
         .setChunk(task.chunk())
+        .setSegment(locations.segment(task.chunk()))
+        .setFileShift(locations.fileShift(task.chunk()))
         .setChecksum(locations.checksum(task.chunk()))
         .setInput(UnsafeByteOperations.unsafeWrap(task.input()));
     try {

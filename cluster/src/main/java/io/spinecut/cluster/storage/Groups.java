@@ -7,9 +7,11 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Source;
+import io.spinecut.tree.spine.Manifest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Reads the catalog's placement groups. A group's {@code joined} lists every disk that is assigned
@@ -44,6 +46,13 @@ public final class Groups {
         .map(member ->
             Holdings.source(member.getAddress(), holding(placement, group, member.getDiskId())))
         .toList();
+  }
+
+  /** The same for a chunk, given the placement of each segment. */
+  public static List<Source> sources(
+      CatalogView view, Function<String, Placement> placements, Manifest manifest, int chunk) {
+    Placement placement = placements.apply(manifest.segmentOf(chunk));
+    return sources(view, placement, placement.getChunkGroups(manifest.numberOf(chunk)));
   }
 
   /** The workers that still have one of the group's disks, in whatever state. */

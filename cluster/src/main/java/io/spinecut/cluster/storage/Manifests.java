@@ -94,6 +94,9 @@ public final class Manifests {
   /** The name of a chunk's file. */
   public static FileName chunkFile(Manifest manifest, int chunk) {
     return new FileName(
-        FileName.Kind.CHUNK, chunk, manifest.chunkBytes(chunk), manifest.chunkChecksum(chunk));
+        FileName.Kind.CHUNK,
+        manifest.numberOf(chunk),
+        manifest.chunkBytes(chunk),
+        manifest.chunkChecksum(chunk));
   }
 }

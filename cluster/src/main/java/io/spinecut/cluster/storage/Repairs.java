@@ -105,7 +105,10 @@ final class Repairs {
       first.add(VersionInfo.of(version).manifestFile());
     }
     for (int chunk = 0; chunk < manifest.chunkCount(); chunk++) {
-      List<FileName> files = byGroup.get(placement.getChunkGroups(chunk));
+      if (!manifest.segmentOf(chunk).equals(Manifest.OWN_SEGMENT)) {
+        continue;
+      }
+      List<FileName> files = byGroup.get(placement.getChunkGroups(manifest.numberOf(chunk)));
       if (files != null) {
         files.add(Manifests.chunkFile(manifest, chunk));
       }

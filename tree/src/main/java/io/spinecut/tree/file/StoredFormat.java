@@ -19,7 +19,7 @@ public enum StoredFormat {
   DRAFT_REPORT("SPdp", 2),
   CHUNK_PLAN("SPpl"),
   CHUNK_REPORT("SPcp", 2),
-  MANIFEST("SPma", 2, 1);
+  MANIFEST("SPma", 3, 1);
 
   private static final int BODY = 12;
 
@@ -63,9 +63,15 @@ public enum StoredFormat {
   }
 
   public byte[] write(Consumer<ByteWriter> body) {
+    return write(version, body);
+  }
+
+  /** The same for a body that needs nothing of the later versions. */
+  public byte[] write(int earlier, Consumer<ByteWriter> body) {
     ByteWriter out = new ByteWriter();
     out.writeInt(0);
-    out.writeLong(header());
+    out.writeInt(magic);
+    out.writeInt(earlier);
     body.accept(out);
     Bytes.setInt(out.array(), 0, Bytes.checksum(out.array(), 4, out.size()));
     return out.toArray();

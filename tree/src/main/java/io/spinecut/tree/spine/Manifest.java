@@ -9,17 +9,30 @@ import io.spinecut.tree.Profile;
 import io.spinecut.tree.Rim;
 import io.spinecut.tree.Skeleton;
 import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.census.Census;
 import io.spinecut.tree.census.DepthProfile;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.file.StoredFormat;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** All that is known of a version without reading a chunk. It is immutable. */
 public final class Manifest implements Layout {
+  /** Names the segment that a manifest is stored in. */
+  public static final String OWN_SEGMENT = "";
+
+  /**
+   * The first version that has segments. A manifest that needs none is written as the one before.
+   */
+  private static final int SEGMENTED = 3;
+
   private final String format;
   private final long sourceBytes;
   private final List<StoredChunk> chunks;
@@ -32,7 +45,11 @@ public final class Manifest implements Layout {
   private final Rim rim;
   private final Crown crown;
 
-  private record StoredChunk(long bytes, long cost, int checksum) {}
+  record StoredChunk(String segment, int number, long bytes, long cost, int checksum) {
+    static StoredChunk own(int number, ChunkReport report) {
+      return new StoredChunk(OWN_SEGMENT, number, report.bytes(), report.cost, report.checksum());
+    }
+  }
 
   private record PieceEntry(int parent, int chunk, int slot, Extent extent) {}
 
@@ -125,7 +142,7 @@ public final class Manifest implements Layout {
       if (report.mismatch() != null) {
         throw new IllegalArgumentException("the document is malformed: " + report.mismatch());
       }
-      chunks.add(new StoredChunk(report.bytes(), report.cost, report.checksum()));
+      chunks.add(StoredChunk.own(chunks.size(), report));
       report.addTo(census, depths);
     }
     List<Outline> outlines =
@@ -147,10 +164,7 @@ public final class Manifest implements Layout {
     ByteReader in = StoredFormat.MANIFEST.read(bytes);
     String format = in.readString();
     long sourceBytes = in.readVarint();
-    List<StoredChunk> chunks = new ArrayList<>();
-    for (int left = in.readCount(); left > 0; left--) {
-      chunks.add(new StoredChunk(in.readVarint(), in.readVarint(), in.readInt()));
-    }
+    List<StoredChunk> chunks = readChunks(in);
     List<PieceEntry> pieces = new ArrayList<>();
     for (int left = in.readCount(); left > 0; left--) {
       pieces.add(
@@ -172,29 +186,66 @@ public final class Manifest implements Layout {
     return manifest;
   }
 
+  private static List<StoredChunk> readChunks(ByteReader in) {
+    boolean segmented = StoredFormat.versionOf(in) >= SEGMENTED;
+    List<String> segments = new ArrayList<>();
+    for (int left = segmented ? in.readCount() : 0; left > 0; left--) {
+      segments.add(in.readString());
+    }
+    List<StoredChunk> chunks = new ArrayList<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      String segment = segmented ? segments.get(in.readCount()) : OWN_SEGMENT;
+      int number = segmented ? in.readCount() : chunks.size();
+      chunks.add(new StoredChunk(segment, number, in.readVarint(), in.readVarint(), in.readInt()));
+    }
+    return chunks;
+  }
+
+  private void writeChunks(boolean segmented, ByteWriter out) {
+    Map<String, Integer> places = new HashMap<>();
+    if (segmented) {
+      List<String> segments = segments();
+      out.writeVarint(segments.size());
+      for (String segment : segments) {
+        out.writeString(segment);
+        places.put(segment, places.size());
+      }
+    }
+    out.writeVarint(chunks.size());
+    for (StoredChunk chunk : chunks) {
+      if (segmented) {
+        out.writeVarint(Objects.requireNonNull(places.get(chunk.segment())));
+        out.writeVarint(chunk.number());
+      }
+      out.writeVarint(chunk.bytes());
+      out.writeVarint(chunk.cost());
+      out.writeInt(chunk.checksum());
+    }
+  }
+
   public byte[] toBytes() {
-    return StoredFormat.MANIFEST.write(out -> {
-      out.writeString(format);
-      out.writeVarint(sourceBytes);
-      out.writeVarint(chunks.size());
-      for (StoredChunk chunk : chunks) {
-        out.writeVarint(chunk.bytes());
-        out.writeVarint(chunk.cost());
-        out.writeInt(chunk.checksum());
-      }
-      out.writeVarint(skeleton.size());
-      for (int piece = 0; piece < skeleton.size(); piece++) {
-        out.writeVarint(piece - skeleton.parent(piece));
-        out.writeVarint(pieceChunks[piece]);
-        out.writeVarint(pieceSlots[piece]);
-        skeleton.extent(piece).write(out);
-      }
-      census.write(out);
-      depths.write(out);
-      rim.write(out);
-      crown.write(out);
-      census.writeForms(out);
-    });
+    boolean segmented =
+        IntStream.range(0, chunks.size())
+            .anyMatch(chunk -> numberOf(chunk) != chunk || !segmentOf(chunk).equals(OWN_SEGMENT));
+    return StoredFormat.MANIFEST.write(
+        segmented ? SEGMENTED : SEGMENTED - 1,
+        out -> {
+          out.writeString(format);
+          out.writeVarint(sourceBytes);
+          writeChunks(segmented, out);
+          out.writeVarint(skeleton.size());
+          for (int piece = 0; piece < skeleton.size(); piece++) {
+            out.writeVarint(piece - skeleton.parent(piece));
+            out.writeVarint(pieceChunks[piece]);
+            out.writeVarint(pieceSlots[piece]);
+            skeleton.extent(piece).write(out);
+          }
+          census.write(out);
+          depths.write(out);
+          rim.write(out);
+          crown.write(out);
+          census.writeForms(out);
+        });
   }
 
   /** The source's format, as ingest named it. */
@@ -223,6 +274,21 @@ public final class Manifest implements Layout {
   /** The depth of the deepest element. The root element is at depth 1. */
   public long depth() {
     return depths.deepest();
+  }
+
+  /** The segments that hold its chunks, each once. */
+  public List<String> segments() {
+    return chunks.stream().map(StoredChunk::segment).distinct().toList();
+  }
+
+  /** The ID of the upload that stored a chunk, or {@link #OWN_SEGMENT}. */
+  public String segmentOf(int chunk) {
+    return chunks.get(chunk).segment();
+  }
+
+  /** A chunk's number in its segment, which is in the name of its file. */
+  public int numberOf(int chunk) {
+    return chunks.get(chunk).number();
   }
 
   public long chunkBytes(int chunk) {
