@@ -31,7 +31,9 @@ public enum StringKind {
   private static final int MONTH_END = 7;
   private static final int DAY_END = 10;
   private static final int MINUTE_END = 16;
-  private static final int NO_ZONE = Integer.MIN_VALUE;
+
+  /** Stands for bytes that are no zone. */
+  public static final int NO_ZONE = Integer.MIN_VALUE;
 
   public static StringKind of(int form) {
     return KINDS[form & (1 << KIND_BITS) - 1];
@@ -155,6 +157,16 @@ public enum StringKind {
                 ? bytes[end - 1] == ']'
                 : capitals == stop + 1 && capitals < end);
     return named ? offset(bytes, start, stop) : NO_ZONE;
+  }
+
+  /** The same as {@link #offset}, but only for one that a date may have. */
+  public static int validOffset(byte[] bytes, int at, int end) {
+    int offset = offset(bytes, at, end);
+    return offset == NO_ZONE
+            || Math.abs(offset) > TimeSpan.MAX_OFFSET
+            || (end - at > 3 && twoDigits(bytes, end - 2) > 59)
+        ? NO_ZONE
+        : offset;
   }
 
   /** In minutes, if the bytes are an offset. */

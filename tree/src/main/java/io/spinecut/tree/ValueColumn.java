@@ -42,8 +42,14 @@ public interface ValueColumn {
    */
   List<? extends Limb> limbs();
 
-  /** The values as numbers, if they are stored so. It reads no section. */
+  /** The values as numbers, if they are stored so and in one form. It reads no section. */
   @Nullable Timestamps timestamps();
+
+  /** The values as instants, if they are stored so. It reads no section. */
+  @Nullable ZonedTimes zonedTimes();
+
+  /** Null unless all values are known to be ISO dates. It reads no section. */
+  @Nullable TimeSpan timeSpan();
 
   /** Points the slice at a present row's value. The bytes stay valid while the tile is in use. */
   void read(int row, Slice into);

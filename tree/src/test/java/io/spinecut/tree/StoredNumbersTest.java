@@ -102,6 +102,52 @@ class StoredNumbersTest {
   }
 
   @Test
+  void timesInAnyZonesAndDecimalsAreInstants() {
+    List<String> zones = List.of("Z", "", "+05:30", "-0800", " +0100", "+18:00", "-18", " UTC");
+    for (long seconds : new long[] {3, 100_000, 1L << 31}) {
+      for (String separator : List.of("'T'", " ")) {
+        var clock =
+            DateTimeFormatter.ofPattern("uuuu-MM-dd" + separator + "HH:mm:ss", Locale.ROOT)
+                .withZone(ZoneOffset.UTC);
+        Function<Random, String> kind =
+            it ->
+                clock.format(Instant.ofEpochSecond(it.nextLong(-seconds, seconds)))
+                    + (it.nextBoolean() ? "" : "." + it.nextInt(1 << it.nextInt(29)))
+                    + zones.get(it.nextInt(zones.size()));
+        for (double present : new double[] {1, 0.9, 0.2}) {
+          ValueColumn column = check(draw(kind, 0, present));
+          assertThat(column.timestamps()).isNull();
+          assertThat(column.zonedTimes()).isNotNull();
+        }
+        assertThat(check(draw(kind, 0.05, 0.8)).timeSpan()).isNull();
+      }
+    }
+  }
+
+  @Test
+  void theFirstAndTheLastTimeShareAColumn() {
+    List<@Nullable String> ends =
+        Arrays.asList("0000-01-01T00:00:00+18:00", "9999-12-31T23:59:59.5-18:00");
+    assertThat(check(ends).zonedTimes()).isNotNull();
+  }
+
+  @Test
+  void timesThatCanNotShareALimbStayText() {
+    for (String other :
+        List.of(
+            "2015-02-28T00:00:00+18:01",
+            "2015-02-28T00:00:00+01:60",
+            "2015-02-28T00:00:00 EST",
+            "2015-02-28T00:00:00 ",
+            "2015-02-28T00:00:00.Z",
+            "2015-02-28 00:00:00Z",
+            "2015-02-28",
+            "9999-02-28T00:00:00Z")) {
+      assertThat(check(Arrays.asList("2015-02-28T00:00:00.123456789Z", other)).timeSpan()).isNull();
+    }
+  }
+
+  @Test
   void longNumbersStartWithAShortLimb() {
     for (Function<Random, String> kind : NUMBERS.subList(0, 2)) {
       Limb first = check(draw(kind, 0, 1)).limbs().getFirst();

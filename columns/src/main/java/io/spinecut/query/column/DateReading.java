@@ -5,7 +5,10 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.ZonedDate;
 import io.spinecut.tree.Limb;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.TimeSpan;
 import io.spinecut.tree.Timestamps;
+import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.ZonedTimes;
 import java.math.BigDecimal;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +45,33 @@ public record DateReading(Kind kind, boolean withoutTime, boolean withTime) {
         };
   }
 
+  /** No number of some dates is outside these. */
+  public record Bounds(BigDecimal least, BigDecimal greatest) {}
+
+  /** Null unless a column's synopsis shows that all of its values are such dates. */
+  public @Nullable Bounds bounds(ValueColumn column) {
+    if (column.timestamps() instanceof Timestamps stored) {
+      return read(stored.earliest()) instanceof BigDecimal earliest
+          ? new Bounds(earliest, latest(stored, earliest))
+          : null;
+    }
+    if (!(column.timeSpan() instanceof TimeSpan span
+        && (span.hasTime() ? withTime : withoutTime))) {
+      return null;
+    }
+    return switch (kind) {
+      case INSTANT, STAMP -> bounds(span.from(), span.until());
+      case LOCAL -> bounds(span.localFrom(), span.localUntil());
+      case ZONE -> bounds(0, ZonedNumbers.MAX_CODE);
+    };
+  }
+
+  private static Bounds bounds(long least, long greatest) {
+    return new Bounds(BigDecimal.valueOf(least), BigDecimal.valueOf(greatest));
+  }
+
   /** The number of the latest of some timestamps, given that of the earliest. */
-  public BigDecimal latest(Timestamps stored, BigDecimal earliest) {
+  private BigDecimal latest(Timestamps stored, BigDecimal earliest) {
     if (kind == Kind.ZONE) {
       return earliest;
     }
@@ -56,6 +84,11 @@ public record DateReading(Kind kind, boolean withoutTime, boolean withTime) {
   public Numbers read(Texts texts, long[] rows, Supplier<ParsedDates> parsed) {
     if (texts instanceof StoredTexts stored && stored.timestamps() instanceof Timestamps times) {
       return shift(times, stored.present(), texts.scratch).where(rows);
+    }
+    if (texts instanceof StoredTexts stored && stored.zonedTimes() instanceof ZonedTimes times) {
+      return withTime
+          ? new ZonedNumbers(times, stored.present(), texts.scratch).of(kind).where(rows)
+          : Numbers.none(texts.scratch);
     }
     return texts.isConstant()
         ? texts.parse(this::read, rows)

@@ -6,6 +6,7 @@ import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
 import io.spinecut.tree.Timestamps;
 import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.ZonedTimes;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
@@ -123,11 +124,13 @@ public final class StoredTexts extends Texts {
     return column == null ? null : column.timestamps();
   }
 
+  @Nullable ZonedTimes zonedTimes() {
+    return column == null ? null : column.zonedTimes();
+  }
+
   @Override
   public Texts forPrefix(int characters) {
-    return characters <= TimestampStarts.MINUTE && timestamps() instanceof Timestamps stored
-        ? new TimestampStarts(this, stored, characters)
-        : this;
+    return TimestampStarts.of(this, characters);
   }
 
   @Override

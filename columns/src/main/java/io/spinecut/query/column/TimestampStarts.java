@@ -4,11 +4,14 @@ import io.spinecut.tree.Limb;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.Timestamps;
+import io.spinecut.tree.ZonedTimes;
 import io.spinecut.tree.bits.Bits;
 import java.time.LocalDate;
 import java.time.temporal.TemporalAdjuster;
 import java.time.temporal.TemporalAdjusters;
 import java.util.Arrays;
+import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stored timestamps of which only the first few characters matter. Those of one year, month, day,
@@ -20,7 +23,7 @@ final class TimestampStarts extends Texts {
   private static final int MONTH = 8;
   private static final int DAY = 11;
   private static final int HOUR = 14;
-  static final int MINUTE = 17;
+  private static final int MINUTE = 17;
 
   private static final int SECONDS_A_DAY = 86_400;
 
@@ -28,14 +31,39 @@ final class TimestampStarts extends Texts {
   private static final int MOST_UNITS_A_ROW = 16;
 
   private final StoredTexts source;
-  private final Timestamps stored;
+  private final Limb ticks;
+  private final int secondsATick;
+
+  /** Null if the ticks are those of the clocks, and not instants. */
+  private final @Nullable ZonedTimes zoned;
+
   private final int characters;
 
-  TimestampStarts(StoredTexts source, Timestamps stored, int characters) {
+  private TimestampStarts(
+      StoredTexts source,
+      Limb ticks,
+      int secondsATick,
+      @Nullable ZonedTimes zoned,
+      int characters) {
     super(source.scratch);
     this.source = source;
-    this.stored = stored;
+    this.ticks = ticks;
+    this.secondsATick = secondsATick;
+    this.zoned = zoned;
     this.characters = characters;
+  }
+
+  /** Strings that start with the same so many characters, and have codes if they can. */
+  static Texts of(StoredTexts source, int characters) {
+    if (characters > MINUTE) {
+      return source;
+    }
+    if (source.timestamps() instanceof Timestamps stored) {
+      return new TimestampStarts(source, stored.ticks(), stored.seconds(), null, characters);
+    }
+    return source.zonedTimes() instanceof ZonedTimes zoned
+        ? new TimestampStarts(source, zoned.instants(), 1, zoned, characters)
+        : source;
   }
 
   @Override
@@ -45,11 +73,12 @@ final class TimestampStarts extends Texts {
 
   @Override
   public int codes(long[] rows, int[] into) {
-    Limb ticks = stored.ticks();
     int seconds = characters <= DAY ? SECONDS_A_DAY : characters <= HOUR ? 3600 : 60;
-    long unit = Math.max(1, seconds / stored.seconds()) * Numeral.powerOfTen(ticks.scale());
-    long first = Math.floorDiv(ticks.minimum(), unit);
-    long units = Math.floorDiv(ticks.maximum(), unit) - first + 1;
+    long unit = Math.max(1, seconds / secondsATick) * Numeral.powerOfTen(ticks.scale());
+    long[] shifts = zoned == null ? new long[1] : ZonedNumbers.shifts(zoned);
+    LongSummaryStatistics shift = Arrays.stream(shifts).summaryStatistics();
+    long first = Math.floorDiv(ticks.minimum() + shift.getMin(), unit);
+    long units = Math.floorDiv(ticks.maximum() + shift.getMax(), unit) - first + 1;
     if (units > (long) MOST_UNITS_A_ROW * scratch.count(rows)) {
       return -1;
     }
@@ -58,6 +87,9 @@ final class TimestampStarts extends Texts {
     long[] present = source.present();
     long[] values = scratch.longs();
     ticks.unscaled(values);
+    if (zoned != null) {
+      ZonedNumbers.addByForm(zoned, shifts, values, scratch);
+    }
     int[] listed = scratch.ints();
     for (int at = 0, count = Bits.list(rows, scratch.rows(), listed); at < count; at++) {
       int row = listed[at];

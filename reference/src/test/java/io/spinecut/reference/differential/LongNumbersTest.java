@@ -112,6 +112,34 @@ class LongNumbersTest {
     }
   }
 
+  /** Over three days, so that the order of the clocks differs much from that of the instants. */
+  @Test
+  void timestampsInManyZonesAndDecimals() {
+    List<String> zones = List.of("Z", "", "+00:00", "+05:30", "-08:00", "+14:00", "-0330", " UTC");
+    var clock = DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss", Locale.ROOT);
+    List<String> queries = new ArrayList<>(ON_TIMESTAMPS);
+    for (int characters : new int[] {4, 7, 10, 13, 16}) {
+      queries.add(
+          "for $n in //_ group by $k := substring($n/v, 1, %d) order by $k return [$k, count($n)]"
+              .formatted(characters));
+    }
+    queries.add("for $n in //_ order by xs:dateTime($n/v) return string(xs:dateTime($n/v))");
+    queries.add(
+        "(count(//v[contains(., ' UTC')]), sum(//v/string-length()), min(//v/xs:dateTime(.)))");
+    for (long middle : new long[] {0, 946_684_800}) {
+      check(
+          random ->
+              clock.format(
+                      Instant.ofEpochSecond(middle + random.nextLong(-130_000, 130_000))
+                          .atOffset(ZoneOffset.UTC))
+                  + (random.nextBoolean() ? "" : "." + random.nextInt(1 << random.nextInt(29)))
+                  + zones.get(random.nextInt(zones.size())),
+          "\"",
+          queries,
+          new SplittableRandom(middle));
+    }
+  }
+
   private static void check(
       Function<SplittableRandom, String> kind,
       String quote,

@@ -13,8 +13,8 @@ import java.util.function.Consumer;
  * the rest, four magic letters, a 32-bit version and a body.
  */
 public enum StoredFormat {
-  DRAFT("SPdr", 5, 4),
-  RUN("SPru", 4, 3),
+  DRAFT("SPdr", 6, 4),
+  RUN("SPru", 5, 3),
   CHUNK("SPch", 4, 1),
   DRAFT_REPORT("SPdp", 2),
   CHUNK_PLAN("SPpl"),

@@ -7,14 +7,12 @@ import io.spinecut.tree.StringKind;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteTable;
 import io.spinecut.tree.census.Tally;
-import io.spinecut.tree.format.v3.ClockForm;
 import io.spinecut.tree.format.v3.ColumnHeader;
 import io.spinecut.tree.format.v3.LimbHeader;
 import io.spinecut.tree.format.v3.RowSets;
 import io.spinecut.tree.format.v3.TextHeader;
 import java.math.BigDecimal;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Encodes the values of one column of a tile. {@link ColumnHeader} gives the layout. */
 final class ColumnEncoder {
@@ -23,6 +21,7 @@ final class ColumnEncoder {
   private final Pieces pieces = new Pieces();
   private final NumberEncoder limbs = new NumberEncoder();
   private final SpellingEncoder spellings = new SpellingEncoder();
+  private final TimeEncoder times;
   private final TextEncoder text;
   private final SortedCells cells;
   private int first;
@@ -32,7 +31,7 @@ final class ColumnEncoder {
   private int numbers;
   private BigDecimal minimum = BigDecimal.ZERO;
   private BigDecimal maximum = BigDecimal.ZERO;
-  private @Nullable ClockForm clock;
+  private boolean areTimes;
   private boolean hasOtherText;
   private boolean hasBlanks;
   private boolean hasText;
@@ -40,6 +39,7 @@ final class ColumnEncoder {
 
   ColumnEncoder(SortedCells cells) {
     this.cells = cells;
+    times = new TimeEncoder(cells);
     text = new TextEncoder(cells);
   }
 
@@ -57,7 +57,7 @@ final class ColumnEncoder {
     hasBlanks = false;
     hasText = false;
     hasDictionary = false;
-    clock = null;
+    areTimes = false;
     if (areIntegers()) {
       loadIntegers();
     } else if (!loadTimestamps()) {
@@ -77,12 +77,12 @@ final class ColumnEncoder {
             range.scale(),
             hasText ? text.strings() : 0,
             limbs.limbs(),
-            spellings.distinct(),
-            clock == null ? spellings.first() : clock.code(),
+            areTimes ? Math.min(times.forms(), 2) : spellings.distinct(),
+            areTimes ? times.code() : spellings.first(),
             hasDictionary,
             hasOtherText,
             hasBlanks,
-            clock != null,
+            areTimes,
             limbs.hasFilter())
         .write(out.header());
     writeNumbers(present, rowCount, out);
@@ -111,7 +111,11 @@ final class ColumnEncoder {
       out.endPart(start);
     }
     limbs.writeLimbs(holders, rowCount, out);
-    spellings.write(out);
+    if (areTimes) {
+      times.write(out);
+    } else {
+      spellings.write(out);
+    }
     limbs.writeFilter(out);
   }
 
@@ -141,8 +145,12 @@ final class ColumnEncoder {
         string.set(dictionary.bytes(), dictionary.start(code), dictionary.end(code));
         tally.forms = tally.forms.with(StringKind.formOf(string));
       }
+    } else if (areTimes) {
+      for (int form = 0; form < times.forms(); form++) {
+        tally.forms = tally.forms.with(cells.formOf(first + times.slotWith(form), string));
+      }
     } else {
-      for (int slot = 0; slot < (clock == null ? count : 1); slot++) {
+      for (int slot = 0; slot < count; slot++) {
         tally.forms = tally.forms.with(cells.formOf(first + slot, string));
       }
     }
@@ -200,28 +208,14 @@ final class ColumnEncoder {
     numbers = count;
   }
 
-  /** Succeeds if all values are timestamps of one form. */
+  /** Succeeds if all values are timestamps that can share a limb. */
   private boolean loadTimestamps() {
-    int length = Cells.textBytes(cells.values[first]);
-    int start = length == 0 ? 0 : cells.textStarts[first];
-    ClockForm form = ClockForm.of(cells.text, start, start + length);
-    if (form == null) {
-      return false;
+    areTimes = times.load(first, count, limbs);
+    if (areTimes) {
+      spellings.setAll(Spellings.NONE);
+      hasOtherText = true;
     }
-    long[] ticks = limbs.begin(count);
-    for (int slot = 0; slot < count; slot++) {
-      start = cells.textStarts[first + slot];
-      length = Cells.textBytes(cells.values[first + slot]);
-      ticks[slot] = form.parse(cells.text, start, start + length);
-      if (ticks[slot] == ClockForm.NO_TICKS) {
-        return false;
-      }
-    }
-    limbs.loadSingle(form.scale());
-    spellings.setAll(Spellings.NONE);
-    hasOtherText = true;
-    clock = form;
-    return true;
+    return areTimes;
   }
 
   private void loadAny() {

@@ -9,7 +9,6 @@ import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
-import io.spinecut.tree.Timestamps;
 import io.spinecut.tree.ValueColumn;
 import java.math.BigDecimal;
 import java.util.List;
@@ -101,9 +100,8 @@ public final class Conversions {
 
     @Override
     boolean mayCompare(ValueColumn column, Relation relation, BigDecimal mark) {
-      return !(column.timestamps() instanceof Timestamps stored
-              && reading.read(stored.earliest()) instanceof BigDecimal earliest)
-          || mayCompare(earliest, reading.latest(stored, earliest), relation, mark);
+      return !(reading.bounds(column) instanceof DateReading.Bounds bounds)
+          || mayCompare(bounds.least(), bounds.greatest(), relation, mark);
     }
   }
 
@@ -115,13 +113,7 @@ public final class Conversions {
   /** The same for strings that are neither dates nor blank. */
   public static Operator<long[]> mayBeNoDate(DateReading reading, Operator<Texts> text) {
     return suspected(
-        "may be no date", List.of(reading), text, column -> earliest(reading, column) == null);
-  }
-
-  private static @Nullable BigDecimal earliest(DateReading reading, ValueColumn column) {
-    return column.timestamps() instanceof Timestamps stored
-        ? reading.read(stored.earliest())
-        : null;
+        "may be no date", List.of(reading), text, column -> reading.bounds(column) == null);
   }
 
   /** Every row, unless the strings are stored in columns that are above suspicion. */

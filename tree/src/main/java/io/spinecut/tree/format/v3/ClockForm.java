@@ -3,6 +3,8 @@ package io.spinecut.tree.format.v3;
 import io.spinecut.tree.Limb;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringKind;
+import io.spinecut.tree.ZonedTimes;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Characters;
 import java.time.LocalDate;
@@ -20,6 +22,13 @@ public final class ClockForm {
   /** Stands for a text that isn't in the form. */
   public static final long NO_TICKS = Long.MIN_VALUE;
 
+  /** See {@link #keyOfTime}. */
+  public static final long NO_KEY = -1;
+
+  // The first and the last second that a form can spell.
+  static final long FIRST_SECOND = -62_167_219_200L;
+  static final long LAST_SECOND = 253_402_300_799L;
+
   private static final int DATE_BYTES = 10;
   private static final int CLOCK_BYTES = 19;
   private static final int MAX_DECIMALS = 9;
@@ -36,6 +45,7 @@ public final class ClockForm {
 
   private final int suffixStart;
   private final int length;
+  private final int offset;
 
   // Neighbouring values are often of one day.
   private final byte[] lastDate = new byte[DATE_BYTES];
@@ -48,6 +58,30 @@ public final class ClockForm {
     suffix = code >>> Byte.SIZE;
     suffixStart = separator == 0 ? DATE_BYTES : CLOCK_BYTES + scale + Integer.signum(scale);
     length = suffixStart + Bytes.keyLength(suffix);
+    offset = readOffset();
+  }
+
+  /**
+   * A date alone takes only {@code Z} or {@code +01:00}, and a time also a space before its zone.
+   */
+  private int readOffset() {
+    byte[] zone = new byte[length - suffixStart];
+    for (int at = 0; at < zone.length; at++) {
+      zone[at] = (byte) (suffix >>> Byte.SIZE * at);
+    }
+    if (separator == 0
+        ? zone.length > 1 && zone.length < MAX_SUFFIX_BYTES
+        : separator != 'T' && separator != ' ') {
+      return StringKind.NO_ZONE;
+    }
+    return zone.length == 0
+        ? 0
+        : StringKind.validOffset(zone, separator != 0 && zone[0] == ' ' ? 1 : 0, zone.length);
+  }
+
+  /** The form with no decimals and no zone. */
+  static ClockForm toTheSecond(byte separator) {
+    return new ClockForm(Bytes.key(new byte[Bytes.SLACK], 0, 0) << Byte.SIZE | separator, 0);
   }
 
   /** The form of a text, if it has one. */
@@ -56,19 +90,65 @@ public final class ClockForm {
       return null;
     }
     byte separator = end - start < CLOCK_BYTES ? 0 : bytes[start + DATE_BYTES];
-    int at = start + (separator == 0 ? DATE_BYTES : CLOCK_BYTES);
-    int scale = 0;
-    if (separator != 0 && at < end && bytes[at] == '.') {
-      while (scale < MAX_DECIMALS && at + scale + 1 < end && digit(bytes, at + scale + 1) >= 0) {
-        scale++;
-      }
-      at += scale + Integer.signum(scale);
-    }
+    int scale = separator == 0 ? 0 : decimals(bytes, start + CLOCK_BYTES, end);
+    int at = start + (separator == 0 ? DATE_BYTES : CLOCK_BYTES) + scale + Integer.signum(scale);
     if (end - at > MAX_SUFFIX_BYTES) {
       return null;
     }
     var form = new ClockForm(Bytes.key(bytes, at, end - at) << Byte.SIZE | separator & 0xFF, scale);
     return form.parse(bytes, start, end) == NO_TICKS ? null : form;
+  }
+
+  /**
+   * A number that tells apart the forms with one separator and a time of day, for a text that may
+   * have one, or else {@link #NO_KEY}. It makes no object.
+   */
+  public static long keyOfTime(byte[] bytes, int start, int end) {
+    if (end - start < CLOCK_BYTES) {
+      return NO_KEY;
+    }
+    int scale = decimals(bytes, start + CLOCK_BYTES, end);
+    int at = start + CLOCK_BYTES + scale + Integer.signum(scale);
+    return end - at > MAX_SUFFIX_BYTES
+        ? NO_KEY
+        : Bytes.key(bytes, at, end - at) << Byte.SIZE | scale;
+  }
+
+  private static int decimals(byte[] bytes, int point, int end) {
+    int scale = 0;
+    if (point < end && bytes[point] == '.') {
+      while (scale < MAX_DECIMALS
+          && point + scale + 1 < end
+          && digit(bytes, point + scale + 1) >= 0) {
+        scale++;
+      }
+    }
+    return scale;
+  }
+
+  /** Whether its texts are dates that a query can read, so that they have an {@link #offset}. */
+  public boolean isIso() {
+    return offset != StringKind.NO_ZONE;
+  }
+
+  /** In minutes east of UTC, which a form without a zone counts as. */
+  public int offset() {
+    return offset;
+  }
+
+  ZonedTimes.Zone zone() {
+    return new ZonedTimes.Zone(offset, length > suffixStart);
+  }
+
+  /** The ticks of an instant that has so many decimals, of which those past its own are zeros. */
+  long ticksAt(long instant, int decimals) {
+    long local = instant + 60L * offset * Numeral.powerOfTen(decimals);
+    return decimals == scale ? local : local / Numeral.powerOfTen(decimals - scale);
+  }
+
+  /** 0 for a date alone. */
+  public byte separator() {
+    return separator;
   }
 
   public long code() {

@@ -1,5 +1,7 @@
 package io.spinecut.tree.format.v3;
 
+import io.spinecut.tree.Numeral;
+import io.spinecut.tree.TimeSpan;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Bloom;
 import io.spinecut.tree.bits.ByteWriter;
@@ -23,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     they are rounded outward
  * @param texts how many strings the text section holds
  * @param limbs none if there are no numbers, or they are kept only as text
- * @param spellings how many different ones the slots have
- * @param spelling the one that all slots have, or their {@link ClockForm}
+ * @param spellings how many different ones the slots have, or 2 for {@link MixedForms}
+ * @param spelling the one that all slots have, or their {@link ClockForm} or {@link MixedForms}
  * @param dictionary whether the text section starts with each slot's code; if not, string n is slot
  *     n's
  * @param otherText whether some value is neither a number nor blank
@@ -91,9 +93,42 @@ public record ColumnHeader(
         (rest & 8) != 0);
   }
 
-  /** The form of the values, if they are timestamps. */
+  /** The form of the values, if they are timestamps that share one. */
   @Nullable ClockForm clockForm() {
-    return clock ? new ClockForm(spelling, scale) : null;
+    return clock && spellings == 1 ? new ClockForm(spelling, scale) : null;
+  }
+
+  @Nullable MixedForms mixedForms() {
+    return clock && spellings > 1 ? MixedForms.of(spelling) : null;
+  }
+
+  /** Whether the values are ISO timestamps, and the limb has their instants. */
+  boolean holdsInstants() {
+    return clockForm() instanceof ClockForm form
+        ? form.separator() != 0 && form.offset() == 0
+        : clock;
+  }
+
+  /** Null unless the values are ISO dates. */
+  @Nullable TimeSpan timeSpan() {
+    if (!clock) {
+      return null;
+    }
+    long first = Math.floorDiv(minimum, Numeral.powerOfTen(scale));
+    long last = Math.floorDiv(maximum, Numeral.powerOfTen(scale));
+    if (mixedForms() instanceof MixedForms mixed) {
+      return new TimeSpan(true, first, last + 1, mixed.leastOffset(), mixed.greatestOffset());
+    }
+    ClockForm form = new ClockForm(spelling, scale);
+    long shift = 60L * form.offset();
+    return !form.isIso()
+        ? null
+        : new TimeSpan(
+            form.separator() != 0,
+            first * form.seconds() - shift,
+            last * form.seconds() - shift + 1,
+            form.offset(),
+            form.offset());
   }
 
   /** How many bytes the filter takes, at the end of the numbers section. */

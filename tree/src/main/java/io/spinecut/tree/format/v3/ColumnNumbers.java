@@ -3,6 +3,7 @@ package io.spinecut.tree.format.v3;
 import io.spinecut.tree.TileSums;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Bloom;
+import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +69,14 @@ final class ColumnNumbers {
 
   @Nullable TileSums sumsOf(StoredLimb limb) {
     return limb == limbs().getFirst() ? sections.sums() : null;
+  }
+
+  /** Each slot's choice among so many spellings or forms, whose list starts the planes' array. */
+  Planes choices(int listed, int bytesEach) {
+    int start = listed * bytesEach;
+    int bits = Planes.bitsFor(listed - 1);
+    byte[] part = part(limbs().getLast().end(), start + 8 * Bits.words(header.values()) * bits);
+    return new Planes(part, start, header.values(), bits);
   }
 
   /** Asks the filter, which the column has, about an integer modulo 2^64. */

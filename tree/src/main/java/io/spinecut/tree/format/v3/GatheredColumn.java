@@ -6,8 +6,10 @@ import io.spinecut.tree.Limb;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
 import io.spinecut.tree.TextRange;
+import io.spinecut.tree.TimeSpan;
 import io.spinecut.tree.Timestamps;
 import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.ZonedTimes;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
 import java.math.BigDecimal;
@@ -208,6 +210,20 @@ final class GatheredColumn implements ValueColumn {
             own.seconds(),
             own.earliest())
         : null;
+  }
+
+  @Override
+  public @Nullable ZonedTimes zonedTimes() {
+    return GatheredTimes.of(rows, parts, temporary);
+  }
+
+  @Override
+  public @Nullable TimeSpan timeSpan() {
+    TimeSpan span = parts.isEmpty() ? null : parts.getFirst().column().timeSpan();
+    for (int at = 1; span != null && at < parts.size(); at++) {
+      span = TimeSpan.union(span, parts.get(at).column().timeSpan());
+    }
+    return span;
   }
 
   private Stream<StoredColumn> columns() {

@@ -49,7 +49,7 @@ final class GatheredLimb implements Limb {
   }
 
   /** Adds a limb, if it fits and its part has none here yet. */
-  private boolean take(Part part, Limb limb) {
+  boolean take(Part part, Limb limb) {
     if (sources.getLast().part == part || Math.abs(scale - limb.scale()) > Numeral.MAX_DIGITS) {
       return false;
     }

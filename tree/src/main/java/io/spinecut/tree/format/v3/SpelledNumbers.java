@@ -6,7 +6,6 @@ import io.spinecut.tree.Slice;
 import io.spinecut.tree.Spellings;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.WordTest;
-import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
@@ -20,17 +19,21 @@ final class SpelledNumbers {
   /** A page of results reads a few values, which isn't worth unpacking all for. */
   private static final int MAX_LONE_READS = 16;
 
-  /** Each slot's room in {@link #texts}. Timestamps have their own length. */
+  /** Each slot's room in {@link #texts}. */
   private static final int ROOM = 26;
 
+  /** The same for a timestamp, without its decimals. */
+  private static final int TIME_ROOM = "2015-01-31T18:30:00.+01:00".length();
+
   private static final String ALPHABET = "0123456789+-.:eE";
+  private static final String IN_ZONES = "TZ UC";
   private static final int CASE_BIT = 0x20;
 
   private final ColumnHeader header;
   private final ColumnNumbers numbers;
   private final Slots slots;
   private final Scratch scratch;
-  private final @Nullable ClockForm clock;
+  private final @Nullable StoredTimes times;
   private final boolean any;
   private @Nullable Planes choices;
   private int @Nullable [] unpackedChoices;
@@ -40,12 +43,13 @@ final class SpelledNumbers {
   private byte @Nullable [] texts;
   private @Nullable LongNumerals numerals;
 
-  SpelledNumbers(ColumnHeader header, ColumnNumbers numbers, Slots slots) {
+  SpelledNumbers(
+      ColumnHeader header, ColumnNumbers numbers, Slots slots, @Nullable StoredTimes times) {
     this.header = header;
     this.numbers = numbers;
     this.slots = slots;
     scratch = numbers.scratch();
-    clock = header.clockForm();
+    this.times = times;
     any = header.spellings() > 1 || header.spelling() != Spellings.NONE;
   }
 
@@ -61,9 +65,10 @@ final class SpelledNumbers {
 
   /** A timestamp's separator and suffix may be any bytes. Case is ignored, as the word may ask. */
   private boolean maySpell(Needle word) {
-    long others = clock == null ? 0 : clock.code();
+    long others = header.clockForm() instanceof ClockForm form ? form.code() : 0;
+    String alphabet = header.mixedForms() == null ? ALPHABET : ALPHABET + IN_ZONES;
     for (byte next : word.bytes()) {
-      boolean found = ALPHABET.indexOf(next) >= 0;
+      boolean found = alphabet.indexOf(next) >= 0;
       for (long rest = others; rest != 0; rest >>>= Byte.SIZE) {
         found |= ((byte) rest | CASE_BIT) == (next | CASE_BIT);
       }
@@ -75,16 +80,16 @@ final class SpelledNumbers {
   }
 
   boolean has(int slot) {
-    return any && (header.spellings() == 1 || spelling(slot) != Spellings.NONE);
+    return times != null || any && (header.spellings() == 1 || spelling(slot) != Spellings.NONE);
   }
 
   void read(int slot, Slice into) {
-    int room = clock == null ? ROOM : clock.length();
+    int room = times == null ? ROOM : TIME_ROOM + header.scale();
     if (texts == null) {
       texts = scratch.kept.bytes(header.values() * room);
     }
     int end = (slot + 1) * room;
-    if (clock != null || isShort(slot)) {
+    if (times != null || isShort(slot)) {
       into.set(texts, format(slot, texts, end), end);
       return;
     }
@@ -98,7 +103,8 @@ final class SpelledNumbers {
   }
 
   int length(int slot, boolean codePoints) {
-    if (clock != null) {
+    if (times != null) {
+      ClockForm clock = times.formOf(slot);
       return codePoints ? clock.codePoints() : clock.length();
     }
     if (!isShort(slot)) {
@@ -111,7 +117,7 @@ final class SpelledNumbers {
 
   /** Writes a value so that it ends at {@code end}. */
   void copy(int slot, byte[] into, int end) {
-    if (clock != null || isShort(slot)) {
+    if (times != null || isShort(slot)) {
       var _ = format(slot, into, end);
     } else {
       Slice text = spellLong(slot);
@@ -132,8 +138,9 @@ final class SpelledNumbers {
   /** Writes a timestamp or a short number, and returns where it starts. */
   private int format(int slot, byte[] into, int end) {
     long unscaled = unscaled(0, slot);
-    if (clock != null) {
-      clock.format(unscaled, into, end);
+    if (times != null) {
+      ClockForm clock = times.formOf(slot);
+      clock.format(times.ticks(clock, unscaled), into, end);
       return end - clock.length();
     }
     int decimals = decimals(slot, unscaled);
@@ -188,11 +195,7 @@ final class SpelledNumbers {
       return (int) header.spelling();
     }
     if (choices == null) {
-      int start = Integer.BYTES * header.spellings();
-      int bits = Planes.bitsFor(header.spellings() - 1);
-      int length = start + 8 * Bits.words(header.values()) * bits;
-      byte[] part = numbers.part(numbers.limbs().getLast().end(), length);
-      choices = new Planes(part, start, header.values(), bits);
+      choices = numbers.choices(header.spellings(), Integer.BYTES);
     }
     if (unpackedChoices == null && ++loneChoices > MAX_LONE_READS) {
       unpackedChoices = scratch.kept.ints(header.values());

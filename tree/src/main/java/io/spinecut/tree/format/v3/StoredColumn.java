@@ -6,8 +6,10 @@ import io.spinecut.tree.Slice;
 import io.spinecut.tree.Spellings;
 import io.spinecut.tree.StringSink;
 import io.spinecut.tree.TextRange;
+import io.spinecut.tree.TimeSpan;
 import io.spinecut.tree.Timestamps;
 import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.ZonedTimes;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
 import java.math.BigDecimal;
@@ -24,6 +26,7 @@ final class StoredColumn implements ValueColumn {
   private final ColumnNumbers numbers;
   private @Nullable Slots slots;
   private @Nullable ColumnStrings strings;
+  private @Nullable StoredTimes times;
 
   StoredColumn(ColumnSections sections) {
     this(sections, ColumnHeader.read(sections.header()));
@@ -139,6 +142,16 @@ final class StoredColumn implements ValueColumn {
   }
 
   @Override
+  public @Nullable ZonedTimes zonedTimes() {
+    return header.holdsInstants() ? times() : null;
+  }
+
+  @Override
+  public @Nullable TimeSpan timeSpan() {
+    return header.timeSpan();
+  }
+
+  @Override
   public void read(int row, Slice into) {
     strings().read(row, into);
   }
@@ -167,8 +180,8 @@ final class StoredColumn implements ValueColumn {
 
   /** The same for a column that has no text. */
   private boolean maySpell(TextRange range) {
-    if (header.clockForm() instanceof ClockForm form) {
-      return SpelledRanges.overlaps(range, form, header);
+    if (header.clock()) {
+      return SpelledRanges.overlaps(range, header);
     }
     return !range.isOneString()
         || (SpelledRanges.onlyNumber(range) instanceof BigDecimal number && mayHaveNumber(number));
@@ -184,6 +197,11 @@ final class StoredColumn implements ValueColumn {
     if (test instanceof TextRange range && header.limbs() > 0 && !header.dictionary()) {
       if (header.clockForm() instanceof ClockForm form) {
         SpelledRanges.retain(range, form, numbers, chosen);
+        return;
+      }
+      if (header.clock()) {
+        SpelledRanges.retainMixed(
+            range, header, times(), numbers, chosen, unsure -> strings().retain(test, unsure));
         return;
       }
       if (SpelledRanges.onlyNumber(range) instanceof BigDecimal number) {
@@ -277,11 +295,21 @@ final class StoredColumn implements ValueColumn {
     return slots;
   }
 
+  private StoredTimes times() {
+    if (times == null) {
+      times = new StoredTimes(header, numbers, slots());
+    }
+    return times;
+  }
+
   private ColumnStrings strings() {
     if (strings == null) {
       strings =
           new ColumnStrings(
-              sections, header, slots(), new SpelledNumbers(header, numbers, slots()));
+              sections,
+              header,
+              slots(),
+              new SpelledNumbers(header, numbers, slots(), header.clock() ? times() : null));
     }
     return strings;
   }
