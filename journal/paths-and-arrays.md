@@ -35,6 +35,7 @@ manifest. `ArrayChecksTest` holds the number of supersteps equal with 1,500 othe
 - `line/qty | line/_/qty` stays, as its author has plainly seen both forms. Sparing any query that mentions `line/_/qty` would have let `_[line/_/qty > 1]/line/qty` through.
 - `line/_/qty` passes over the lines that are objects, and `line/qty` over arrays of arrays. Neither is refused.
 - Nor are `(a | b)[2]` and `(.//at)[2]`, which count many members, or a step from `*[name() = ('line', 'item')]`, whose strings are parameters by the time of planning.
+- Those last two lines were [drawn wrongly](bugs/arrays-03-rare-forms.md), but for `line/_/qty`.
 
 ## What went wrong
 

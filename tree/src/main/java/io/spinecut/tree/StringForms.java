@@ -41,8 +41,15 @@ public final class StringForms {
     if (forms[kind] == form || forms[kind] == MIXED || form == ABSENT) {
       return this;
     }
+    int loose = StringKind.withoutLayout(form);
+    if (forms[kind] == loose) {
+      return this;
+    }
     int[] more = forms.clone();
-    more[kind] = forms[kind] == ABSENT ? form : MIXED;
+    more[kind] =
+        forms[kind] == ABSENT
+            ? form
+            : StringKind.withoutLayout(forms[kind]) == loose ? loose : MIXED;
     return new StringForms(more);
   }
 
@@ -58,14 +65,20 @@ public final class StringForms {
     return forms[kind.ordinal()] != ABSENT;
   }
 
-  /** False if text order is the order of the meanings among the strings of a kind. */
+  /** False if the strings of a kind have one regular form, but for their layouts. */
   public boolean mayMix(StringKind kind) {
     return forms[kind.ordinal()] == MIXED;
   }
 
-  /** The form of a kind that is neither absent nor mixed. */
+  /** False if all timestamps have as many decimals, and spell one zone in one way. */
+  public boolean mayMixLayouts() {
+    StringKind kind = StringKind.TIMESTAMP;
+    return mayMix(kind) || (mayHave(kind) && !StringKind.hasLayout(forms[kind.ordinal()]));
+  }
+
+  /** The loose form of a kind that is neither absent nor mixed. */
   public int only(StringKind kind) {
-    return forms[kind.ordinal()];
+    return StringKind.withoutLayout(forms[kind.ordinal()]);
   }
 
   public void write(ByteWriter out) {

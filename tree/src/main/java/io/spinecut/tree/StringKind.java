@@ -1,6 +1,8 @@
 package io.spinecut.tree;
 
 import io.spinecut.tree.bits.Characters;
+import java.util.Arrays;
+import java.util.stream.Stream;
 
 /**
  * What a string plainly means. A string's <i>form</i> is its kind and a variant, as one int.
@@ -12,12 +14,19 @@ public enum StringKind {
   NUMERAL,
   /** It begins with a year and a month, as in ISO 8601, but is no timestamp. */
   DATE,
-  /** A date and a time of day. The variant is the zone, and what stands for the {@code T}. */
+  /**
+   * A date and a time of day. The variant is the zone, what stands for the {@code T}, and the
+   * layout: the lengths of the seconds and of the zone.
+   */
   TIMESTAMP,
   /** As in {@code +1985-04-12}. The variant is the width of the year. */
   SIGNED_DATE,
   /** See {@link IetfDates}. */
   IETF_DATE,
+  /** As in {@code 12/31/2019}. It is regular if the year is first and each part is padded. */
+  LOCAL_DATE,
+  /** What people write for a missing value, such as {@code N/A}. */
+  PLACEHOLDER,
   OTHER,
   /** A JSON number, which isn't a string at all. */
   NUMBER;
@@ -26,7 +35,15 @@ public enum StringKind {
   public static final int MOST_BYTES = Numeral.MAX_BYTES + 1;
 
   private static final StringKind[] KINDS = values();
-  private static final int KIND_BITS = 3;
+  private static final int KIND_BITS = 4;
+  private static final int LAYOUT_BITS = 7;
+  private static final int LAYOUT = (1 << LAYOUT_BITS) - 1 << KIND_BITS;
+  private static final int MOST_PLACEHOLDER_BYTES = 7;
+  private static final long[] PLACEHOLDERS =
+      Stream.of("n/a", "#n/a", "na", "nan", "null", "none", "unknown", "\\n", "-", "--", "?")
+          .mapToLong(word -> lowerCase(Slice.of(word)))
+          .sorted()
+          .toArray();
   private static final int IRREGULAR = -1;
   private static final int MONTH_END = 7;
   private static final int DAY_END = 10;
@@ -45,7 +62,7 @@ public enum StringKind {
 
   /** Whether a timestamp has a space for its {@code T}. */
   public static boolean isSpaced(int form) {
-    return (form >> KIND_BITS & 1) != 0;
+    return (form >> KIND_BITS + LAYOUT_BITS & 1) != 0;
   }
 
   /** Whether a timestamp names its zone. One that doesn't has the form of UTC. */
@@ -65,6 +82,20 @@ public enum StringKind {
   @SuppressWarnings("EnumOrdinal") // The order of the kinds is part of the format.
   private int form(int variant) {
     return variant << KIND_BITS | ordinal();
+  }
+
+  /** Whether a timestamp's form says that all of it have the same decimals and spelling of zone. */
+  static boolean hasLayout(int form) {
+    return (form & LAYOUT) != 0;
+  }
+
+  static int withoutLayout(int form) {
+    return of(form) == TIMESTAMP ? form & ~LAYOUT : form;
+  }
+
+  /** The form, in which timestamps that differ only in decimals or in {@code Z} are alike. */
+  public static int looseFormOf(Slice text) {
+    return withoutLayout(formOf(text));
   }
 
   public static int formOf(Slice text) {
@@ -91,10 +122,47 @@ public enum StringKind {
     if (regular && point > first && last == end) {
       return NUMERAL.form(2 * ((point - first) * MOST_BYTES + last - point) + first - start);
     }
-    return irregularForm(text);
+    int date = signed ? OTHER.form() : localDateForm(bytes, start, point, end);
+    return date == OTHER.form() ? irregularForm(text) : date;
+  }
+
+  /** Three numbers with one separator, perhaps with a time of day after them. */
+  private static int localDateForm(byte[] bytes, int start, int first, int end) {
+    byte separator = first < end ? bytes[first] : 0;
+    if (first == start || (separator != '/' && separator != '.' && separator != '-')) {
+      return OTHER.form();
+    }
+    int second = skipDigits(bytes, first + 1, end);
+    int third = second < end && bytes[second] == separator ? skipDigits(bytes, second + 1, end) : 0;
+    if (second == first + 1
+        || second > first + 3
+        || third <= second + 1
+        || (third < end && bytes[third] != ' ' && bytes[third] != ',')) {
+      return OTHER.form();
+    }
+    int last = third - second - 1;
+    if (first - start == 4 && last <= 2) {
+      return LOCAL_DATE.form(third - start == DAY_END ? 0 : IRREGULAR);
+    }
+    return first - start <= 2 && (last == 4 || (last == 2 && separator == '/'))
+        ? LOCAL_DATE.form(IRREGULAR)
+        : OTHER.form();
+  }
+
+  /** The bytes of a short text as one number. */
+  private static long lowerCase(Slice text) {
+    long word = 1;
+    for (int at = text.start(); at < text.end(); at++) {
+      int next = text.bytes()[at] & 0xFF;
+      word = word << Byte.SIZE | (next >= 'A' && next <= 'Z' ? next | ' ' : next);
+    }
+    return word;
   }
 
   private static int wordForm(Slice text) {
+    if (text.length() <= MOST_PLACEHOLDER_BYTES) {
+      return (Arrays.binarySearch(PLACEHOLDERS, lowerCase(text)) < 0 ? OTHER : PLACEHOLDER).form();
+    }
     return IetfDates.isOne(text) ? IETF_DATE.form(IRREGULAR) : OTHER.form();
   }
 
@@ -111,7 +179,7 @@ public enum StringKind {
     }
     return blank
         ? BLANK.form()
-        : Numeral.parse(text) == null ? OTHER.form() : NUMERAL.form(IRREGULAR);
+        : Numeral.parse(text) == null ? wordForm(text) : NUMERAL.form(IRREGULAR);
   }
 
   private static int dateForm(byte[] bytes, int start, int end) {
@@ -124,9 +192,11 @@ public enum StringKind {
       at++;
     }
     int offset = at == end ? 0 : zone(bytes, bytes[at] == ' ' ? at + 1 : at, end);
+    int clock = at - start - MINUTE_END;
+    int layout = clock < 15 && end - at < 8 ? 8 * (clock + 1) + end - at : 0;
     return offset == NO_ZONE || (separator != 'T' && separator != ' ')
         ? DATE.form()
-        : TIMESTAMP.form(2 * offset + (separator == ' ' ? 1 : 0));
+        : TIMESTAMP.form((2 * offset + (separator == ' ' ? 1 : 0)) << LAYOUT_BITS | layout);
   }
 
   /**

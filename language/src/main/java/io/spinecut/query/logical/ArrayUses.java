@@ -24,14 +24,17 @@ public final class ArrayUses {
   /** The name of an array's items. */
   public static final String ITEM = "_";
 
+  /** How deep in arrays of arrays a step's name is looked for. */
+  public static final int MOST_NESTED = 4;
+
   private static final Set<String> BY_POSITION = Set.of("head", "tail", "subsequence");
   private static final Set<String> GIVING_ONE = Set.of("head", "exactly-one", "zero-or-one");
   private static final Set<String> GIVING_SOME =
       Set.of(
           "tail", "subsequence", "reverse", "unordered", "one-or-more", "outermost", "innermost");
 
-  /** A child step to a name, from members of some names. */
-  public record Descent(Set<String> members, String name) {}
+  /** A child step to some names, from members of some names. */
+  public record Descent(Set<String> members, Set<String> names) {}
 
   /** When a predicate takes a position on members of some names. */
   public record Subscript(Set<String> members, When when) {}
@@ -42,7 +45,7 @@ public final class ArrayUses {
     ALWAYS,
     /** On the nodes for which its value is a number. */
     IF_NUMBER,
-    /** It is a number past 1, on a document-wide sequence that turns out to have one item. */
+    /** It is a number past 1, on a search or a union that turns out to have one item. */
     IF_ALONE
   }
 
@@ -51,28 +54,30 @@ public final class ArrayUses {
    *
    * @param members the names by which it asks for them
    * @param arrays the names of the members whose items they may be
+   * @param trail the same number for paths that are written alike, but for a last step to items
    */
-  private record Origin(Set<String> members, Set<String> arrays, Extent extent) {
-    static final Origin ONE = new Origin(Set.of(), Set.of(), Extent.ONE);
+  private record Origin(Set<String> members, Set<String> arrays, Extent extent, int trail) {
+    static final Origin ONE = new Origin(Set.of(), Set.of(), Extent.ONE, 0);
     static final Origin ANY = ONE.as(Extent.ANY);
 
     Origin as(Extent other) {
-      return new Origin(members, arrays, other);
+      return new Origin(members, arrays, other, trail);
     }
 
     Origin or(Origin other) {
       return new Origin(
           union(members, other.members),
           union(arrays, other.arrays),
-          extent == other.extent ? extent : Extent.ANY);
+          extent == other.extent ? extent : Extent.ANY,
+          trail == other.trail ? trail : 0);
     }
   }
 
   private enum Extent {
     /** At most one, unless an object repeats a key. */
     ONE,
-    /** The targets of a path from the root. */
-    DOCUMENT_WIDE,
+    /** Many in form, but often one: a path from the root, a search below, or a union of members. */
+    PERHAPS_ONE,
     ANY
   }
 
@@ -93,10 +98,12 @@ public final class ArrayUses {
   }
 
   /** A named child step, and the members from which it is known to start: themselves, or items. */
-  private record Found(int position, String name, Set<String> members, Set<String> arrays) {}
+  private record Found(
+      int position, String name, Set<String> members, Set<String> arrays, int trail) {}
 
   private final Program program;
   private final List<Found> steps = new ArrayList<>();
+  private final Map<String, Integer> trails = new HashMap<>();
   private final Map<Integer, Descent> descents = new HashMap<>();
   private final IdentityHashMap<Expr, Subscript> subscripts = new IdentityHashMap<>();
   private final IdentityHashMap<Expr, Set<String>> counted = new IdentityHashMap<>();
@@ -120,8 +127,9 @@ public final class ArrayUses {
       if (!step.members.isEmpty()) {
         uses.descents.merge(
             step.position,
-            new Descent(step.members, step.name),
-            (one, other) -> new Descent(union(one.members, other.members), one.name));
+            new Descent(step.members, Set.of(step.name)),
+            (one, other) ->
+                new Descent(union(one.members, other.members), union(one.names, other.names)));
       }
     }
     return uses;
@@ -189,8 +197,10 @@ public final class ArrayUses {
         count(arguments.getFirst(), visit(arguments.getFirst(), scope));
         yield filter(Origin.ANY, predicate, scope);
       }
-      case Expr.Filter(_, Expr base, Expr predicate) ->
-          filter(visit(base, scope), predicate, scope);
+      case Expr.Filter(_, Expr base, Expr predicate) -> {
+        Origin kept = filter(visit(base, scope), predicate, scope);
+        yield new Origin(kept.members, kept.arrays, kept.extent, trail(kept, predicate));
+      }
       case Expr.Call call -> call(call, scope);
       case Expr.Flwor flwor -> flwor(flwor, scope);
       case Expr.Quantified(_, _, String variable, Expr source, Expr condition) -> {
@@ -207,8 +217,12 @@ public final class ArrayUses {
         var _ = visit(right, scope);
         yield kept;
       }
-      case Expr.SetOperation _, Expr.Sequence _ ->
-          alternatives(expr, scope).stream().reduce(Origin.ANY, Origin::or);
+      case Expr.SetOperation _ -> {
+        List<Origin> sides = alternatives(expr, scope);
+        boolean many = sides.stream().anyMatch(side -> side.extent == Extent.ANY);
+        yield sides.getFirst().or(sides.getLast()).as(many ? Extent.ANY : Extent.PERHAPS_ONE);
+      }
+      case Expr.Sequence _ -> alternatives(expr, scope).stream().reduce(Origin.ANY, Origin::or);
       case Expr.Or _, Expr.And _, Expr.Arithmetic _, Expr.ArrayConstructor _ -> {
         var _ = alternatives(expr, scope);
         yield Origin.ONE;
@@ -237,9 +251,13 @@ public final class ArrayUses {
     List<Found> inside = steps.subList(first, steps.size());
     for (Found other : inside.stream().filter(it -> !it.arrays.isEmpty()).toList()) {
       inside.replaceAll(step ->
-          other.name.equals(step.name)
+          other.name.equals(step.name) && other.trail == step.trail
               ? new Found(
-                  step.position, step.name, without(step.members, other.arrays), step.arrays)
+                  step.position,
+                  step.name,
+                  without(step.members, other.arrays),
+                  step.arrays,
+                  step.trail)
               : step);
     }
     return origins;
@@ -248,11 +266,11 @@ public final class ArrayUses {
   private Origin path(Expr left, Expr right, Scope scope) {
     Origin starts = visit(left, scope);
     Origin targets = visit(right, scope.at(starts));
-    if (starts.extent == Extent.ONE && targets.extent == Extent.ONE) {
+    if (starts.extent == Extent.ONE && targets.extent != Extent.ANY) {
       return targets;
     }
-    boolean isFixed = starts.extent == Extent.DOCUMENT_WIDE || startsAtRoot(left, scope);
-    return targets.as(isFixed && right instanceof Expr.Step ? Extent.DOCUMENT_WIDE : Extent.ANY);
+    boolean isFixed = starts.extent == Extent.PERHAPS_ONE || startsAtRoot(left, scope);
+    return targets.as(isFixed && right instanceof Expr.Step ? Extent.PERHAPS_ONE : Extent.ANY);
   }
 
   private static boolean startsAtRoot(Expr expr, Scope scope) {
@@ -266,48 +284,73 @@ public final class ArrayUses {
 
   private Origin step(Expr.Step step, Scope scope) {
     Origin from = scope.item;
-    String name = nameOf(step);
-    String member = ITEM.equals(name) ? null : name;
+    Set<String> names = namesOf(step);
+    Set<String> members = without(names, Set.of(ITEM));
     boolean isChild = step.axis() == Axis.CHILD;
-    if (isChild && member != null) {
-      steps.add(new Found(step.position(), member, without(named(from), from.arrays), from.arrays));
+    for (String member : isChild ? members : Set.<String>of()) {
+      steps.add(
+          new Found(
+              step.position(), member, without(named(from), from.arrays), from.arrays, from.trail));
     }
     boolean isOne =
-        step.axis() == Axis.SELF || step.axis() == Axis.PARENT || (isChild && member != null);
+        step.axis() == Axis.SELF || step.axis() == Axis.PARENT || (isChild && members.size() == 1);
+    Extent extent =
+        isOne ? Extent.ONE : isChild && !members.isEmpty() ? Extent.PERHAPS_ONE : Extent.ANY;
     Origin nodes =
-        step.axis() == Axis.SELF && name == null
+        step.axis() == Axis.SELF && names.isEmpty()
             ? from
-            : new Origin(
-                name == null ? Set.of() : Set.of(name),
-                isChild && member == null ? from.members : Set.of(),
-                isOne ? Extent.ONE : Extent.ANY);
+            : isChild && members.isEmpty()
+                ? new Origin(names, from.members, extent, items(from, step))
+                : new Origin(names, Set.of(), extent, trail(from, step));
     for (Expr predicate : step.predicates()) {
       nodes = filter(nodes, predicate, scope);
     }
-    return nodes;
+    boolean searches = step.axis() == Axis.DESCENDANT || step.axis() == Axis.DESCENDANT_OR_SELF;
+    return searches && nodes.extent == Extent.ANY ? nodes.as(Extent.PERHAPS_ONE) : nodes;
+  }
+
+  /** Items keep the trail of their array, unless a condition chooses among them. */
+  private int items(Origin from, Expr.Step step) {
+    return step.predicates().stream().allMatch(ArrayUses::keepsOne)
+        ? from.trail
+        : trail(from, step);
+  }
+
+  private int trail(Origin from, Expr next) {
+    return trails.computeIfAbsent(from.trail + " " + PlanWriter.key(next), _ -> trails.size() + 1);
   }
 
   /**
-   * The name that its test spells, or else its first predicate, as in {@code *[name() = 'a key']}.
+   * The names that its test spells, or else its first predicate, as in {@code *[name() = 'a key']}.
    */
-  private static @Nullable String nameOf(Expr.Step step) {
+  private static Set<String> namesOf(Expr.Step step) {
     String name = step.test().name();
     if (step.test().kind() != NodeKind.ELEMENT) {
-      return null;
+      return Set.of();
     }
     if (name != null) {
-      return name.endsWith("*") ? null : name.replace("*:", "");
+      return name.endsWith("*") ? Set.of() : Set.of(name.replace("*:", ""));
     }
-    if (step.predicates().isEmpty()
-        || !(step.predicates().getFirst() instanceof Expr.Comparison test)
-        || test.relation() != Expr.Relation.EQUAL) {
-      return null;
-    }
-    Expr other = isOwnName(test.left()) ? test.right() : test.left();
-    return (isOwnName(test.left()) || isOwnName(test.right()))
-            && other instanceof Expr.StringLiteral(_, String key)
-        ? key
-        : null;
+    return step.predicates().isEmpty() ? Set.of() : namesIn(step.predicates().getFirst());
+  }
+
+  private static Set<String> namesIn(Expr condition) {
+    return switch (condition) {
+      case Expr.Or(_, Expr left, Expr right) -> union(namesIn(left), namesIn(right));
+      case Expr.Comparison(_, Expr.Relation relation, _, Expr left, Expr right)
+          when relation == Expr.Relation.EQUAL && (isOwnName(left) || isOwnName(right)) ->
+          strings(isOwnName(left) ? right : left);
+      default -> Set.of();
+    };
+  }
+
+  private static Set<String> strings(Expr literals) {
+    return switch (literals) {
+      case Expr.StringLiteral(_, String key) -> Set.of(key);
+      case Expr.Sequence(_, List<Expr> items) ->
+          items.stream().map(ArrayUses::strings).reduce(Set.of(), ArrayUses::union);
+      default -> Set.of();
+    };
   }
 
   /** An item is no member. It matters only where a position is taken on one alone. */
@@ -327,15 +370,17 @@ public final class ArrayUses {
       When when = usesPosition(predicate) ? When.ALWAYS : When.IF_NUMBER;
       subscripts.put(predicate, new Subscript(nodes.members, when));
     } else if (!named(nodes).isEmpty()
-        && nodes.extent == Extent.DOCUMENT_WIDE
+        && nodes.extent == Extent.PERHAPS_ONE
         && predicate instanceof Expr.NumberLiteral(_, BigDecimal position)
         && position.compareTo(BigDecimal.ONE) > 0) {
       subscripts.put(predicate, new Subscript(named(nodes), When.IF_ALONE));
     }
-    boolean keepsOne =
-        predicate instanceof Expr.NumberLiteral
-            || (predicate instanceof Expr.Call call && call.name().equals("last"));
-    return keepsOne ? nodes.as(Extent.ONE) : nodes;
+    return keepsOne(predicate) ? nodes.as(Extent.ONE) : nodes;
+  }
+
+  private static boolean keepsOne(Expr predicate) {
+    return predicate instanceof Expr.NumberLiteral
+        || (predicate instanceof Expr.Call call && call.name().equals("last"));
   }
 
   private static boolean usesPosition(Expr expr) {

@@ -1,8 +1,12 @@
 package io.spinecut.query.logical;
 
 import io.spinecut.query.wire.Wire;
+import java.io.ByteArrayOutputStream;
 import java.io.DataOutput;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +70,18 @@ public final class PlanWriter {
     PlanWriter writer = new PlanWriter(out, positions);
     writer.list(program.functions(), writer::function);
     writer.expr(program.body());
+  }
+
+  /** A text that is the same for expressions that differ only in their positions. */
+  static String key(Expr expr) {
+    var bytes = new ByteArrayOutputStream();
+    PlanWriter writer = new PlanWriter(new DataOutputStream(bytes), _ -> {});
+    try {
+      writer.expr(expr);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toString(StandardCharsets.ISO_8859_1);
   }
 
   private void function(FunctionDeclaration function) throws IOException {

@@ -39,24 +39,36 @@ final class ArrayChecks {
 
   /** For a step from the rows in hand. */
   void checkStep(Context context, Expr.Step step) {
-    if (!(uses.descent(step) instanceof ArrayUses.Descent(Set<String> members, String name))) {
+    if (!(uses.descent(step)
+        instanceof ArrayUses.Descent(Set<String> members, Set<String> names))) {
       return;
     }
     List<String> suspects = suspects(context, members);
-    Labels missed = Labels.named(NodeKind.ELEMENT, name);
-    if (suspects.isEmpty() || !context.compilation().mayOccur(missed)) {
-      return;
+    for (String name : suspects.isEmpty() ? Set.<String>of() : names) {
+      Labels missed = Labels.named(NodeKind.ELEMENT, name);
+      if (context.compilation().mayOccur(missed)) {
+        context
+            .compilation()
+            .check(
+                Mask.of(missed).and(itemsOf(context, suspects).scan(Axis.PARENT)),
+                CODE,
+                ("%1$s can be an array, and this would miss the %2$s of its items: write %1$s//%2$s,"
+                        + " or (%1$s | %1$s/_)/%2$s for only the member and its items")
+                    .formatted(spelled(suspects), spelled(name)));
+      }
     }
-    // Looking up, unlike down, takes no pass where the manifest has the ancestors' labels.
-    Mask items = Mask.of(ITEMS).and(arrays(suspects).and(context.live()).scan(Axis.PARENT));
-    context
-        .compilation()
-        .check(
-            Mask.of(missed).and(items.scan(Axis.PARENT)),
-            CODE,
-            ("%1$s can be an array, and this would miss the %2$s of its items: write %1$s//%2$s,"
-                    + " or (%1$s | %1$s/_)/%2$s for only the member and its items")
-                .formatted(spelled(suspects), spelled(name)));
+  }
+
+  /** Looking up, unlike down, takes no pass where the manifest has the ancestors' labels. */
+  private static Mask itemsOf(Context context, List<String> members) {
+    Mask items = Mask.of(ITEMS).and(arrays(members).and(context.live()).scan(Axis.PARENT));
+    Mask inner = arrays(suspects(context, Set.of(ArrayUses.ITEM)));
+    Mask all = items;
+    for (int level = 1; level < ArrayUses.MOST_NESTED && !inner.isNone(); level++) {
+      items = Mask.of(ITEMS).and(inner.and(items).scan(Axis.PARENT));
+      all = all.or(items);
+    }
+    return all;
   }
 
   /** For a predicate that is about to filter some items. */

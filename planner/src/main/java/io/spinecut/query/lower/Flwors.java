@@ -16,7 +16,6 @@ import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.OwnOrder;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.SortKey;
-import io.spinecut.query.lower.value.StringChecks;
 import io.spinecut.query.lower.value.Tables;
 import io.spinecut.query.lower.value.Tables.Flat;
 import io.spinecut.query.lower.value.Value;
@@ -129,8 +128,9 @@ final class Flwors {
     }
     if (source instanceof Value.Arranged distinct
         && distinct.kind() == Value.Arranged.Kind.DISTINCT
-        && sortsByItem(each, clauses.get(1))) {
-      StringChecks.ofSortKey(outer, source);
+        && sortsByItem(each, clauses.get(1))
+        && Keys.sortAsSpelled(source)) {
+      Keys.checkAsSorted(outer, distinct);
       Value sorted = sort.keys().getFirst().descending() ? Tables.reverse(source) : source;
       List<Clause> rest = clauses.subList(2, clauses.size());
       return rest.isEmpty() && isItem(each, result)

@@ -47,6 +47,8 @@ public final class LiteralsAsParameters {
         boolean structural = stays || isStructural(expr);
         yield Exprs.map(expr, inner -> replace(inner, structural));
       }
+      case Expr.Sequence _ ->
+          Exprs.map(expr, inner -> replace(inner, stays && inner instanceof Expr.StringLiteral));
       default -> Exprs.map(expr, inner -> replace(inner, false));
     };
   }

@@ -26,7 +26,7 @@ class ArrayChecksTest {
        {"id": 1, "k": "a", "n": 1, "at": [4, 52], "line": {"qty": 3}, "a key": [{"b c": 1}], "geo": {"at": [1, 2]}},
        {"id": 2, "k": "a", "n": 2, "at": [12, 41], "line": [{"qty": 4}, {"qty": 10}], "tag": ["x"], "box": {"part": [{"size": 1}]}},
        {"id": 3, "k": "b", "n": 1, "at": [7, 60], "line": {"qty": 5, "note": "n"}, "tag": "y", "box": {"part": {"size": 2}}, "a key": {}}],
-       "ring": [[1, 52], [3, 4]], "other": {"line": {"qty": 100}, "at": 9}}\
+       "ring": [[1, 52], [3, 4]], "grid": [[{"cell": 1}], [[{"deep": 2}]]], "other": {"line": {"qty": 100}, "at": 9}}\
       """;
 
   /** They are arrays, so that the census suspects every name that it doesn't list. */
@@ -92,6 +92,17 @@ class ArrayChecksTest {
           for $p in //ring/_ where $p[2] > 50 return $p/_[1] ~ _/_[2]
           count(//ring/_[.[2] > 50]) ~ _/_[2]
           count(//orders/_[data(at)[2] > 50]) ~ at/_
+          count(//orders/_[(at | place)[2] > 50]) ~ /_[2]
+          count(//orders/_[id > 1][(.//at)[2] = 41]) ~ at/_[2]
+          for $o in //orders/_ return count(($o//at)[2]) ~ at/_[2]
+          count(//orders/_/*[name() = ('at', 'place')][2]) ~ /_[2]
+          sum(//*[name() = ('line', 'item')]/qty) ~ //qty
+          sum(//*[name() = 'item' or name() = 'line']/qty) ~ //qty
+          sum(//line/*[name() = ('count', 'qty')]) ~ line//qty
+          sum(//grid/cell) ~ grid//cell
+          sum(/json/grid/deep) ~ grid//deep
+          sum(//orders/_/line/qty) + sum(/json/other/line/_/qty) ~ line//qty
+          sum(//_[k = 'a']/line/qty) + sum(//_[k = 'b']/line/_/qty) ~ line//qty
           sum(//*:line/*:qty) ~ line//qty
           sum(//*[local-name() = 'line']/qty) ~ line//qty
           sum(//line/qty) ~ line//qty
@@ -134,7 +145,7 @@ class ArrayChecksTest {
           sum((//at)[2]/_) ~ 3
           sum((//orders)[1]/_/id) ~ 6
           sum(//qty/ancestor::orders[1]/_/id) ~ 6
-          count(//orders/_/(.//at)[2]), count(//orders/_/*[4]), count(//at[_ > 50]) ~ 1; 3; 2
+          count(//orders/_/(.//at)[position() = 2]), count(//orders/_/*[4]), count(//at[_ > 50]) ~ 1; 3; 2
           count(//orders/_/*[self::at][1]) ~ 3
           for $o in //orders/_ let $at := $o/at group by $g := $o/k return sum($at[1]/_) ~ 56; 67
           sum(//orders//line//qty), sum(//orders/_/(line | line/_)/qty) ~ 22; 22
@@ -142,6 +153,7 @@ class ArrayChecksTest {
           count(//orders/_[line/qty > 4 or line/_/qty > 4]) ~ 2
           sum(//line[json-type(.) = 'object']/qty), sum(//orders/_[id != 2]/line/qty) ~ 108; 8
           sum(/json/other/line/qty), count(//line/note) ~ 100; 1
+          sum(//orders/_/(at | place)[1]/_[1]), sum(//orders/_/(line/qty, line/_[1]/qty)[1]) ~ 23; 12
           count(//*[qty]), sum(//orders/_/*/qty) ~ 5; 8
           """)
   void aSoundQueryIsAnswered(String query, String answer) {

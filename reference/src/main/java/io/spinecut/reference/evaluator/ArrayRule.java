@@ -18,13 +18,20 @@ final class ArrayRule {
   }
 
   void checkStep(Expr.Step step, TreeNode from) {
-    if (uses.descent(step) instanceof ArrayUses.Descent(Set<String> members, String name)
+    if (uses.descent(step) instanceof ArrayUses.Descent(Set<String> members, Set<String> names)
         && isArray(from, members)) {
-      for (TreeNode item : from.children) {
-        for (TreeNode member : item.children) {
-          if (member.name.equals(name) && member.jsonType != JsonType.NONE) {
-            throw Untyped.of(member).fault(CODE, "in an item of an array");
-          }
+      refuseInItems(from, names, ArrayUses.MOST_NESTED);
+    }
+  }
+
+  private static void refuseInItems(TreeNode array, Set<String> names, int levels) {
+    for (TreeNode item : array.children) {
+      if (item.jsonType == JsonType.ARRAY && levels > 1) {
+        refuseInItems(item, names, levels - 1);
+      }
+      for (TreeNode member : item.children) {
+        if (names.contains(member.name) && member.jsonType != JsonType.NONE) {
+          throw Untyped.of(member).fault(CODE, "in an item of an array");
         }
       }
     }

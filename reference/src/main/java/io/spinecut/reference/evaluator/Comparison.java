@@ -50,6 +50,8 @@ record Comparison(Relation relation) {
       case String string -> ofTyped(value.text(), string);
       case Boolean _ when value.type() == JsonType.NONE || value.type() == JsonType.BOOLEAN ->
           ofConverted(value.asBoolean(), other);
+      case Boolean _ when value.text().matches("True|False|TRUE|FALSE") ->
+          throw value.fault("TYPE_ERROR", "a string that spells a Boolean");
       case Boolean _ -> !value.isBlank() && unequal(value);
       case Moment moment -> ofConverted(Moment.cast(value, moment.hasTime()), other);
       default -> ofConverted(value.asNumber(), other);
@@ -73,7 +75,9 @@ record Comparison(Relation relation) {
     }
     return left.type() == JsonType.NUMBER || right.type() == JsonType.NUMBER
         ? ofConverted(left.asNumber(), right.asNumber())
-        : ofTyped(left.text(), right.text());
+        : relation == Relation.EQUAL || relation == Relation.NOT_EQUAL
+            ? ofTyped(left.text(), right.text())
+            : ofTyped(StringRule.toOrder(left).text(), StringRule.toOrder(right).text());
   }
 
   /** Values of different types are unequal, and have no order. */

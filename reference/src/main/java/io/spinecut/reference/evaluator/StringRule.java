@@ -32,6 +32,12 @@ final class StringRule {
               + "( ?(?:(?:Z|UTC|([+-])(\\d\\d)(?::?(\\d\\d))?)(?:\\[.*]| [A-Z]+)?|GMT|([A-Z]{2,3}T)))?");
   private static final Pattern SIGNED_DATE = Pattern.compile("(?s)[+-]\\d{4,}-\\d\\d-\\d\\d.*");
 
+  private static final Pattern LOCAL_DATE =
+      Pattern.compile(
+          "(?s)(\\d{4}([-/.])\\d\\d?\\2\\d\\d?|\\d\\d?([-/.])\\d\\d?\\3\\d{4}|\\d\\d?/\\d\\d?/\\d\\d)([ ,].*)?");
+  private static final Pattern PLACEHOLDER =
+      Pattern.compile("(?i)#?n/a|nan?|null|none|unknown|\\\\n|--?|\\?");
+
   /** The very objects that literals gave, which variables pass on. */
   private final Set<Object> literals = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -102,6 +108,16 @@ final class StringRule {
     return Optional.empty();
   }
 
+  /** A JSON timestamp is ordered by its clock alone, however many zeros end that. */
+  static Untyped toOrder(Untyped value) {
+    if (value.type() != JsonType.STRING || !isTimestamp(value.text())) {
+      return value;
+    }
+    String seconds =
+        value.text().substring(16).replaceAll("[^0-9:.].*", "").replaceAll("[0:.]*$", "");
+    return new Untyped(value.text().substring(0, 16) + seconds, value.type(), value.node());
+  }
+
   /** Its digits, as a fraction. */
   private static BigDecimal time(String date) {
     String clock = date.length() == 10 ? "" : date.substring(11).replaceAll("[^0-9:.].*", "");
@@ -151,7 +167,7 @@ final class StringRule {
       return true;
     }
     if (!isIso(literal)) {
-      return (isNumeral(literal) || isSigned(literal) || isIetf(literal))
+      return (isNumeral(literal) || isSigned(literal) || isIetf(literal) || isLocal(literal))
           && misleads(strings, Set.of(literal));
     }
     if (!texts(values, JsonType.STRING, JsonType.BOOLEAN).stream().allMatch(StringRule::isIso)) {
@@ -172,9 +188,15 @@ final class StringRule {
     return misleads(left, right) || misleads(right, left) || zonesDiffer(left, right);
   }
 
-  private static boolean misleads(Set<String> values, Set<String> others) {
+  private static boolean misleads(Set<String> all, Set<String> others) {
+    Set<String> values = new HashSet<>(all);
+    values.removeIf(PLACEHOLDER.asMatchPredicate());
     return !values.isEmpty()
         && ((values.stream().allMatch(StringRule::isIetf) && !others.isEmpty())
+            || (values.stream().allMatch(it -> isLocal(it) || isIso(it))
+                && values.stream()
+                    .anyMatch(it -> isLocal(it) && !it.matches("(?s)\\d{4}.\\d\\d.\\d\\d.*"))
+                && !others.isEmpty())
             || (values.stream().allMatch(StringRule::isNumeral)
                 && differ(values, others, StringRule::isNumeral, StringRule::digits))
             || (values.stream().allMatch(StringRule::isSigned)
@@ -221,6 +243,10 @@ final class StringRule {
 
   private static boolean isTimestamp(String text) {
     return TIMESTAMP.matcher(text).matches();
+  }
+
+  private static boolean isLocal(String text) {
+    return !isIso(text) && LOCAL_DATE.matcher(text).matches();
   }
 
   private static boolean isSigned(String text) {

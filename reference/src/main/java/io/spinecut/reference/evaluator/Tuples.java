@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -76,8 +77,10 @@ final class Tuples {
           it -> evaluator.strings.noteKeys(name, Values.atomize(it.variable(name)), false));
     }
     Map<Keyed, List<Scope>> groups = new TreeMap<>(order(keys));
-    tuples.forEach(
-        tuple -> groups.computeIfAbsent(keyed(tuple, keys), _ -> new ArrayList<>()).add(tuple));
+    tuples.forEach(tuple ->
+        groups
+            .computeIfAbsent(keyed(tuple, keys, atom -> atom), _ -> new ArrayList<>())
+            .add(tuple));
     List<Scope> merged = new ArrayList<>();
     for (List<Scope> members : groups.values()) {
       Scope tuple = members.getFirst();
@@ -97,16 +100,18 @@ final class Tuples {
           evaluator.strings.noteKeys(key, Values.atomize(evaluator.value(key.value(), it)), true));
     }
     return tuples.stream()
-        .map(tuple -> keyed(tuple, keys))
+        .map(tuple ->
+            keyed(tuple, keys, atom -> atom instanceof Untyped it ? StringRule.toOrder(it) : atom))
         .sorted(order(keys))
         .map(Keyed::tuple)
         .toList();
   }
 
-  private Keyed keyed(Scope tuple, List<Clause.OrderKey> keys) {
+  private Keyed keyed(Scope tuple, List<Clause.OrderKey> keys, UnaryOperator<Object> change) {
     return new Keyed(
         keys.stream()
-            .map(key -> Values.atom(evaluator.value(key.value(), tuple)).flatMap(Values::key))
+            .map(key ->
+                Values.atom(evaluator.value(key.value(), tuple)).map(change).flatMap(Values::key))
             .toList(),
         tuple);
   }

@@ -4,6 +4,7 @@ import io.spinecut.tree.StringKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -73,8 +74,12 @@ public final class Sightings {
     return of(kind).findAny().isPresent();
   }
 
-  /** Whether there are strings, and all are of one kind. */
+  /** Whether there are strings, and all but placeholders are of one kind. */
   public boolean areAll(StringKind kind) {
-    return has(kind) && kept.stream().allMatch(it -> it.kind() == kind);
+    return has(kind) && areAll(it -> it == kind);
+  }
+
+  public boolean areAll(Predicate<StringKind> kinds) {
+    return kept.stream().map(Sighting::kind).allMatch(kinds.or(it -> it == StringKind.PLACEHOLDER));
   }
 }

@@ -99,7 +99,7 @@ public final class StringSurvey extends Sink<Sightings> {
               values,
               column ->
                   !(column.timestamps() instanceof Timestamps stored)
-                      || isSought(StringKind.formOf(stored.earliest()), expected.in(frame)));
+                      || isSought(StringKind.looseFormOf(stored.earliest()), expected.in(frame)));
       default -> false;
     };
   }
@@ -134,7 +134,7 @@ public final class StringSurvey extends Sink<Sightings> {
     ValueColumn column = texts instanceof StoredTexts stored ? stored.column() : null;
     Timestamps times = column == null ? null : column.timestamps();
     if (times != null) {
-      int form = StringKind.formOf(times.earliest());
+      int form = StringKind.looseFormOf(times.earliest());
       if (!isSought(form, usual) || partial.covers(form, from)) {
         return partial;
       }
@@ -155,7 +155,7 @@ public final class StringSurvey extends Sink<Sightings> {
     } else if (aim != Aim.NUMBERS) {
       Slice text = new Slice();
       texts.read(first, text);
-      if (takesAnyWord() && StringKind.formOf(text) == SOME_OTHER.form()) {
+      if (takesAnyWord() && StringKind.looseFormOf(text) == SOME_OTHER.form()) {
         partial.add(SOME_OTHER);
         if (aim == Aim.UNTIL_A_WORD) {
           return partial;
@@ -166,7 +166,7 @@ public final class StringSurvey extends Sink<Sightings> {
       }
       texts.retain(
           value -> {
-            int form = StringKind.formOf(value);
+            int form = StringKind.looseFormOf(value);
             return isSought(form, usual) && !partial.covers(form, from);
           },
           left);
@@ -212,7 +212,7 @@ public final class StringSurvey extends Sink<Sightings> {
     Slice text = new Slice();
     for (int row = scratch.next(chosen, 0); row >= 0; row = scratch.next(chosen, row + 1)) {
       texts.read(row, text);
-      int form = aim == Aim.NUMBERS ? StringKind.NUMBER.form() : StringKind.formOf(text);
+      int form = aim == Aim.NUMBERS ? StringKind.NUMBER.form() : StringKind.looseFormOf(text);
       long position = positions == null ? Sightings.NOWHERE : positions[row];
       text.set(text.bytes(), text.start(), Math.min(text.end(), text.start() + KEPT_BYTES));
       if (!(earliest.get(form) instanceof Candidate best) || best.follows(position, text)) {

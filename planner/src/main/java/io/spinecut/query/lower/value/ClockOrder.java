@@ -1,12 +1,18 @@
 package io.spinecut.query.lower.value;
 
+import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.Utf8;
+import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom.Textual;
+import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.TextUse;
 import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringKind;
 import java.util.List;
@@ -15,9 +21,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders JSON strings against a literal timestamp by their clocks, so that {@code 00:00:00.000Z}
- * isn't before {@code 00:00:00Z}. {@link StringChecks} sees to it that the zones agree. Text order
- * is right outside the literal's own minute, so only the values in that are looked at.
+ * Orders JSON strings that are timestamps by their clocks, so that {@code 00:00:00.000Z} isn't
+ * before {@code 00:00:00Z}. {@link StringChecks} sees to it that the zones agree.
  */
 final class ClockOrder {
   private static final int DAY_END = "2024-06-01".length();
@@ -25,7 +30,81 @@ final class ClockOrder {
 
   private ClockOrder() {}
 
-  /** The rows whose text stands in a relation of order to the literal. */
+  /** A key to sort by. Timestamps that are all written alike need no change. */
+  static Atom key(Context context, Atom atom) {
+    return StringChecks.forms(atom).mayMixLayouts()
+        ? Atoms.apply(context, atom, (_, it) -> it instanceof Textual text ? shortened(text) : it)
+        : atom;
+  }
+
+  /** Without a timestamp's zone and the zeros that end its seconds, text order is right. */
+  static Textual shortened(Textual value) {
+    if (!value.untyped() || !value.types().mayBe(JsonType.STRING)) {
+      return value;
+    }
+    Text.Column whole = value.text().column();
+    Operator<Texts> clocks = Strings.map("clock", whole.operator(), ClockOrder::shorten);
+    Text text =
+        Text.choose(
+            value.types().is(JsonType.NONE),
+            whole,
+            new Text.Column(clocks, whole.tooLong(), whole.growth(), null));
+    return new Textual(text, value.present(), true, value.types());
+  }
+
+  /** For a row's own distinct values, which can be had only in the order of their text. */
+  static void requireOneLayoutAMinute(Context context, Value atoms) {
+    context.check(
+        minutes(context, atoms, false).compare(Relation.LESS, minutes(context, atoms, true)),
+        StringChecks.CODE,
+        "timestamps of one minute differ in their decimals, and would be ordered as text: sort the"
+            + " distinct values of x/xs:dateTime(.)");
+  }
+
+  private static Amounts minutes(Context context, Value atoms, boolean byLayout) {
+    TextChange minute =
+        text -> {
+          String layout = byLayout ? " " + StringKind.formOf(text) : "";
+          Slice key =
+              Slice.of(isTimestamp(text) ? text.toString().substring(0, MINUTE_END) + layout : "");
+          text.set(key.bytes(), key.start(), key.end());
+        };
+    Value keys =
+        Mapping.map(
+            context,
+            atoms,
+            (there, item, _) ->
+                ((Atom) item).here() instanceof Textual value
+                    ? Textual.of(
+                            Text.of(
+                                Strings.map(
+                                    "minute " + byLayout, value.text().whole(there), minute)))
+                        .where(Coercions.ofType(value, JsonType.STRING).present())
+                    : Textual.of(Text.of("")).where(Mask.NONE));
+    return ValueSets.of(context, keys).size();
+  }
+
+  private static boolean isTimestamp(Slice text) {
+    return text.length() >= MINUTE_END
+        && text.bytes()[text.start() + MINUTE_END - ":00".length()] == ':'
+        && StringKind.of(StringKind.formOf(text)) == StringKind.TIMESTAMP;
+  }
+
+  private static void shorten(Slice text) {
+    byte[] bytes = text.bytes();
+    if (isTimestamp(text)) {
+      int kept = text.start() + MINUTE_END;
+      for (int at = kept; at < text.end() && bytes[at] >= '.' && bytes[at] <= ':'; at++) {
+        kept = bytes[at] > '0' && bytes[at] <= '9' ? at + 1 : kept;
+      }
+      text.set(bytes, text.start(), kept);
+    }
+  }
+
+  /**
+   * The rows whose text stands in a relation of order to the literal. Text order is right outside
+   * the literal's own minute, so only the values in that are looked at.
+   */
   static Mask of(Context context, Text text, Relation relation, Constant<String> literal) {
     Constant<String> first =
         literal.map(

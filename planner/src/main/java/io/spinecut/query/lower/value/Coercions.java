@@ -8,6 +8,7 @@ import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.lower.value.Atom.Truth;
 import io.spinecut.tree.JsonType;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What one node's value is as a number or a Boolean, and where it is at fault. A check that the
@@ -114,6 +115,20 @@ public final class Coercions {
   public static Truth jsonTruth(Context context, Textual value) {
     Mask present = ofType(value, JsonType.BOOLEAN).present();
     return new Truth(present.and(isWord(context.where(present), value.text(), "true")), present);
+  }
+
+  /** Fails the query on the strings that spreadsheets and Python write for Booleans. */
+  static void refuseSpelledTruths(Context context, Textual value) {
+    Mask spelled =
+        Stream.of("True", "False", "TRUE", "FALSE")
+            .map(word -> isWord(context.where(value.present()), value.text(), word))
+            .reduce(Mask.NONE, Mask::or);
+    Atoms.refuseValue(
+        context,
+        value.text(),
+        value.present().and(spelled),
+        "TYPE_ERROR",
+        "a string that spells a Boolean never equals one: write lower-case(x) = 'true'");
   }
 
   /** A cast, which takes true, false, 1 and 0. A node's blank value is missing. */

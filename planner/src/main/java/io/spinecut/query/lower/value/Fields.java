@@ -73,14 +73,15 @@ public final class Fields {
       possible.remove(JsonType.NONE);
     }
     return JsonTypes.of(
-        possible,
-        type ->
-            rows.apply(
-                switch (type) {
-                  case NUMBER -> Answer.Type.NUMBER;
-                  case BOOLEAN -> Answer.Type.BOOLEAN;
-                  default -> Answer.Type.STRING;
-                }));
+            possible,
+            type ->
+                rows.apply(
+                    switch (type) {
+                      case NUMBER -> Answer.Type.NUMBER;
+                      case BOOLEAN -> Answer.Type.BOOLEAN;
+                      default -> Answer.Type.STRING;
+                    }))
+        .having(before.forms());
   }
 
   /** The way back: values that fields gave, as an atom of the same type as the model. */

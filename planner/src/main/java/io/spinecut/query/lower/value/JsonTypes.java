@@ -10,6 +10,7 @@ import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
+import io.spinecut.tree.StringForms;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -26,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * nothing.
  *
  * @param masks the rows of each type that may occur
+ * @param forms those that its strings may have
  */
-record JsonTypes(Map<JsonType, Mask> masks) {
+record JsonTypes(Map<JsonType, Mask> masks, StringForms forms) {
   /** Of a value that doesn't come from JSON. */
   static final JsonTypes NONE = only(JsonType.NONE);
 
@@ -35,7 +37,7 @@ record JsonTypes(Map<JsonType, Mask> masks) {
       Set.of(JsonType.NONE, JsonType.STRING, JsonType.NUMBER, JsonType.BOOLEAN);
 
   static JsonTypes only(JsonType type) {
-    return new JsonTypes(Map.of(type, Mask.ALL));
+    return new JsonTypes(Map.of(type, Mask.ALL), StringForms.ANY);
   }
 
   /** Values that have one of some types, given the rows of each. */
@@ -45,7 +47,11 @@ record JsonTypes(Map<JsonType, Mask> masks) {
     }
     Map<JsonType, Mask> masks = new EnumMap<>(JsonType.class);
     EnumSet.copyOf(possible).forEach(type -> masks.put(type, rows.apply(type)));
-    return new JsonTypes(Collections.unmodifiableMap(masks));
+    return new JsonTypes(Collections.unmodifiableMap(masks), StringForms.ANY);
+  }
+
+  JsonTypes having(StringForms known) {
+    return new JsonTypes(masks, known);
   }
 
   /**
@@ -69,13 +75,14 @@ record JsonTypes(Map<JsonType, Mask> masks) {
       all.addAll(ofRoot);
     }
     return of(
-        all,
-        type -> {
-          Mask any = labelled(null, type);
-          Mask own = elements.isEmpty() ? Mask.NONE : labelled(elements.exactName(), type);
-          return own.or(Mask.of(text).and(any.scan(Axis.PARENT)))
-              .or(Mask.of(document).and(any.scan(Axis.CHILD)));
-        });
+            all,
+            type -> {
+              Mask any = labelled(null, type);
+              Mask own = elements.isEmpty() ? Mask.NONE : labelled(elements.exactName(), type);
+              return own.or(Mask.of(text).and(any.scan(Axis.PARENT)))
+                  .or(Mask.of(document).and(any.scan(Axis.CHILD)));
+            })
+        .having(profile.stringForms(labels.toTest()));
   }
 
   private static Set<JsonType> possible(Labels labels, Profile profile) {
@@ -94,15 +101,15 @@ record JsonTypes(Map<JsonType, Mask> masks) {
   static JsonTypes choose(Mask condition, JsonTypes chosen, JsonTypes others) {
     Set<JsonType> both = EnumSet.copyOf(chosen.possible());
     both.addAll(others.possible());
-    return of(
-        both, type -> condition.and(chosen.is(type)).or(condition.not().and(others.is(type))));
+    return of(both, type -> condition.and(chosen.is(type)).or(condition.not().and(others.is(type))))
+        .having(chosen.forms.or(others.forms));
   }
 
   /** The types of the values that have one of some. With no such value, they stay as they are. */
   JsonTypes among(List<JsonType> kept) {
     Set<JsonType> left = EnumSet.copyOf(possible());
     left.retainAll(kept);
-    return left.isEmpty() ? this : of(left, this::is);
+    return left.isEmpty() ? this : of(left, this::is).having(forms);
   }
 
   Set<JsonType> possible() {
@@ -130,6 +137,6 @@ record JsonTypes(Map<JsonType, Mask> masks) {
   JsonTypes via(Route route) {
     return route.moves().isEmpty() || isConstant()
         ? this
-        : of(possible(), type -> route.backward(Gathers.ANY, is(type)));
+        : of(possible(), type -> route.backward(Gathers.ANY, is(type))).having(forms);
   }
 }

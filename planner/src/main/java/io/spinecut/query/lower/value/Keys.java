@@ -94,6 +94,7 @@ public final class Keys {
             .map(atom -> checked(context, atom))
             .toList();
     StringChecks.ofSortKey(context, new Items(List.copyOf(each), true));
+    each = each.stream().map(atom -> ClockOrder.key(context, atom)).toList();
     if (each.size() == 1) {
       return each.getFirst();
     }
@@ -101,6 +102,19 @@ public final class Keys {
     return types.size() == 2 && Atoms.isString(types.getFirst()) && Atoms.isNumber(types.getLast())
         ? Atoms.orElse(types.getFirst(), asJson(context, types.getLast()))
         : types.stream().reduce(Atoms::orElse).orElseThrow();
+  }
+
+  /** Whether distinct values are to be sorted in the order in which they come. */
+  public static boolean sortAsSpelled(Value distinct) {
+    return !distinct.isConstant() || !StringChecks.forms(distinct).mayMixLayouts();
+  }
+
+  /** Fails the query where that order would mislead. */
+  public static void checkAsSorted(Context context, Arranged distinct) {
+    StringChecks.ofSortKey(context, distinct);
+    if (StringChecks.forms(distinct).mayMixLayouts()) {
+      ClockOrder.requireOneLayoutAMinute(context, distinct.items());
+    }
   }
 
   private static Textual asJson(Context context, Atom atom) {
@@ -163,7 +177,11 @@ public final class Keys {
     Atom model = ItemTypes.oneType(context, atoms);
     Set<JsonType> possible = possibleTypes(atoms);
     return model instanceof Textual text && !Set.of(JsonType.NONE).containsAll(possible)
-        ? new Textual(text.text(), text.present(), true, JsonTypes.of(possible, _ -> Mask.NONE))
+        ? new Textual(
+            text.text(),
+            text.present(),
+            true,
+            JsonTypes.of(possible, _ -> Mask.NONE).having(StringChecks.forms(atoms)))
         : model;
   }
 

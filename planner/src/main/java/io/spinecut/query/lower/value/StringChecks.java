@@ -128,24 +128,24 @@ public final class StringChecks {
   }
 
   private static int formOf(String literal) {
-    return StringKind.formOf(Slice.of(literal));
+    return StringKind.looseFormOf(Slice.of(literal));
   }
 
   /** What the census shows of the JSON strings among some atoms. */
-  private static StringForms forms(Value atoms) {
+  static StringForms forms(Value atoms) {
     return ItemTypes.untyped(atoms)
         .filter(value -> value.types().mayBe(STRING))
-        .map(value ->
-            value.text() instanceof Text.StringValue stored
-                ? stored.profile().stringForms(stored.wanted().labels().toTest())
-                : StringForms.ANY)
+        .map(value -> value.types().forms())
         .reduce(StringForms.NONE, StringForms::or);
+  }
+
+  private static boolean isPlain(StringKind kind) {
+    return kind == StringKind.OTHER || kind == StringKind.PLACEHOLDER || kind == StringKind.BLANK;
   }
 
   private static boolean mayMislead(StringForms forms) {
     return Arrays.stream(StringKind.values())
-        .anyMatch(
-            kind -> kind != StringKind.OTHER && kind != StringKind.DATE && forms.mayMix(kind));
+        .anyMatch(kind -> !isPlain(kind) && kind != StringKind.DATE && forms.mayMix(kind));
   }
 
   private static boolean mayMislead(Value nodes, Constant<String> literal) {
@@ -162,7 +162,7 @@ public final class StringChecks {
       return true;
     }
     if (!kind.beginsAsIsoDate()) {
-      return kind != StringKind.OTHER && kind != StringKind.BLANK && mayMislead(values.with(form));
+      return !isPlain(kind) && mayMislead(values.with(form));
     }
     if (Arrays.stream(StringKind.values())
         .anyMatch(it -> !it.beginsAsIsoDate() && values.mayHave(it))) {

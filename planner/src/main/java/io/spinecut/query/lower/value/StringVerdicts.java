@@ -2,6 +2,7 @@ package io.spinecut.query.lower.value;
 
 import static io.spinecut.tree.StringKind.DATE;
 import static io.spinecut.tree.StringKind.IETF_DATE;
+import static io.spinecut.tree.StringKind.LOCAL_DATE;
 import static io.spinecut.tree.StringKind.NUMERAL;
 import static io.spinecut.tree.StringKind.SIGNED_DATE;
 import static io.spinecut.tree.StringKind.TIMESTAMP;
@@ -48,7 +49,7 @@ final class StringVerdicts {
   }
 
   static Optional<String> onLiteral(Sightings values, String text) {
-    var literal = new Sighting(StringKind.formOf(Slice.of(text)), Sightings.NOWHERE, "", text);
+    var literal = new Sighting(StringKind.looseFormOf(Slice.of(text)), Sightings.NOWHERE, "", text);
     Sightings other = new Sightings();
     other.add(literal);
     if (isOtherDate(text)
@@ -61,7 +62,7 @@ final class StringVerdicts {
               + AS_TEXT.formatted(name(value))
               + found(List.of(value)));
     }
-    if (literal.kind() == StringKind.OTHER) {
+    if (literal.kind() == StringKind.OTHER || literal.kind() == StringKind.PLACEHOLDER) {
       return Optional.empty();
     }
     if (!literal.kind().beginsAsIsoDate()) {
@@ -78,7 +79,7 @@ final class StringVerdicts {
 
   /** Whether a literal may mean a date, but no ISO date begins so. */
   static boolean isOtherDate(String literal) {
-    StringKind kind = StringKind.of(StringKind.formOf(Slice.of(literal)));
+    StringKind kind = StringKind.of(StringKind.looseFormOf(Slice.of(literal)));
     return kind == IETF_DATE
         || (!kind.beginsAsIsoDate()
             && literal.matches("(?s)\\d.*")
@@ -116,6 +117,18 @@ final class StringVerdicts {
                         + AS_TEXT)
                     .formatted(name(value))
                 + found(List.of(value)));
+      }
+      Optional<Sighting> local =
+          side.of(LOCAL_DATE).filter(it -> StringKind.isIrregular(it.form())).findFirst();
+      if (local.isPresent()
+          && side.areAll(kind -> kind == LOCAL_DATE || kind.beginsAsIsoDate())
+          && !left.all().isEmpty()
+          && !right.all().isEmpty()) {
+        return local.map(date ->
+            "dates whose year isn't first, or whose parts aren't padded, would be ordered as text: write "
+                + byParts(date, ", which is")
+                + AS_TEXT.formatted(name(date))
+                + found(List.of(date)));
       }
       for (StringKind kind : List.of(NUMERAL, SIGNED_DATE)) {
         Optional<List<Sighting>> pair = disagreeing(left, right, kind);
@@ -196,10 +209,8 @@ final class StringVerdicts {
               "compare number(%1$s) with a number, or for seconds since 1970 from-unix-time(%1$s) with "
                       .formatted(name)
                   + time;
-          default ->
-              value.text().matches("(?s)\\d{1,4}[-/.]\\d\\d?[-/.]\\d.*")
-                  ? byParts(value)
-                  : "to leave such values out, first test matches(" + name + ", '^\\d{4}-\\d\\d')";
+          case LOCAL_DATE -> "compare " + byParts(value, " with");
+          default -> "to leave such values out, first test matches(" + name + ", '^\\d{4}-\\d\\d')";
         };
     return "a value that doesn't begin as an ISO date would be ordered against one as text: "
         + rewrite
@@ -210,18 +221,19 @@ final class StringVerdicts {
   }
 
   /** For a date whose parts are in another order, or aren't padded. */
-  private static String byParts(Sighting date) {
+  private static String byParts(Sighting date, String link) {
     boolean yearFirst = date.text().matches("(?s)\\d{4}.*");
     String part = "number(tokenize(" + name(date) + ", '\\D')[%d])";
-    return ("compare " + part + " * 10000 + " + part + " * 100 + " + part)
+    return (part + " * 10000 + " + part + " * 100 + " + part)
             .formatted(yearFirst ? 1 : 3, yearFirst ? 2 : 1, yearFirst ? 3 : 2)
-        + " with a number such as 20180131"
+        + link
+        + " a number such as 20180131"
         + (yearFirst ? "" : ", and swap [1] and [2] if the day comes first");
   }
 
   /** The first moment of a date that may stop anywhere after its month. */
   private static String withTime(String date) {
-    if (StringKind.of(StringKind.formOf(Slice.of(date))) == TIMESTAMP) {
+    if (StringKind.of(StringKind.looseFormOf(Slice.of(date))) == TIMESTAMP) {
       return Compilation.quoted(date);
     }
     return date.matches("(?s).{7}-\\d\\d.*")

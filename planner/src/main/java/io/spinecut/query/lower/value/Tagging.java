@@ -65,8 +65,9 @@ record Tagging(Atom model) {
         value.present(),
         like.untyped(),
         JsonTypes.of(
-            like.types().possible(),
-            type -> Mask.of(Strings.startsWith(whole, Strings.constant(tag(type))))));
+                like.types().possible(),
+                type -> Mask.of(Strings.startsWith(whole, Strings.constant(tag(type)))))
+            .having(like.types().forms()));
   }
 
   private static String tag(JsonType type) {

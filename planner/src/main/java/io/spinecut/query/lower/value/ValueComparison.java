@@ -177,6 +177,8 @@ final class ValueComparison {
   private Mask withTruths(Value nodes, Value others, Supplier<Mask> any) {
     if (isOrder()) {
       refuseOrder(nodes, any, "only a Boolean can be ordered against a Boolean", NUMBER, STRING);
+    } else {
+      check(nodes, any, Coercions::refuseSpelledTruths, STRING);
     }
     Value truths =
         convert(
@@ -200,7 +202,13 @@ final class ValueComparison {
     for (JsonType[] alike :
         List.of(new JsonType[] {NONE, STRING, NULL}, new JsonType[] {BOOLEAN})) {
       if (mayBe(left, alike) && mayBe(right, alike)) {
-        holds = holds.or(typed.apply(spellings(left, alike), spellings(right, alike)));
+        boolean byClocks =
+            isOrder() && StringChecks.forms(left).or(StringChecks.forms(right)).mayMixLayouts();
+        holds =
+            holds.or(
+                byClocks
+                    ? typed.apply(clocks(left, alike), clocks(right, alike))
+                    : typed.apply(spellings(left, alike), spellings(right, alike)));
       }
     }
     return holds;
@@ -303,6 +311,13 @@ final class ValueComparison {
 
   private Value spellings(Value nodes, JsonType... types) {
     return convert(Mask.ALL, nodes, (_, value) -> Atoms.string(Coercions.ofType(value, types)));
+  }
+
+  private Value clocks(Value nodes, JsonType... types) {
+    return convert(
+        Mask.ALL,
+        nodes,
+        (_, value) -> Atoms.string(ClockOrder.shortened(Coercions.ofType(value, types))));
   }
 
   private Value convert(Mask asking, Value nodes, BiFunction<Context, Textual, Atom> conversion) {
