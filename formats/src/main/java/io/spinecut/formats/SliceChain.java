@@ -83,10 +83,15 @@ public final class SliceChain {
   }
 
   public SpinePlan plan() {
+    return plan(0);
+  }
+
+  /** The same for a source whose nodes will lie so much deeper in another document. */
+  public SpinePlan plan(long outerDepth) {
     if (!complete) {
       throw new IllegalStateException("the chain isn't complete");
     }
-    return SpinePlan.of(drafts);
+    return SpinePlan.of(drafts, outerDepth);
   }
 
   /**

@@ -59,6 +59,15 @@ public final class Crown {
     return ofPiece[piece];
   }
 
+  /** The ancestors that a piece has and an enclosing one hasn't. */
+  public Lineage between(int outer, int inner) {
+    List<Label> above = lineages.get(ofPiece[outer]).labels();
+    List<Label> all = lineages.get(ofPiece[inner]).labels();
+    return above == null || all == null
+        ? Lineage.UNKNOWN
+        : Lineage.of(all.subList(above.size(), all.size()));
+  }
+
   public boolean isComplete() {
     return !lineages.contains(Lineage.UNKNOWN);
   }

@@ -16,7 +16,15 @@ public interface DocumentVisitor {
   /** The next whole characters of the open text, comment or processing instruction. */
   void content(Slice part);
 
+  /** The same for a node that is stored in fragments of this kind. */
+  default void fragment(NodeKind kind, Slice part) {
+    content(part);
+  }
+
   void close(Label label);
+
+  /** The hole of a piece that is walked by itself. */
+  default void hole() {}
 
   /**
    * Whether to pass over the next whole subtrees, which have so many nodes, without reading them.

@@ -34,19 +34,27 @@ final class Cut {
       Pattern.compile("group|distinct|join|median|quantile|= *\\(*/");
   private static final TaskRunner MERGER = new TaskRunner();
 
-  private final IngestOptions options;
-  private final LocalDocument document;
+  private final String name;
+  private final Grown document;
   private final SerialExecutor oneThread;
   private final SerialExecutor otherThread;
   private final ColdWorker coldWorker;
 
   Cut(byte[] text, Notation notation, int chunkBytes, TileLimits tiles) {
-    options =
+    IngestOptions options =
         IngestOptions.of(Format.parse(notation.toString()))
             .withChunkBytes(chunkBytes)
             .withTiles(tiles)
             .withThreads(1);
-    document = LocalIngest.inMemory(text, options);
+    LocalDocument ingested = LocalIngest.inMemory(text, options);
+    this(
+        new Grown(ingested.manifest(), ingested.chunks()),
+        "chunks of " + options.chunkBytes() + " bytes, " + options.tiles());
+  }
+
+  Cut(Grown document, String name) {
+    this.document = document;
+    this.name = name;
     oneThread = new SerialExecutor(document.chunks());
     otherThread = new SerialExecutor(document.chunks());
     coldWorker = new ColdWorker(document.chunks());
@@ -142,6 +150,6 @@ final class Cut {
 
   @Override
   public String toString() {
-    return "chunks of " + options.chunkBytes() + " bytes, " + options.tiles();
+    return name;
   }
 }

@@ -5,6 +5,7 @@ import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.StringForms;
 import io.spinecut.tree.bits.Bloom;
@@ -20,6 +21,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -63,6 +65,43 @@ public final class Census implements Profile {
     other.listed.forEach((key, tally) -> tally(key, !tally.hasChildRows).merge(tally));
     hidden = other.unlisted.isEmpty() ? hidden : null;
     other.unlisted.forEach((kind, tally) -> unlistedTally(kind).merge(tally));
+  }
+
+  /** Takes out some of its nodes. A name that is left with others keeps its flags and its range. */
+  public void subtract(Census part) {
+    part.listed.forEach((key, less) -> {
+      Tally tally = counting(key);
+      tally.subtract(less);
+      if (tally.count == 0 && !tally.incomplete) {
+        listed.remove(key);
+      }
+    });
+    part.unlisted.forEach((kind, less) -> unlistedTally(kind).subtract(less));
+  }
+
+  /** Changes how many nodes have a label. */
+  public void recount(Label label, int change) {
+    counting(new Key(label.kind(), label.name())).count += change;
+  }
+
+  /** Changes how many of them have this value, unless it is null. */
+  public void recountValue(Label label, @Nullable String value, int change) {
+    if (value != null) {
+      Tally tally = counting(new Key(label.kind(), label.name()));
+      tally.values = Math.max(0, tally.values + change);
+      tally.numbers = Math.max(0, tally.numbers + (Numeral.parse(value) == null ? 0 : change));
+    }
+  }
+
+  /** Forgets its counts, and so can be merged into a census that has its nodes already. */
+  public Census uncounted() {
+    listed.values().forEach(tally -> tally.subtract(tally));
+    unlisted.values().forEach(tally -> tally.subtract(tally));
+    return this;
+  }
+
+  private Tally counting(Key key) {
+    return Objects.requireNonNullElseGet(listed.get(key), () -> unlistedTally(key.kind()));
   }
 
   public long count(NodeKind kind) {

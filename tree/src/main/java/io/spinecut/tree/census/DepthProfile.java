@@ -64,6 +64,15 @@ public final class DepthProfile {
     }
   }
 
+  /** Leaves out the root element. */
+  public void removeTopmost() {
+    int band = 0;
+    while (elements[band] == 0) {
+      band++;
+    }
+    elements[band]--;
+  }
+
   public long deepest() {
     return deepest;
   }

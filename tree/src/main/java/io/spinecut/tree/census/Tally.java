@@ -88,6 +88,12 @@ public final class Tally {
     include(other.maximum());
   }
 
+  void subtract(Tally part) {
+    count = Math.max(0, count - part.count);
+    values = Math.max(0, values - part.values);
+    numbers = Math.max(0, numbers - part.numbers);
+  }
+
   void write(ByteWriter out) {
     out.writeVarint(types);
     out.writeVarint(count);

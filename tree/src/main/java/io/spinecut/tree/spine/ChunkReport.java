@@ -65,7 +65,17 @@ public final class ChunkReport {
     return checksum;
   }
 
-  void addTo(Census census, DepthProfile depths) {
+  /** By slot. */
+  public List<Extent> extents() {
+    return extents;
+  }
+
+  /** By slot. */
+  public List<Outline> outlines() {
+    return outlines;
+  }
+
+  public void addTo(Census census, DepthProfile depths) {
     ByteReader in = new ByteReader(statistics, 0);
     Census own = Census.read(in);
     depths.merge(DepthProfile.read(in));

@@ -45,15 +45,25 @@ public final class Manifest implements Layout {
   private final Rim rim;
   private final Crown crown;
 
-  record StoredChunk(String segment, int number, long bytes, long cost, int checksum) {
-    static StoredChunk own(int number, ChunkReport report) {
+  /** A chunk's file, and the work in it. */
+  public record StoredChunk(String segment, int number, long bytes, long cost, int checksum) {
+    /** As other manifests name it, given the ID of its own manifest's segment. */
+    public StoredChunk seenFromOutside(String id) {
+      return segment.equals(OWN_SEGMENT)
+          ? new StoredChunk(id, number, bytes, cost, checksum)
+          : this;
+    }
+
+    public static StoredChunk own(int number, ChunkReport report) {
       return new StoredChunk(OWN_SEGMENT, number, report.bytes(), report.cost, report.checksum());
     }
   }
 
-  private record PieceEntry(int parent, int chunk, int slot, Extent extent) {}
+  /** A piece's place in the skeleton and in a chunk. */
+  public record PieceEntry(int parent, int chunk, int slot, Extent extent) {}
 
-  private Manifest(
+  /** Takes ownership of its parts. The pieces are in preorder. */
+  public Manifest(
       String format,
       long sourceBytes,
       List<StoredChunk> chunks,
@@ -274,6 +284,16 @@ public final class Manifest implements Layout {
   /** The depth of the deepest element. The root element is at depth 1. */
   public long depth() {
     return depths.deepest();
+  }
+
+  public StoredChunk chunk(int chunk) {
+    return chunks.get(chunk);
+  }
+
+  /** Adds the counts of its nodes to others. */
+  public void addTo(Census names, DepthProfile levels) {
+    names.merge(census);
+    levels.merge(depths);
   }
 
   /** The segments that hold its chunks, each once. */

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The spine cut: which open runs meet which close runs, and in which chunk.
@@ -20,13 +21,26 @@ public final class SpinePlan {
   private final List<ChunkPlan> chunks = new ArrayList<>();
   private final List<PlacedPiece> pieces = new ArrayList<>();
   private final ArrayDeque<OpenRun> stack = new ArrayDeque<>();
+  private final long outerDepth;
   private long depth;
   private long extraCloses;
 
   /**
    * A piece that starts in one chunk's slice, under {@code depth} nodes, and is stored in a slot.
+   *
+   * @param pair its runs, or null if it is the slice's middle
    */
-  record PlacedPiece(int start, long depth, int levels, int chunk, int slot) {}
+  public record PlacedPiece(
+      int start, long depth, ChunkPlan.@Nullable Pair pair, int chunk, int slot) {
+    /** The slice that it ends in. */
+    public int end() {
+      return pair == null ? start : pair.closes().source();
+    }
+
+    int levels() {
+      return pair == null ? 0 : pair.opens().levels();
+    }
+  }
 
   /** The opens of a chunk that are still unclosed. */
   private static final class OpenRun {
@@ -43,13 +57,20 @@ public final class SpinePlan {
     }
   }
 
-  private SpinePlan(List<DraftReport> drafts) {
+  private SpinePlan(List<DraftReport> drafts, long outerDepth) {
     this.drafts = drafts;
+    this.outerDepth = outerDepth;
+    depth = outerDepth;
   }
 
   /** Plans the drafts of a document, or of a prefix of one, given in file order. */
   public static SpinePlan of(List<DraftReport> drafts) {
-    SpinePlan plan = new SpinePlan(List.copyOf(drafts));
+    return of(drafts, 0);
+  }
+
+  /** The same for a document whose nodes are to be counted so much deeper. */
+  public static SpinePlan of(List<DraftReport> drafts, long outerDepth) {
+    SpinePlan plan = new SpinePlan(List.copyOf(drafts), outerDepth);
     for (int chunk = 0; chunk < drafts.size(); chunk++) {
       plan.add(chunk);
     }
@@ -71,7 +92,7 @@ public final class SpinePlan {
 
   /** Opens that nothing closes. */
   public long unclosed() {
-    return depth;
+    return depth - outerDepth;
   }
 
   /** Closes that nothing opens. */
@@ -80,7 +101,7 @@ public final class SpinePlan {
   }
 
   /** The pieces in preorder. */
-  List<PlacedPiece> pieces() {
+  public List<PlacedPiece> pieces() {
     return pieces;
   }
 
@@ -95,7 +116,7 @@ public final class SpinePlan {
     extraCloses += draft.closes() - closed;
     plan.middleDepth = depth;
     if (draft.hasMiddle) {
-      place(new PlacedPiece(chunk, depth, 0, chunk, 0));
+      place(new PlacedPiece(chunk, depth, null, chunk, 0));
     }
     OpenRun outer = stack.peek();
     Requirement requirement = draft.requirement;
@@ -132,7 +153,7 @@ public final class SpinePlan {
     if (open.levels == 0) {
       stack.pop();
     }
-    place(new PlacedPiece(/* start= */ open.chunk, depth, levels, /* chunk= */ target, slot));
+    place(new PlacedPiece(/* start= */ open.chunk, depth, pair, /* chunk= */ target, slot));
     return levels;
   }
 

@@ -10,6 +10,7 @@ import io.spinecut.tree.file.StoredFormat;
 import io.spinecut.tree.spine.ChunkPlan;
 import io.spinecut.tree.spine.ChunkReport;
 import io.spinecut.tree.spine.Run;
+import io.spinecut.tree.spine.SpinePlan;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -105,6 +106,31 @@ public final class Draft {
       }
       for (ChunkPlan.Check check : plan.checks) {
         sealer.check(check, Block.range(opens, check.level(), 1).getFirst());
+      }
+      return sealer.finish();
+    }
+  }
+
+  /**
+   * Writes the pieces of several drafts as one chunk, in preorder. Other chunks hold what lies
+   * between the drafts, so each pair gets a hole. The report's depths mean nothing.
+   */
+  public static ChunkReport sealTogether(List<Draft> drafts, SpinePlan plan, OutputStream out) {
+    Census drafted = new Census();
+    drafts.forEach(draft -> drafted.merge(draft.census));
+    try (Arena arena = Arena.ofConfined()) {
+      Sealer sealer = new Sealer(out, drafts.getFirst().limits, drafted, arena);
+      for (SpinePlan.PlacedPiece piece : plan.pieces()) {
+        Draft first = drafts.get(piece.start());
+        ChunkPlan.Pair pair = piece.pair();
+        if (pair == null) {
+          sealer.addMiddle(first.file, first.middle, piece.depth());
+        } else {
+          sealer.addPair(
+              new ChunkPlan.Pair(pair.opens(), pair.closes(), piece.depth(), /* hasHole= */ true),
+              first.blocks(pair.opens()),
+              drafts.get(piece.end()).blocks(pair.closes()));
+        }
       }
       return sealer.finish();
     }

@@ -92,7 +92,9 @@ public final class DocumentWalk {
       if (part + 1 < skeleton.size() && skeleton.parent(part + 1) == part) {
         parts.visit(part, Span.BEFORE_HOLE);
         enclosing = part;
-      } else if (part < skeleton.size() && part != hole) {
+      } else if (part == hole) {
+        visitor.hole();
+      } else if (part < skeleton.size()) {
         parts.visit(part, Span.WHOLE);
       }
     }
@@ -183,8 +185,10 @@ public final class DocumentWalk {
     if (label.kind().isNode()) {
       visitor.open(label);
     }
-    if (value.length() > 0) {
+    if (value.length() > 0 && label.kind().isNode()) {
       visitor.content(value);
+    } else if (value.length() > 0) {
+      visitor.fragment(label.kind(), value);
     }
   }
 }

@@ -1,0 +1,126 @@
+package io.spinecut.reference.differential;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spinecut.formats.Exporter;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.SliceChain;
+import io.spinecut.formats.Splitter;
+import io.spinecut.formats.source.SourceSlice;
+import io.spinecut.tree.Chunk;
+import io.spinecut.tree.format.v3.ChunkFile;
+import io.spinecut.tree.spine.ChunkReport;
+import io.spinecut.tree.spine.Manifest;
+import io.spinecut.tree.spine.Run;
+import io.spinecut.tree.spine.SpinePlan;
+import io.spinecut.tree.splice.Rewrite;
+import io.spinecut.tree.splice.Site;
+import io.spinecut.tree.splice.Splice;
+import io.spinecut.tree.write.Draft;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A document in memory that is appended to, by the steps that a cluster takes. */
+record Grown(Manifest manifest, List<Chunk> chunks) {
+  static Grown of(String text, IngestOptions options) {
+    return seal(text, options, 0);
+  }
+
+  /** {@code mergedBytes} is how large small chunks may become together. */
+  Grown append(String text, IngestOptions options, long position, long depth, long mergedBytes) {
+    Grown source = seal(text, options, depth - 1);
+    List<Chunk> inputs = Stream.concat(chunks.stream(), source.chunks.stream()).toList();
+    var splice =
+        new Splice(
+            manifest,
+            source.manifest,
+            position,
+            mergedBytes,
+            (chunk, probe) -> probe.run(inputs.get(chunk)).map(it -> Site.fromBytes(it.toBytes())));
+    var wrapper =
+        splice.wrapper().run(inputs::get, options.tiles(), OutputStream.nullOutputStream());
+    List<Chunk> own = new ArrayList<>(source.chunks);
+    List<Rewrite.Result> results = new ArrayList<>();
+    for (Rewrite rewrite : splice.rewrites()) {
+      var out = new ByteArrayOutputStream();
+      var result = Rewrite.fromBytes(rewrite.toBytes()).run(inputs::get, options.tiles(), out);
+      results.add(Rewrite.Result.fromBytes(result.toBytes()));
+      own.add(ChunkFile.open(bytes(out)));
+    }
+    String id = Long.toString(manifest.sourceBytes());
+    Manifest next = Manifest.fromBytes(splice.finish(id, _ -> false, wrapper, results).toBytes());
+    Map<Manifest.StoredChunk, Chunk> shared = new HashMap<>();
+    for (int chunk = 0; chunk < chunks.size(); chunk++) {
+      shared.put(manifest.chunk(chunk).seenFromOutside(id), chunks.get(chunk));
+    }
+    return new Grown(
+        next,
+        IntStream.range(0, next.chunkCount())
+            .mapToObj(next::chunk)
+            .map(it ->
+                it.segment().isEmpty()
+                    ? own.get(it.number())
+                    : Objects.requireNonNull(shared.get(it)))
+            .toList());
+  }
+
+  String export() {
+    var out = new ByteArrayOutputStream();
+    try {
+      Exporter.export(manifest, chunks::get, out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return out.toString(UTF_8);
+  }
+
+  private static Grown seal(String text, IngestOptions options, long outerDepth) {
+    var chain = new SliceChain(options.format());
+    List<Draft> drafts = new ArrayList<>();
+    try {
+      Splitter splitter =
+          Splitter.open(
+              new ByteArrayInputStream(text.getBytes(UTF_8)),
+              options.format(),
+              null,
+              options.chunkBytes());
+      for (SourceSlice slice; !chain.isComplete() && (slice = splitter.next()) != null; ) {
+        var out = new ByteArrayOutputStream();
+        chain.add(splitter.prolog().tokenize(slice, out, options.tiles()));
+        drafts.add(Draft.of(bytes(out)));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    SpinePlan plan = chain.plan(outerDepth);
+    List<ChunkReport> reports = new ArrayList<>();
+    List<Chunk> chunks = new ArrayList<>();
+    for (int chunk = 0; chunk < plan.chunkCount(); chunk++) {
+      List<MemorySegment> runs = new ArrayList<>();
+      for (Run run : plan.chunk(chunk).incoming()) {
+        var out = new ByteArrayOutputStream();
+        drafts.get(run.source()).extract(run, out);
+        runs.add(bytes(out));
+      }
+      var out = new ByteArrayOutputStream();
+      reports.add(drafts.get(chunk).seal(plan.chunk(chunk), runs, out));
+      chunks.add(ChunkFile.open(bytes(out)));
+    }
+    return new Grown(chain.finish(plan, reports), chunks);
+  }
+
+  private static MemorySegment bytes(ByteArrayOutputStream out) {
+    return MemorySegment.ofArray(out.toByteArray());
+  }
+}

@@ -1,0 +1,91 @@
+package io.spinecut.tree.splice;
+
+import io.spinecut.tree.Chunk;
+import io.spinecut.tree.TileLimits;
+import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.ByteWriter;
+import io.spinecut.tree.memory.GrowingBytes;
+import io.spinecut.tree.spine.ChunkReport;
+import io.spinecut.tree.spine.DraftReport;
+import io.spinecut.tree.spine.SpinePlan;
+import io.spinecut.tree.write.Draft;
+import io.spinecut.tree.write.TokenSink;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * How to make one chunk from stretches of others.
+ *
+ * @param passages in document order. The stretches of one follow each other, and other chunks hold
+ *     what lies between two. Together they close all that they open
+ */
+public record Rewrite(List<List<Stretch>> passages) {
+  /**
+   * What came of it.
+   *
+   * @param drafts the report of each passage
+   */
+  public record Result(ChunkReport chunk, List<DraftReport> drafts) {
+    public byte[] toBytes() {
+      ByteWriter out = new ByteWriter();
+      out.writeVarint(drafts.size());
+      Stream.concat(drafts.stream().map(DraftReport::toBytes), Stream.of(chunk.toBytes()))
+          .forEachOrdered(bytes -> out.writeSized(bytes, 0, bytes.length));
+      return out.toArray();
+    }
+
+    public static Result fromBytes(byte[] bytes) {
+      ByteReader in = new ByteReader(bytes, 0);
+      List<DraftReport> drafts = readAll(in, () -> DraftReport.fromBytes(in.readSized()));
+      return new Result(ChunkReport.fromBytes(in.readSized()), drafts);
+    }
+  }
+
+  /** The chunks that it reads. */
+  public List<Integer> inputs() {
+    return passages.stream().flatMap(List::stream).map(Stretch::chunk).distinct().toList();
+  }
+
+  /** Writes the chunk. */
+  public Result run(IntFunction<? extends Chunk> chunks, TileLimits tiles, OutputStream out) {
+    List<Draft> drafts = new ArrayList<>();
+    List<DraftReport> reports = new ArrayList<>();
+    GrowingBytes draft = new GrowingBytes();
+    for (List<Stretch> passage : passages) {
+      draft.reset();
+      try (var sink = new TokenSink(draft, tiles)) {
+        Replay replay = new Replay(sink);
+        for (Stretch stretch : passage) {
+          replay.play(chunks.apply(stretch.chunk()).piece(stretch.slot()), stretch);
+        }
+        reports.add(replay.finish());
+      }
+      drafts.add(Draft.of(MemorySegment.ofArray(draft.toByteArray())));
+    }
+    return new Result(Draft.sealTogether(drafts, SpinePlan.of(reports), out), reports);
+  }
+
+  public byte[] toBytes() {
+    ByteWriter out = new ByteWriter();
+    out.writeVarint(passages.size());
+    for (List<Stretch> passage : passages) {
+      out.writeVarint(passage.size());
+      passage.forEach(stretch -> stretch.write(out));
+    }
+    return out.toArray();
+  }
+
+  public static Rewrite fromBytes(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes, 0);
+    return new Rewrite(readAll(in, () -> readAll(in, () -> Stretch.read(in))));
+  }
+
+  private static <T> List<T> readAll(ByteReader in, Supplier<T> reader) {
+    return Stream.generate(reader).limit(in.readCount()).toList();
+  }
+}
