@@ -86,17 +86,23 @@ class Client:
         id: str | None = None,
         if_version: int | None = None,
         skip_bad_lines: bool = False,
+        append: bool = False,
+        under: str | None = None,
     ) -> Version:
         """Stores a path's file, bytes, a binary file, a DataFrame or a list of them as a version.
 
         One `id` makes one version. `skip_bad_lines` leaves out malformed lines of JSON Lines or
-        CSV, which the version's `skipped_lines` then reports.
+        CSV, which the version's `skipped_lines` then reports. `append` adds what is in the
+        source's root to the latest version: to its root, or to what the query `under` selects.
         """
+        if under is not None and not append:
+            raise ValueError("under needs append=True")
         with ExitStack() as cleanup:
             content = open_sources(source, cleanup)
             format = format or content.format
+            prefix = dtd or b""
             version = self._ingest(
-                document, content, format, dtd or b"", id, if_version, skip_bad_lines
+                document, content, format, prefix, id, if_version, skip_bad_lines, append, under
             )
         return version
 
@@ -109,26 +115,37 @@ class Client:
         id: str | None,
         if_version: int | None,
         skip_bad_lines: bool,
+        append: bool,
+        under: str | None,
     ) -> Version:
         skip = "true" if skip_bad_lines else None
+        action = ["append"] if append else []
         path = _path(
-            "documents", document, format=format, dtdBytes=len(prefix) or None, skipBadLines=skip
+            "documents",
+            document,
+            *action,
+            format=format,
+            dtdBytes=len(prefix) or None,
+            skipBadLines=skip,
+            under=under,
         )
         identity = {} if if_version is None else {"If-Match": str(if_version)}
         stored = "jsonl" if format.lower() in _TABLES else format
         upload = {"document": document, "format": stored, "dtdCrc32c": crc32c(prefix)}
         if prefix:
             upload["dtdSha256"] = hashlib.sha256(prefix).hexdigest()
+        if under is not None:
+            upload["under"] = under
 
         def begin(key: str) -> Json:
             identity["Idempotency-Key"] = _checked_id(key)
-            target = f"/v1/uploads?{urlencode(upload)}&size={content.size}"
+            target = f"{'/'.join(['/v1/uploads', *action])}?{urlencode(upload)}&size={content.size}"
             return self._cluster.send(Request("POST", target, identity))
 
         activity = Activity(self._cluster, _under(id, begin), content.size)
         length = str(len(prefix) + content.size)
         request = Request(
-            "PUT",
+            "POST" if append else "PUT",
             path,
             identity | {"Content-Type": content.content_type, "Content-Length": length},
             lambda: activity.counting(chain([prefix], content.blocks())),

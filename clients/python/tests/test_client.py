@@ -121,6 +121,14 @@ class ClientTest(unittest.TestCase):
         self.assertIn(version, self.client.documents())
         self.assertEqual(self.client.describe("lines")["format"], "jsonl")
 
+    def test_appends_at_the_root_and_under_a_query(self) -> None:
+        self.client.ingest("grown", b'[{"k": []}]', format="json")
+        self.client.ingest("grown", b"1\n2\n", format="jsonl", append=True)
+        self.client.ingest("grown", b"[3]", format="json", append=True, under="/json/_/k")
+        self.assertEqual(self.client.scalar("grown", "serialize(/json)"), '[{"k":[3]},1,2]')
+        with self.assertRaisesRegex(ValueError, "append=True"):
+            self.client.ingest("grown", b"[4]", format="json", under="/json")
+
     def test_knows_the_command_lines_extensions(self) -> None:
         formats = {"a.geojson": "json", "a.JSON": "json", "a.ndjson.gz": "jsonl", "a.osm": "xml"}
         for name, expected in formats.items():

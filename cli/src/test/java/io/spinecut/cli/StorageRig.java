@@ -84,7 +84,15 @@ final class StorageRig implements AutoCloseable {
       CatalogView view = new CatalogView(catalog);
       view.refresh();
       CoordinatorStorage storage =
-          CoordinatorStorage.start("c" + i, catalog, view, channels, SETTINGS);
+          CoordinatorStorage.start(
+              "c" + i,
+              catalog,
+              view,
+              channels,
+              (_, _, _) -> {
+                throw new UnsupportedOperationException("this rig runs no queries");
+              },
+              SETTINGS);
       Routes routes = new Routes();
       Arrivals arrivals = new Arrivals(view::position, System::nanoTime);
       closers.add(new Chore("arrivals", Arrivals.TICK, Arrivals.TICK, arrivals::tick)::close);

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param dtd the bytes of an external DTD
  * @param ifVersion store it only if this is still the latest version
  * @param skipBadLines leave out malformed lines of JSON Lines or CSV, and report them
+ * @param under null unless it is appended to the latest version: the query that selects its target,
+ *     or empty for the root
  */
 public record Upload(
     String id,
@@ -19,7 +21,8 @@ public record Upload(
     byte @Nullable [] dtd,
     @Nullable Long ifVersion,
     Parts parts,
-    boolean skipBadLines) {
+    boolean skipBadLines,
+    @Nullable String under) {
 
   /** An upload that a malformed line refuses. */
   public Upload(
@@ -30,7 +33,7 @@ public record Upload(
       byte @Nullable [] dtd,
       @Nullable Long ifVersion,
       Parts parts) {
-    this(id, document, format, source, dtd, ifVersion, parts, false);
+    this(id, document, format, source, dtd, ifVersion, parts, false, null);
   }
 
   /** An upload by one connection. */
@@ -50,11 +53,24 @@ public record Upload(
   }
 
   public Upload withId(String newId) {
-    return new Upload(newId, document, format, source, dtd, ifVersion, parts, skipBadLines);
+    return new Upload(newId, document, format, source, dtd, ifVersion, parts, skipBadLines, under);
   }
 
   public Upload skippingBadLines() {
-    return new Upload(id, document, format, source, dtd, ifVersion, parts, true);
+    return new Upload(id, document, format, source, dtd, ifVersion, parts, true, under);
+  }
+
+  /** Adds the children or items of the source's root to the root of the latest version. */
+  public Upload appending() {
+    return new Upload(id, document, format, source, dtd, ifVersion, parts, skipBadLines, "");
+  }
+
+  /** The same for the one element or array that the query selects there. */
+  public Upload appendingUnder(String query) {
+    if (query.isEmpty()) {
+      throw new IllegalArgumentException("the query that selects the target is empty");
+    }
+    return new Upload(id, document, format, source, dtd, ifVersion, parts, skipBadLines, query);
   }
 
   /** Whether the cluster makes another text of it, in which the source's offsets mean nothing. */
@@ -71,10 +87,10 @@ public record Upload(
   }
 
   Upload withSource(Source newSource) {
-    return new Upload(id, document, format, newSource, dtd, ifVersion, parts, skipBadLines);
+    return new Upload(id, document, format, newSource, dtd, ifVersion, parts, skipBadLines, under);
   }
 
   public Upload withParts(Parts newParts) {
-    return new Upload(id, document, format, source, dtd, ifVersion, newParts, skipBadLines);
+    return new Upload(id, document, format, source, dtd, ifVersion, newParts, skipBadLines, under);
   }
 }

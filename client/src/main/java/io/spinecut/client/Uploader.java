@@ -113,7 +113,11 @@ final class Uploader {
   }
 
   private DocumentVersion sendAndCommit() {
-    Request begin = new Request("POST", "uploads").parameter("document", upload.document());
+    Request begin =
+        upload.under() == null
+            ? new Request("POST", "uploads")
+            : new Request("POST", "uploads", "append");
+    begin.parameter("document", upload.document());
     if (upload.dtd() != null) {
       CRC32C checksum = new CRC32C();
       checksum.update(upload.dtd());
@@ -229,6 +233,7 @@ final class Uploader {
   private Request describe(Request request, String format) {
     return request
         .parameter("format", format)
+        .parameter("under", upload.under())
         .parameter("size", upload.source().size().orElse(0))
         .header("Idempotency-Key", upload.id())
         .header("If-Match", upload.ifVersion());
@@ -239,7 +244,12 @@ final class Uploader {
    * of it.
    */
   private DocumentVersion sendWhole(SavedRanges begun) {
-    Request request = describe(new Request("PUT", "documents", upload.document()), upload.format());
+    Request request =
+        describe(
+            upload.under() == null
+                ? new Request("PUT", "documents", upload.document())
+                : new Request("POST", "documents", upload.document(), "append"),
+            upload.format());
     withBody(
         request.parameter("skipBadLines", upload.skipBadLines() ? true : null), 0, END, sentBytes);
     if (upload.source() instanceof FormSource form) {

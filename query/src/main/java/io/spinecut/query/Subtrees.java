@@ -51,8 +51,7 @@ public final class Subtrees implements PrimitiveIterator.OfLong {
     if (query.givesScalar()) {
       throw notElements("a value");
     }
-    Query listing =
-        query.within(it -> new Expr.Path(it.position(), it, new Expr.ContextItem(it.position())));
+    Query listing = listing(query);
     if (!(runner.apply(listing, new Page(0, 0).storingOn(shelf)).table()
         instanceof StoredTable table)) {
       throw notElements("a value");
@@ -75,6 +74,12 @@ public final class Subtrees implements PrimitiveIterator.OfLong {
       }
     }
     return subtrees;
+  }
+
+  /** The query's nodes, each once and in document order. */
+  public static Query listing(Query query) {
+    return query.within(
+        it -> new Expr.Path(it.position(), it, new Expr.ContextItem(it.position())));
   }
 
   private static Expr withoutElements(Expr nodes) {

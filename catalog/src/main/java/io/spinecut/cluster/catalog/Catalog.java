@@ -117,7 +117,28 @@ public interface Catalog extends AutoCloseable {
    *
    * @param info an opaque description of up to 64 KiB, returned with the version
    */
-  Version commit(String uploadId, int attempt, Placement placement, ByteString info);
+  default Version commit(String uploadId, int attempt, Placement placement, ByteString info) {
+    return commit(uploadId, attempt, placement, info, Sharing.NONE);
+  }
+
+  /**
+   * The same for an append, which is refused unless its base is the latest ({@code BASE_CHANGED}).
+   */
+  Version commit(
+      String uploadId, int attempt, Placement placement, ByteString info, Sharing sharing);
+
+  /**
+   * What an append takes from the version before it.
+   *
+   * @param base that version's upload ID
+   * @param segments the uploads whose chunks it goes on naming. They stay for as long as it does
+   */
+  record Sharing(String base, List<String> segments) {
+    public static final Sharing NONE = new Sharing("", List.of());
+  }
+
+  /** The other uploads whose chunks this one's version names. */
+  List<String> sharedBy(String uploadId);
 
   /**
    * Aborts the upload if it is open under this attempt, and returns it as it then is.

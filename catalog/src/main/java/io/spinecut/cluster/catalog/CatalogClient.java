@@ -154,13 +154,21 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
-  public Version commit(String uploadId, int attempt, Placement placement, ByteString info) {
+  public Version commit(
+      String uploadId, int attempt, Placement placement, ByteString info, Sharing sharing) {
     var commit =
         Command.Commit.newBuilder()
             .setAttempt(attempt)
             .setPlacement(placement.toBuilder().setUploadId(uploadId))
-            .setInfo(info);
+            .setInfo(info)
+            .setBase(sharing.base())
+            .addAllShared(sharing.segments());
     return send(once().setCommit(commit)).getVersions(0);
+  }
+
+  @Override
+  public List<String> sharedBy(String uploadId) {
+    return send(command().setGetUpload(uploadId)).getUploadIdsList();
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
+import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A local copy of the members, placements and tokens, as of the last {@link #refresh}. Reading it
@@ -267,12 +269,21 @@ public final class CatalogView {
         .orElseThrow(() -> Refusals.noSuchVersion(version.getDocument(), version.getNumber()));
   }
 
-  /** The version that a placement is of, unless it is removed. This asks the catalog. */
-  public Optional<Version> versionOf(String uploadId) {
-    return catalog
-        .upload(uploadId)
-        .filter(upload -> upload.getState() == Upload.State.COMMITTED)
-        .map(Upload::getVersion);
+  /** The listed versions that have chunks in a placement. This asks the catalog about each. */
+  public Stream<Version> versionsOf(String uploadId) {
+    Version first = catalog.upload(uploadId).orElse(Upload.getDefaultInstance()).getVersion();
+    try {
+      return catalog.versions(first.getDocument()).stream()
+          .filter(it -> it.getNumber() >= first.getNumber())
+          .filter(it ->
+              it.getUploadId().equals(uploadId)
+                  || catalog.sharedBy(it.getUploadId()).contains(uploadId));
+    } catch (SpinecutException e) {
+      if (e.kind() != SpinecutException.Kind.NOT_FOUND) {
+        throw e;
+      }
+      return Stream.empty();
+    }
   }
 
   /**

@@ -38,6 +38,7 @@ import picocli.CommandLine.Parameters;
       "  spinecut ingest forum forum.xml",
       "  spinecut ingest dblp dblp.xml.gz --dtd dblp.dtd --id dblp-january",
       "  spinecut ingest events day-*.jsonl.gz --skip-bad-lines",
+      "  spinecut ingest forum replies.xml --append --under '//post[@id = 7]'",
       "  spinecut generate --shape chain --size 1GB | spinecut ingest chain -"
     })
 final class IngestCommand extends ClientCommand {
@@ -64,6 +65,17 @@ final class IngestCommand extends ClientCommand {
   @Nullable Long ifVersion;
 
   @Option(
+      names = "--append",
+      description = "Add what is in the files' root to the end of the latest version's root.")
+  boolean append;
+
+  @Option(
+      names = "--under",
+      paramLabel = "QUERY",
+      description = "With --append: add it to the one element or array that this selects.")
+  @Nullable String under;
+
+  @Option(
       names = "--part",
       paramLabel = "K/N",
       description =
@@ -87,6 +99,9 @@ final class IngestCommand extends ClientCommand {
 
   @Override
   protected void run() throws IOException {
+    if (under != null && (!append || under.isEmpty())) {
+      throw new UsageException(append ? "--under needs a query" : "--under needs --append");
+    }
     Path file = files.getLast();
     if (!file.equals(SourceOptions.STANDARD_INPUT)
         && Files.notExists(file)
@@ -147,8 +162,10 @@ final class IngestCommand extends ClientCommand {
     Function<String, DocumentVersion> send =
         key -> {
           uploadId.set(key);
+          var whole = new Upload(key, document, format, source, dtd, ifVersion, parts);
           return client.ingest(
-              new Upload(key, document, format, source, dtd, ifVersion, parts), progress);
+              under != null ? whole.appendingUnder(under) : append ? whole.appending() : whole,
+              progress);
         };
     try {
       // A pipe may have been read from by the time that its ID is refused.

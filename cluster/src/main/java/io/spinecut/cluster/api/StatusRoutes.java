@@ -133,7 +133,8 @@ public final class StatusRoutes {
       ArrayNode named = body.putArray("unavailableVersions");
       List<Version> versions =
           status.storage().unavailableUploads().stream()
-              .flatMap(upload -> view.versionOf(upload).stream())
+              .flatMap(view::versionsOf)
+              .distinct()
               .limit(MOST_NAMED + 1)
               .toList();
       body.put("moreUnavailableVersions", versions.size() > MOST_NAMED);

@@ -26,11 +26,19 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores documents: in one request, or in ranges that can be resumed and sent side by side. */
 public final class UploadRoutes {
   private static final String DOCUMENT = "/v1/documents/{name}";
+
+  /**
+   * An append has paths of its own. An earlier release would pass over a parameter, and replace the
+   * document.
+   */
+  private static final String APPEND = "/append";
+
   private static final Pattern DIGEST = Pattern.compile("[0-9a-fA-F]{64}");
   private static final Pattern FROM_START = Pattern.compile("bytes 0-([0-9]{1,18})/(.+)");
   private static final long MAX_OFFSET = 1L << 56;
@@ -51,8 +59,26 @@ public final class UploadRoutes {
   }
 
   public void addTo(Routes routes) {
-    routes.add(HandlerType.PUT, DOCUMENT, Role.WRITE, draining(this::put));
-    routes.add(HandlerType.POST, "/v1/uploads", Role.WRITE, this::begin);
+    routes.add(
+        HandlerType.PUT,
+        DOCUMENT,
+        Role.WRITE,
+        draining((context, caller) -> put(context, caller, whole(context))));
+    routes.add(
+        HandlerType.POST,
+        DOCUMENT + APPEND,
+        Role.WRITE,
+        draining((context, caller) -> put(context, caller, under(context))));
+    routes.add(
+        HandlerType.POST,
+        "/v1/uploads",
+        Role.WRITE,
+        (context, caller) -> begin(context, caller, whole(context)));
+    routes.add(
+        HandlerType.POST,
+        "/v1/uploads" + APPEND,
+        Role.WRITE,
+        (context, caller) -> begin(context, caller, under(context)));
     routes.add(HandlerType.GET, "/v1/uploads/{id}", Role.WRITE, bound(this::status));
     routes.add(HandlerType.PUT, "/v1/uploads/{id}", Role.WRITE, draining(bound(this::send)));
     routes.add(HandlerType.DELETE, "/v1/uploads/{id}", Role.WRITE, bound(this::abort));
@@ -62,6 +88,7 @@ public final class UploadRoutes {
   /** Whether the route is one of these, all of which read {@link Conditions#latestVersion}. */
   static boolean serves(Routes.Route route) {
     return route.path().startsWith("/v1/uploads")
+        || route.path().equals(DOCUMENT + APPEND)
         || (route.path().equals(DOCUMENT) && route.method().equals(HandlerType.PUT));
   }
 
@@ -78,7 +105,33 @@ public final class UploadRoutes {
     };
   }
 
-  private void put(Context context, Caller caller) throws IOException {
+  private static Optional<String> whole(Context context) {
+    if (Stream.of("append", "under").anyMatch(it -> Requests.parameter(context, it).isPresent())) {
+      throw SpinecutException.invalid(
+          "BAD_REQUEST", "to append, POST to this path with '/append' at its end");
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<String> under(Context context) {
+    Requests.allowOnly(
+        context,
+        "under",
+        "document",
+        "format",
+        "size",
+        "skipBadLines",
+        "dtdBytes",
+        "dtdCrc32c",
+        "dtdSha256",
+        "fingerprint");
+    Optional<String> query = Requests.parameter(context, "under");
+    query.ifPresent(text -> Guard.audit(context, "query", text));
+    query.ifPresent(QueryTargets::parse);
+    return Optional.of(query.orElse(""));
+  }
+
+  private void put(Context context, Caller caller, Optional<String> under) throws IOException {
     String range = context.header("Content-Range");
     if (range != null && !isWhole(range)) {
       throw SpinecutException.invalid(
@@ -87,7 +140,7 @@ public final class UploadRoutes {
     Reading reading = reading(context);
     long length = Math.max(0, context.req().getContentLengthLong());
     Uploads.Request request =
-        request(context, caller, context.pathParam("name"), reading.stored(), length);
+        request(context, caller, context.pathParam("name"), reading.stored(), length, under);
     InputStream body = source(context);
     replySaved(context, withDtd(context, body, dtd -> put(context, request, dtd, reading, body)));
   }
@@ -120,7 +173,7 @@ public final class UploadRoutes {
         && range.group(2).equals(Long.toString(Long.parseLong(range.group(1)) + 1));
   }
 
-  private void begin(Context context, Caller caller) {
+  private void begin(Context context, Caller caller, Optional<String> under) {
     Reading reading = reading(context);
     if (reading.converts()) {
       throw SpinecutException.invalid(
@@ -132,7 +185,7 @@ public final class UploadRoutes {
     int fingerprint = (int) Requests.number(context, "fingerprint", MAX_CHECKSUM).orElse(0);
     UploadStatus status =
         uploads.begin(
-            request(context, caller, document, reading.stored(), 0),
+            request(context, caller, document, reading.stored(), 0, under),
             dtdChecksum,
             digest(context, "dtdSha256", "dtdCrc32c"),
             fingerprint);
@@ -214,7 +267,12 @@ public final class UploadRoutes {
   }
 
   private static Uploads.Request request(
-      Context context, Caller caller, String name, Format format, long length) {
+      Context context,
+      Caller caller,
+      String name,
+      Format format,
+      long length,
+      Optional<String> under) {
     String key = context.header("Idempotency-Key");
     return new Uploads.Request(
         caller.user(),
@@ -222,7 +280,8 @@ public final class UploadRoutes {
         key == null ? "" : Requests.name("an Idempotency-Key", key),
         Conditions.latestVersion(context),
         format,
-        Requests.number(context, "size", MAX_OFFSET).orElse(Math.min(length, MAX_OFFSET)));
+        Requests.number(context, "size", MAX_OFFSET).orElse(Math.min(length, MAX_OFFSET)),
+        under);
   }
 
   private interface DtdUser<T> {
@@ -284,7 +343,7 @@ public final class UploadRoutes {
         Json.object().put("upload", status.upload()).put("attempts", status.attempts());
     if (status.version().isPresent()) {
       VersionInfo info = VersionInfo.of(status.version().get());
-      json.put("state", "committed").put("sourceBytes", info.sourceBytes());
+      json.put("state", "committed").put("sourceBytes", info.uploadedBytes());
       info.sourceChecksum().ifPresent(crc -> json.put("sourceCrc32c", Integer.toUnsignedLong(crc)));
       putDigest(json, info.sourceDigest());
       return json.set("version", Json.of(status.version().get()));

@@ -267,7 +267,7 @@ final class Conversion {
             .build();
     VersionInfo old = VersionInfo.of(version);
     VersionInfo info =
-        VersionInfo.of(file, manifest, old.sourceChecksum(), old.sourceDigest(), old.skipped());
+        VersionInfo.of(file, manifest, 0, old.sourceChecksum(), old.sourceDigest(), old.skipped());
     Version switched = peers.catalog().convert(version.getUploadId(), placement, info.toBytes());
     LOG.info("Version {} of '{}' is converted", version.getNumber(), version.getDocument());
     return switched;

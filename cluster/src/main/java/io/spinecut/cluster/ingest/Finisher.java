@@ -2,6 +2,7 @@ package io.spinecut.cluster.ingest;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
+import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
@@ -29,6 +30,8 @@ import io.spinecut.tree.spine.Run;
 import io.spinecut.tree.spine.SpinePlan;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +68,11 @@ final class Finisher {
   private final List<Pile> piles = new ArrayList<>();
   private final List<Integer> chunkGroups = new ArrayList<>();
 
+  /** An append's chunks that are empty or hold the source's root. They go with the drafts. */
+  private final Set<Integer> temporary = new HashSet<>();
+
+  private List<Replicator.Stored> sealed = List.of();
+
   Finisher(Services services, Manifests manifests, OpenUpload upload, SavedWork work) {
     this.services = services;
     this.manifests = manifests;
@@ -79,22 +87,74 @@ final class Finisher {
 
   /** Throws the source's first error if it has one. */
   Version finish(SkippedLines skipped) {
-    Manifest manifest = sealAll();
+    return commit(sealAll(), skipped, Catalog.Sharing.NONE);
+  }
+
+  /** The last steps, once the manifest's own chunks are stored. */
+  Version commit(Manifest manifest, SkippedLines skipped, Catalog.Sharing sharing) {
     byte[] content = manifest.toBytes();
     FileName file = FileName.of(FileName.Kind.MANIFEST, 0, content);
     add(0, file, services.replicator().store(draftDisks(0), holding(0), file, content));
-    Version version = commit(VersionInfo.of(file, manifest, sourceChecksum, sourceDigest, skipped));
+    long baseBytes = manifest.sourceBytes() - chain.boundary().offset();
+    Version version =
+        commit(
+            VersionInfo.of(file, manifest, baseBytes, sourceChecksum, sourceDigest, skipped),
+            sharing);
     manifests.remember(version, file, manifest);
     return version;
   }
 
   /** The first step alone, after which the chunks can be read until the upload ends. */
   Manifest sealAll() {
+    return sealAll(chain.plan());
+  }
+
+  /** The same for an append, whose root stands for an element at this depth. */
+  Manifest sealBelow(long depth) {
+    SpinePlan plan = chain.plan(depth - 1);
+    IntStream.range(0, slices.size()).forEach(temporary::add);
+    plan.pieces().forEach(it -> temporary.remove(it.chunk()));
+    plan.pieces().stream()
+        .filter(it -> it.depth() <= depth)
+        .forEach(it -> temporary.add(it.chunk()));
+    return sealAll(plan);
+  }
+
+  /** Whether a sealed chunk is in a group, so that the manifest must list it. */
+  boolean isPermanent(int chunk) {
+    return !temporary.contains(chunk);
+  }
+
+  String fileOf(int chunk) {
+    return sealed.get(chunk).product().getFile();
+  }
+
+  /** The folder of a sealed chunk on each disk that has it. */
+  Map<Long, Holding> copiesOf(int chunk) {
+    Map<Long, Holding> copies = new LinkedHashMap<>();
+    sealed.get(chunk).disks().forEach(disk -> copies.put(disk, holdingOf(chunk)));
+    return copies;
+  }
+
+  /** Stores more chunks, which are numbered on from the sealed ones, and returns their reports. */
+  List<ByteString> addChunks(List<Replicator.Maker> makers) {
+    List<Replicator.Stored> made =
+        concurrency.map(
+            makers,
+            makers.size(),
+            maker -> services.replicator().store(draftDisks(0), holding(0), maker));
+    for (Replicator.Stored chunk : made) {
+      chunkGroups.add(0);
+      add(0, FileName.parse(chunk.product().getFile()), chunk);
+    }
+    return made.stream().map(chunk -> chunk.product().getReport()).toList();
+  }
+
+  private Manifest sealAll(SpinePlan plan) {
     formGroups();
-    SpinePlan plan = chain.plan();
     List<Integer> chunks = IntStream.range(0, slices.size()).boxed().toList();
     int cores = Roster.cores(services.roster().workers());
-    List<Replicator.Stored> sealed =
+    sealed =
         concurrency.map(
             chunks, Math.max(1, SEALS_PER_CORE * cores), chunk -> seal(plan.chunk(chunk)));
     Manifest manifest =
@@ -104,7 +164,9 @@ final class Finisher {
                 .map(chunk -> ChunkReport.fromBytes(chunk.product().getReport().toByteArray()))
                 .toList());
     for (int chunk : chunks) {
-      add(chunkGroups.get(chunk), Manifests.chunkFile(manifest, chunk), sealed.get(chunk));
+      if (isPermanent(chunk)) {
+        add(chunkGroups.get(chunk), Manifests.chunkFile(manifest, chunk), sealed.get(chunk));
+      }
     }
     return manifest;
   }
@@ -122,7 +184,8 @@ final class Finisher {
   private void formGroups() {
     record Key(int turn, Set<Long> disks) {}
     Map<Key, Integer> groups = new HashMap<>();
-    for (SavedSlice slice : slices) {
+    for (int chunk = 0; chunk < slices.size(); chunk++) {
+      SavedSlice slice = slices.get(isPermanent(chunk) ? chunk : 0);
       Key key = new Key(slice.getTurn(), Set.copyOf(slice.getDraft().getDisksList()));
       chunkGroups.add(groups.computeIfAbsent(key, _ -> piles.size()));
       if (groups.size() > piles.size()) {
@@ -145,7 +208,7 @@ final class Finisher {
                 .ingest(worker.getAddress())
                 .seal(request(plan, worker).setTarget(target).build());
     List<Long> disks = draftDisks(plan.chunk());
-    Holding holding = holding(chunkGroups.get(plan.chunk()));
+    Holding holding = holdingOf(plan.chunk());
     if (chain.isMalformed()) {
       Product report = services.replicator().makeOnce(disks, holding, sealer);
       return new Replicator.Stored(report, List.of());
@@ -182,7 +245,7 @@ final class Finisher {
   }
 
   /** Renews the lease, shows waiting uploaders that work goes on, and notices an abort. */
-  private void heartbeat() {
+  void heartbeat() {
     long now = concurrency.nanoTime();
     long last = heartbeatNanos.get();
     long interval = services.peers().settings().checkpointInterval().toNanos();
@@ -197,13 +260,13 @@ final class Finisher {
     }
   }
 
-  private Version commit(VersionInfo info) {
+  private Version commit(VersionInfo info, Catalog.Sharing sharing) {
     for (int tries = 1; ; tries++) {
       Placement placement = placement();
       try {
-        return upload.commit(placement, info.toBytes());
+        return upload.commit(placement, info.toBytes(), sharing);
       } catch (SpinecutException e) {
-        if (!e.retryable() || tries == COMMIT_TRIES) {
+        if (!e.retryable() || e.code().equals("BASE_CHANGED") || tries == COMMIT_TRIES) {
           throw e;
         }
         services.peers().view().refresh();
@@ -222,6 +285,10 @@ final class Finisher {
 
   private List<Long> draftDisks(int chunk) {
     return slices.get(chunk).getDraft().getDisksList();
+  }
+
+  private Holding holdingOf(int chunk) {
+    return isPermanent(chunk) ? holding(chunkGroups.get(chunk)) : upload.drafts();
   }
 
   private Holding holding(int group) {

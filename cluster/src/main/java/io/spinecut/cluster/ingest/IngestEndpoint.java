@@ -9,7 +9,9 @@ import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.ingest.proto.ConvertRequest;
 import io.spinecut.cluster.ingest.proto.ExtractRequest;
 import io.spinecut.cluster.ingest.proto.IngestGrpc;
+import io.spinecut.cluster.ingest.proto.ProbeRequest;
 import io.spinecut.cluster.ingest.proto.Product;
+import io.spinecut.cluster.ingest.proto.RewriteRequest;
 import io.spinecut.cluster.ingest.proto.SealRequest;
 import io.spinecut.cluster.ingest.proto.SliceMessage;
 import io.spinecut.cluster.ingest.proto.TokenizeRequest;
@@ -81,6 +83,8 @@ public final class IngestEndpoint implements BindableService {
             IngestGrpc.getExtractMethod(), ServerCalls.asyncServerStreamingCall(this::extract))
         .addMethod(IngestGrpc.getSealMethod(), ServerCalls.asyncUnaryCall(this::seal))
         .addMethod(IngestGrpc.getConvertMethod(), ServerCalls.asyncUnaryCall(this::convert))
+        .addMethod(IngestGrpc.getProbeMethod(), ServerCalls.asyncUnaryCall(this::probe))
+        .addMethod(IngestGrpc.getRewriteMethod(), ServerCalls.asyncUnaryCall(this::rewrite))
         .build();
   }
 
@@ -178,6 +182,23 @@ public final class IngestEndpoint implements BindableService {
   /** Besides a sealer's memory, it has one old tile decoded. */
   private void convert(ConvertRequest request, StreamObserver<Product> reply) {
     Replies.unary(reply, () -> within(WORKING_BYTES, () -> worker.convert(request)));
+  }
+
+  private void probe(ProbeRequest request, StreamObserver<Product> reply) {
+    Replies.unary(reply, () -> within(0, () -> worker.probe(request)));
+  }
+
+  /** Its drafts are on the heap, and are copied once. */
+  private void rewrite(RewriteRequest request, StreamObserver<Product> reply) {
+    Replies.unary(
+        reply,
+        () -> {
+          long read =
+              request.getInputsList().stream()
+                  .mapToLong(it -> FileName.parse(it.getFile()).length())
+                  .sum();
+          return within(WORKING_BYTES + 3 * read, () -> worker.rewrite(request));
+        });
   }
 
   private Product within(long bytes, Supplier<Product> work) {

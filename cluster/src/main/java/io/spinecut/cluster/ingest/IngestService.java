@@ -2,7 +2,9 @@ package io.spinecut.cluster.ingest;
 
 import io.spinecut.cluster.ingest.proto.ConvertRequest;
 import io.spinecut.cluster.ingest.proto.ExtractRequest;
+import io.spinecut.cluster.ingest.proto.ProbeRequest;
 import io.spinecut.cluster.ingest.proto.Product;
+import io.spinecut.cluster.ingest.proto.RewriteRequest;
 import io.spinecut.cluster.ingest.proto.SealRequest;
 import io.spinecut.cluster.ingest.proto.TokenizeRequest;
 import java.nio.ByteBuffer;
@@ -30,6 +32,12 @@ public interface IngestService {
    * has been read back with the same nodes.
    */
   Product convert(ConvertRequest request);
+
+  /** Looks for a node in a chunk. The report is empty if there is none. */
+  Product probe(ProbeRequest request);
+
+  /** Makes a chunk from parts of others, and returns once it is durable on the target. */
+  Product rewrite(RewriteRequest request);
 
   /** Reaches the service of any worker. */
   interface Network {

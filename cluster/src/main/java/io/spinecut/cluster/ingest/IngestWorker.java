@@ -3,10 +3,13 @@ package io.spinecut.cluster.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import io.spinecut.cluster.ingest.proto.ChunkCopies;
 import io.spinecut.cluster.ingest.proto.ConvertRequest;
 import io.spinecut.cluster.ingest.proto.DraftCopies;
 import io.spinecut.cluster.ingest.proto.ExtractRequest;
+import io.spinecut.cluster.ingest.proto.ProbeRequest;
 import io.spinecut.cluster.ingest.proto.Product;
+import io.spinecut.cluster.ingest.proto.RewriteRequest;
 import io.spinecut.cluster.ingest.proto.SealRequest;
 import io.spinecut.cluster.ingest.proto.TokenizeRequest;
 import io.spinecut.cluster.rpc.Buffers;
@@ -22,13 +25,18 @@ import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.formats.Prolog;
 import io.spinecut.formats.source.SourceDigest;
 import io.spinecut.formats.source.SourceSlice;
+import io.spinecut.tree.Chunk;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.format.NodeDigest;
+import io.spinecut.tree.format.v3.ChunkFile;
 import io.spinecut.tree.memory.Heap;
 import io.spinecut.tree.spine.ChunkPlan;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.spine.Run;
+import io.spinecut.tree.splice.Probe;
+import io.spinecut.tree.splice.Rewrite;
+import io.spinecut.tree.splice.Site;
 import io.spinecut.tree.write.ChunkConverter;
 import io.spinecut.tree.write.Draft;
 import java.io.FilterOutputStream;
@@ -140,16 +148,10 @@ public final class IngestWorker {
   }
 
   private Product seal(SealRequest request, Draft draft, ChunkPlan plan, List<MemorySegment> runs) {
-    Function<OutputStream, byte[]> sealer =
-        out -> WorkerStore.readMapping(() -> draft.seal(plan, runs, out).toBytes());
-    if (request.getDiscard()) {
-      byte[] report = compute.run(() -> sealer.apply(OutputStream.nullOutputStream()));
-      return Product.newBuilder().setReport(ByteString.copyFrom(report)).build();
-    }
-    return produce(
-        content -> store.write(request.getTarget(), FileName.Kind.CHUNK, plan.chunk(), content),
-        sealer,
-        () -> {});
+    Function<OutputStream, byte[]> sealer = out -> draft.seal(plan, runs, out).toBytes();
+    return request.getDiscard()
+        ? reportOf(() -> sealer.apply(OutputStream.nullOutputStream()))
+        : writeChunk(request.getTarget(), plan.chunk(), sealer);
   }
 
   /** Makes sure that a file is among the drafts of the target's upload, and returns those. */
@@ -164,24 +166,85 @@ public final class IngestWorker {
     return drafts;
   }
 
+  /** Where this worker has a chunk, which it copies if need be. */
+  private Holding find(FileName file, Holding own, List<Source> sources, Target target) {
+    return !own.getUpload().isEmpty() && files.list(own).contains(file)
+        ? own
+        : bring(file.toString(), sources, target);
+  }
+
+  public Product probe(ProbeRequest request) {
+    var probe = new Probe(request.getSlot(), request.getForText(), request.getAt());
+    return reading(
+        List.of(request.getChunk()),
+        request.getTarget(),
+        new ArrayList<>(),
+        chunks ->
+            reportOf(() -> probe.run(chunks.getFirst()).map(Site::toBytes).orElse(new byte[0])));
+  }
+
+  public Product rewrite(RewriteRequest request) {
+    Rewrite rewrite = Rewrite.fromBytes(request.getPlan().toByteArray());
+    List<Integer> inputs = rewrite.inputs();
+    Target target = request.getTarget();
+    return reading(
+        request.getInputsList(),
+        target,
+        new ArrayList<>(),
+        chunks -> {
+          Function<OutputStream, byte[]> writer =
+              out -> rewrite.run(chunk -> chunks.get(inputs.indexOf(chunk)), tiles, out).toBytes();
+          return request.hasNumber()
+              ? writeChunk(target, request.getNumber(), writer)
+              : reportOf(() -> writer.apply(OutputStream.nullOutputStream()));
+        });
+  }
+
+  /** Maps the chunks that aren't open yet, for as long as the reader runs. */
+  private Product reading(
+      List<ChunkCopies> wanted,
+      Target target,
+      List<Chunk> opened,
+      Function<List<Chunk>, Product> reader) {
+    if (opened.size() == wanted.size()) {
+      return reader.apply(opened);
+    }
+    ChunkCopies next = wanted.get(opened.size());
+    FileName file = FileName.parse(next.getFile());
+    return store.withMapped(
+        find(file, next.getOwn(), next.getSourcesList(), target),
+        file,
+        bytes -> {
+          opened.add(ChunkFile.open(bytes));
+          return reading(wanted, target, opened, reader);
+        });
+  }
+
+  private Product writeChunk(Target target, long number, Function<OutputStream, byte[]> writer) {
+    return produce(
+        content -> store.write(target, FileName.Kind.CHUNK, number, content),
+        out -> WorkerStore.readMapping(() -> writer.apply(out)),
+        () -> {});
+  }
+
+  private Product reportOf(Supplier<byte[]> work) {
+    byte[] report = compute.run(() -> WorkerStore.readMapping(work));
+    return Product.newBuilder().setReport(ByteString.copyFrom(report)).build();
+  }
+
   public Product convert(ConvertRequest request) {
     FileName file = FileName.parse(request.getFile());
     Target target = request.getTarget();
-    Holding holding =
-        request.hasOwn() && files.list(request.getOwn()).contains(file)
-            ? request.getOwn()
-            : bring(request.getFile(), request.getSourcesList(), target);
+    Holding holding = find(file, request.getOwn(), request.getSourcesList(), target);
     Product product =
         store.withMapped(
             holding,
             file,
             old ->
-                produce(
-                    content -> store.write(target, FileName.Kind.CHUNK, file.number(), content),
-                    out ->
-                        WorkerStore.readMapping(
-                            () -> ChunkConverter.convert(old, out, tiles).toBytes()),
-                    () -> {}));
+                writeChunk(
+                    target,
+                    file.number(),
+                    out -> ChunkConverter.convert(old, out, tiles).toBytes()));
     byte[] written = digest(target.getHolding(), FileName.parse(product.getFile()));
     if (!Arrays.equals(written, digest(holding, file))) {
       throw Manifest.conversionDiffers();

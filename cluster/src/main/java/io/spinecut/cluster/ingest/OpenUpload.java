@@ -30,6 +30,8 @@ final class OpenUpload {
 
   private final Catalog catalog;
   private final String id;
+  private final String user;
+  private final String document;
   private final SourceDescription source;
   private final long leaseNanos;
   private final int ownAttempt;
@@ -38,6 +40,8 @@ final class OpenUpload {
   OpenUpload(Catalog catalog, Upload upload) {
     this.catalog = catalog;
     this.id = upload.getId();
+    this.user = upload.getUser();
+    this.document = upload.getDocument();
     this.source = Envelope.unwrap(upload.getSource().toByteArray(), SourceDescription.parser());
     this.leaseNanos = MILLISECONDS.toNanos(upload.getLeaseMillis());
     this.ownAttempt = upload.getAttempt();
@@ -46,6 +50,19 @@ final class OpenUpload {
 
   String id() {
     return id;
+  }
+
+  String user() {
+    return user;
+  }
+
+  String document() {
+    return document;
+  }
+
+  /** See {@link Uploads.Request}. */
+  Optional<String> under() {
+    return source.hasUnder() ? Optional.of(source.getUnder()) : Optional.empty();
   }
 
   Format format() {
@@ -117,8 +134,8 @@ final class OpenUpload {
     };
   }
 
-  Version commit(Placement placement, ByteString info) {
-    return asLatest(latest -> catalog.commit(id, latest, placement, info));
+  Version commit(Placement placement, ByteString info, Catalog.Sharing sharing) {
+    return asLatest(latest -> catalog.commit(id, latest, placement, info, sharing));
   }
 
   /**

@@ -12,7 +12,9 @@ import io.grpc.stub.ClientCalls;
 import io.spinecut.cluster.ingest.proto.ConvertRequest;
 import io.spinecut.cluster.ingest.proto.ExtractRequest;
 import io.spinecut.cluster.ingest.proto.IngestGrpc;
+import io.spinecut.cluster.ingest.proto.ProbeRequest;
 import io.spinecut.cluster.ingest.proto.Product;
+import io.spinecut.cluster.ingest.proto.RewriteRequest;
 import io.spinecut.cluster.ingest.proto.SealRequest;
 import io.spinecut.cluster.ingest.proto.SliceMessage;
 import io.spinecut.cluster.ingest.proto.TokenizeRequest;
@@ -127,6 +129,16 @@ public final class RemoteIngest implements IngestService {
   @Override
   public Product convert(ConvertRequest request) {
     return compute(stub -> stub.convert(request));
+  }
+
+  @Override
+  public Product probe(ProbeRequest request) {
+    return compute(stub -> stub.probe(request));
+  }
+
+  @Override
+  public Product rewrite(RewriteRequest request) {
+    return compute(stub -> stub.rewrite(request));
   }
 
   private Product compute(Function<IngestGrpc.IngestBlockingStub, Product> call) {

@@ -16,9 +16,11 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /**
@@ -109,10 +111,19 @@ final class Roster {
 
   /** Where these disks keep a holding, with the workers most likely to answer first. */
   List<Source> sources(Collection<Long> disks, Holding holding) {
+    return sources(disks, _ -> holding);
+  }
+
+  /** The same for a folder of its own on each disk. */
+  List<Source> sources(Map<Long, Holding> folders) {
+    return sources(folders.keySet(), disk -> Objects.requireNonNull(folders.get(disk)));
+  }
+
+  private List<Source> sources(Collection<Long> disks, LongFunction<Holding> folders) {
     return disks.stream()
         .flatMap(disk -> peers.view().holder(disk).stream())
         .sorted(Comparator.comparing(w -> MemberStates.isDead(w) || isSuspect(w)))
-        .map(worker -> Holdings.source(worker.getAddress(), holding))
+        .map(worker -> Holdings.source(worker.getAddress(), folders.apply(worker.getDiskId())))
         .toList();
   }
 

@@ -46,6 +46,11 @@ record SliceSizes(long sizeHint, long wanted, int most) {
         Math.min(most, Math.max(even, size / Math.clamp(wanted, MANY_CHUNKS, MOST_CHUNKS)));
   }
 
+  /** The size that an append merges small chunks to. It waits for that, so this is never large. */
+  int merged() {
+    return Math.min(at(0), USUAL_LARGEST);
+  }
+
   /** What to expect of the largest slice. */
   int expectedLargest() {
     return sizeHint > 0 ? at(0) : Math.min(most, USUAL_LARGEST);

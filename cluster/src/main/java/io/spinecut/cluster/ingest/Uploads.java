@@ -59,6 +59,7 @@ public final class Uploads {
    *
    * @param key makes at most one version for this user and document; empty for none
    * @param sizeHint the source's length, or 0 if it is unknown
+   * @param under present for an append: the query that selects its target, or empty for the root
    */
   public record Request(
       String user,
@@ -66,12 +67,25 @@ public final class Uploads {
       String key,
       OptionalLong ifMatch,
       Format format,
-      long sizeHint) {}
+      long sizeHint,
+      Optional<String> under) {
+    /** A version that is only its source. */
+    public Request(
+        String user,
+        String document,
+        String key,
+        OptionalLong ifMatch,
+        Format format,
+        long sizeHint) {
+      this(user, document, key, ifMatch, format, sizeHint, Optional.empty());
+    }
+  }
 
   private final Catalog catalog;
   private final Services services;
   private final Checkpoints checkpoints;
   private final Manifests manifests;
+  private final Appender appender;
   private final RandomGenerator random;
   private final DecoderMemory decoders = DecoderMemory.forThisProcess();
   private final MarkupMemory prologs = new MarkupMemory(Runtime.getRuntime().maxMemory() / 4);
@@ -83,6 +97,7 @@ public final class Uploads {
       Peers peers,
       IngestService.Network network,
       Manifests manifests,
+      Targets targets,
       RandomGenerator random,
       long memoryBytes) {
     Roster roster = new Roster(peers);
@@ -91,6 +106,7 @@ public final class Uploads {
     this.services = new Services(peers, network, roster, new Replicator(peers, roster), memory);
     this.checkpoints = new Checkpoints(services);
     this.manifests = manifests;
+    this.appender = new Appender(services, manifests, targets);
     this.random = random;
   }
 
@@ -169,9 +185,9 @@ public final class Uploads {
     if (stored.sourceChecksum().isEmpty()) {
       return makesSameNodes(request, dtd, input, version);
     }
-    input.readPast(stored.sourceBytes());
+    input.readPast(stored.uploadedBytes());
     UploadStatus.Check sent = input.check();
-    return sent.end() == stored.sourceBytes()
+    return sent.end() == stored.uploadedBytes()
         && sent.checksum() == stored.sourceChecksum().getAsInt()
         && !differ(input.digest(), stored.sourceDigest());
   }
@@ -294,10 +310,11 @@ public final class Uploads {
     var source =
         SourceDescription.newBuilder()
             .setFormat(request.format().toString())
-            .setSizeHint(request.sizeHint())
+            .setSizeHint(request.under().isPresent() ? appender.admit(request) : request.sizeHint())
             .setDtdChecksum(dtdChecksum)
             .setDtdDigest(dtdDigest)
             .setFingerprint(fingerprint);
+    request.under().ifPresent(source::setUnder);
     Upload record =
         catalog.beginUpload(
             request.user(),
@@ -311,6 +328,17 @@ public final class Uploads {
         || first.dtdChecksum() != dtdChecksum
         || differ(first.dtdDigest(), dtdDigest)) {
       throw sourceChanged("this ID was begun with another format or DTD");
+    }
+    if (!first.under().equals(request.under())) {
+      throw sourceChanged(
+          "this ID was begun "
+              + first
+                  .under()
+                  .map(it ->
+                      it.isEmpty()
+                          ? "as an append at the root"
+                          : "as an append under another query")
+                  .orElse("as a whole version"));
     }
     if (fingerprint != 0 && first.fingerprint() != 0 && first.fingerprint() != fingerprint) {
       throw sourceChanged("another uploader began this ID with a different file");
@@ -587,7 +615,9 @@ public final class Uploads {
           "the source is saved only up to byte " + work.chain().boundary().offset());
     }
     Spread.requireMachines(services.roster().workers());
-    return new Finisher(services, manifests, upload, work).finish(skipped);
+    return upload.under().isPresent() && !work.chain().isMalformed()
+        ? appender.finish(upload, work, skipped)
+        : new Finisher(services, manifests, upload, work).finish(skipped);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.spinecut.cluster.api.DocumentRoutes;
 import io.spinecut.cluster.api.Guard;
 import io.spinecut.cluster.api.Metrics;
 import io.spinecut.cluster.api.QueryRoutes;
+import io.spinecut.cluster.api.QueryTargets;
 import io.spinecut.cluster.api.ResultRoutes;
 import io.spinecut.cluster.api.Routes;
 import io.spinecut.cluster.api.StatusRoutes;
@@ -48,6 +49,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -59,6 +61,7 @@ final class Coordinator {
   private static final Duration OUT_OF_TOUCH = Duration.ofSeconds(5);
 
   private final ResultGuard guard = new ResultGuard(Heap::admits);
+  private final CompletableFuture<QueryService> started = new CompletableFuture<>();
   private final CatalogView view;
   private final Channels channels;
   private final Channels transfers;
@@ -76,7 +79,10 @@ final class Coordinator {
             new Dispatcher(id -> channels.get(address(id)), HedgePolicy.DEFAULT, guard::arrived));
     exchanger = parts.add(new Exchanger(view::members, channels::get, dispatcher::isSuspect));
     transfers = parts.add(Channels.forTransfers(identity, link.fence()));
-    storage = parts.add(CoordinatorStorage.start(config.id(), catalog, view, transfers));
+    storage =
+        parts.add(
+            CoordinatorStorage.start(
+                config.id(), catalog, view, transfers, new QueryTargets(started::join)));
   }
 
   /** {@code leads} tells whether the catalog's leader is in this process. */
@@ -119,6 +125,7 @@ final class Coordinator {
     QueryService queries =
         new QueryService(
             catalog, this::open, metrics, config.runningQueries(), config.waitingQueries(), reuse);
+    started.complete(queries);
     var newVersions = new NewVersions(view, queries, storage.manifests());
     parts.add(new Chore("new-versions", REFRESH, REFRESH.dividedBy(2), newVersions::follow));
     CatalogAdmin voters = new CatalogAdmin(channels, link.voters());

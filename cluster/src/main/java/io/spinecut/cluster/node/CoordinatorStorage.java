@@ -10,6 +10,7 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.ingest.Conversions;
 import io.spinecut.cluster.ingest.Exports;
 import io.spinecut.cluster.ingest.RemoteIngest;
+import io.spinecut.cluster.ingest.Targets;
 import io.spinecut.cluster.ingest.Uploads;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.scheduler.RightOfWay;
@@ -47,7 +48,12 @@ public final class CoordinatorStorage implements AutoCloseable {
   private final Chore converter;
 
   private CoordinatorStorage(
-      String node, Catalog catalog, CatalogView view, Channels channels, StorageSettings settings) {
+      String node,
+      Catalog catalog,
+      CatalogView view,
+      Channels channels,
+      Targets targets,
+      StorageSettings settings) {
     peers =
         new Peers(
             catalog,
@@ -63,6 +69,7 @@ public final class CoordinatorStorage implements AutoCloseable {
                 new RemoteIngest(
                     channels.get(address), settings.callTimeout(), rightOfWay::giveWay),
             manifests,
+            targets,
             new SecureRandom(),
             Runtime.getRuntime().maxMemory() * 2 / 5);
     census = new Chore("census", TICK, TICK, () -> peers.census().tick(peers));
@@ -77,13 +84,18 @@ public final class CoordinatorStorage implements AutoCloseable {
 
   /** The caller keeps the view fresh. The channels should carry no queries. */
   public static CoordinatorStorage start(
-      String node, Catalog catalog, CatalogView view, Channels channels) {
-    return start(node, catalog, view, channels, StorageSettings.fromSystemProperties());
+      String node, Catalog catalog, CatalogView view, Channels channels, Targets targets) {
+    return start(node, catalog, view, channels, targets, StorageSettings.fromSystemProperties());
   }
 
   public static CoordinatorStorage start(
-      String node, Catalog catalog, CatalogView view, Channels channels, StorageSettings settings) {
-    return new CoordinatorStorage(node, catalog, view, channels, settings);
+      String node,
+      Catalog catalog,
+      CatalogView view,
+      Channels channels,
+      Targets targets,
+      StorageSettings settings) {
+    return new CoordinatorStorage(node, catalog, view, channels, targets, settings);
   }
 
   public Manifests manifests() {

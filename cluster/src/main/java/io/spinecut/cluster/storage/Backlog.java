@@ -23,9 +23,7 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
 
   public static Backlog of(CatalogView view) {
     return new Backlog(
-        versions(view).stream()
-            .filter(placement -> placement.getChunkFormat() < OLDEST_KEPT_FORMAT)
-            .toList(),
+        versions(view).stream().filter(Backlog::isUnconverted).toList(),
         view.members().stream().filter(Backlog::isOlder).map(Member::getId).toList());
   }
 
@@ -34,8 +32,13 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
     List<Placement> all = view.placements();
     Set<String> uploads = all.stream().map(Placement::getUploadId).collect(Collectors.toSet());
     return all.stream()
+        .filter(placement -> !placement.getOutlivedVersion())
         .filter(placement -> !uploads.contains(Conventions.converted(placement.getUploadId())))
         .toList();
+  }
+
+  public static boolean isUnconverted(Placement placement) {
+    return placement.getChunkFormat() < OLDEST_KEPT_FORMAT;
   }
 
   public static boolean isOlder(Member member) {

@@ -11,6 +11,8 @@ import java.util.OptionalInt;
 /**
  * What the catalog knows of a version, without its manifest.
  *
+ * @param baseBytes how many of the source bytes an append has from its base. The checksum, the
+ *     digest and the skipped lines are of the rest
  * @param sourceDigest empty if it is unknown
  */
 public record VersionInfo(
@@ -21,17 +23,19 @@ public record VersionInfo(
     int chunks,
     long sourceBytes,
     long storedBytes,
+    long baseBytes,
     OptionalInt sourceChecksum,
     String sourceDigest,
     SkippedLines skipped) {
 
   public static VersionInfo of(FileName manifestFile, Manifest manifest) {
-    return of(manifestFile, manifest, OptionalInt.empty(), "", SkippedLines.NONE);
+    return of(manifestFile, manifest, 0, OptionalInt.empty(), "", SkippedLines.NONE);
   }
 
   public static VersionInfo of(
       FileName manifestFile,
       Manifest manifest,
+      long baseBytes,
       OptionalInt sourceChecksum,
       String sourceDigest,
       SkippedLines skipped) {
@@ -43,6 +47,7 @@ public record VersionInfo(
         manifest.chunkCount(),
         manifest.sourceBytes(),
         manifest.storedBytes(),
+        baseBytes,
         sourceChecksum,
         sourceDigest,
         skipped);
@@ -59,6 +64,7 @@ public record VersionInfo(
         summary.getChunks(),
         summary.getSourceBytes(),
         summary.getStoredBytes(),
+        summary.getBaseBytes(),
         summary.hasSourceChecksum()
             ? OptionalInt.of(summary.getSourceChecksum())
             : OptionalInt.empty(),
@@ -75,6 +81,11 @@ public record VersionInfo(
         stored.getCause());
   }
 
+  /** The length of the source that its own upload brought. */
+  public long uploadedBytes() {
+    return sourceBytes - baseBytes;
+  }
+
   /** What {@code Catalog.commit} takes. */
   public ByteString toBytes() {
     VersionSummary.Builder summary =
@@ -86,6 +97,7 @@ public record VersionInfo(
             .setChunks(chunks)
             .setSourceBytes(sourceBytes)
             .setStoredBytes(storedBytes)
+            .setBaseBytes(baseBytes)
             .setSourceDigest(sourceDigest);
     sourceChecksum.ifPresent(summary::setSourceChecksum);
     if (skipped.count() > 0) {

@@ -112,7 +112,8 @@ public final class CatalogState {
    */
   public synchronized Optional<Result> read(Command command) {
     if (command.hasConvert() && timeline.format() == 1
-        || command.hasEndResults() && !timeline.isBinding()) {
+        || command.hasEndResults() && !timeline.isBinding()
+        || !command.getCommit().getBase().isEmpty() && !timeline.isTallied()) {
       // It must stay out of the log, where a voter of the earlier release would stop at it.
       return Optional.of(
           Refusals.toResult(
@@ -301,6 +302,7 @@ public final class CatalogState {
           uploads.show(command.getGetUpload(), command.getShownTo());
         }
         uploads.get(command.getGetUpload()).ifPresent(result::setUpload);
+        result.addAllUploadIds(documents.sharedBy(command.getGetUpload()));
       }
       case GET_UPLOAD_STATES -> addUploadStates(command, result);
       case CONVERT -> result.addVersions(documents.convert(command.getConvert()));

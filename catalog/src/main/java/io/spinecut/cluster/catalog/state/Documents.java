@@ -1,6 +1,5 @@
 package io.spinecut.cluster.catalog.state;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
@@ -18,8 +17,9 @@ import java.util.Optional;
 
 /**
  * Documents and their versions. A version is the later life of an upload: {@code COMMITTED}, then
- * {@code REMOVED} while a hold remains on it, then {@code DELETED}. Conversion hands the version on
- * to another upload, and the first then ends in the same way.
+ * {@code REMOVED} while a hold remains on it, then {@code DELETED}, unless others share its {@link
+ * Segments}. Conversion hands the version on to another upload, and the first then ends in the same
+ * way.
  */
 final class Documents {
   /** The holder of holds that nobody releases. A query's holder has a control character in it. */
@@ -41,6 +41,7 @@ final class Documents {
   private final Tallies tallies;
   private final Placements placementRules;
   private final PlacementRecords placements;
+  private final Segments segments;
   private final Table<Upload> uploads;
   private final Table<Document> documents;
 
@@ -68,6 +69,7 @@ final class Documents {
     this.placementRules = placementRules;
     this.placements = placements;
     this.uploads = uploads;
+    segments = new Segments(store, tallies, placements, uploads);
     documents = new Table<>(store, "document", Document.parser());
     versions = new Table<>(store, "version", StringValue.parser());
     withdrawn = new Table<>(store, "withdrawn", Empty.parser());
@@ -182,8 +184,16 @@ final class Documents {
     return version.toBuilder().setPlacementRevision(revision).build();
   }
 
+  List<String> sharedBy(String uploadId) {
+    return segments.namedBy(uploadId);
+  }
+
+  void checkAppend(String name, Command.Commit commit) {
+    segments.check(commit, document(name).getLatest());
+  }
+
   /** Makes an upload the next version of its document. */
-  Version add(Upload upload, Placement placement, ByteString info) {
+  Version add(Upload upload, Command.Commit commit) {
     Document.Builder document = changed(document(upload.getDocument()));
     if (timeline.isGuarded() && !document.hasLatest()) {
       // A retention ends with its document, however the last version went.
@@ -198,12 +208,13 @@ final class Documents {
             .setDocument(upload.getDocument())
             .setNumber(number)
             .setUploadId(upload.getId())
-            .setInfo(info)
+            .setInfo(commit.getInfo())
             .setUser(upload.getUser())
             .setCommittedAt(timeline.wallMillis())
             .setCommittedRevision(document.getChangedRevision())
             .build();
-    placements.put(placement);
+    placements.put(commit.getPlacement());
+    segments.add(upload.getId(), commit.getSharedList());
     uploads.put(
         upload.toBuilder().setState(Upload.State.COMMITTED).setVersion(version).build(),
         upload.getId());
@@ -421,9 +432,11 @@ final class Documents {
   private int deleteUnlessHeld(Upload upload) {
     String id = upload.getId();
     boolean held = tallies.get(Tallies.Of.HOLDS, id, () -> holds.first(1, id).size()) > 0;
-    Upload.State state = held ? Upload.State.REMOVED : Upload.State.DELETED;
-    uploads.put(upload.toBuilder().setState(state).build(), id);
-    return held ? 0 : placements.delete(id);
+    if (!held) {
+      return segments.release(upload);
+    }
+    uploads.put(upload.toBuilder().setState(Upload.State.REMOVED).build(), id);
+    return 0;
   }
 
   private Version version(StringValue uploadId) {

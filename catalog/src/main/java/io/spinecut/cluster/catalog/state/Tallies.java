@@ -17,6 +17,8 @@ final class Tallies {
     GROUPS,
     /** By upload ID. */
     PROGRESS_BYTES,
+    /** The other versions that name an upload's chunks, by its ID. */
+    SHARERS,
     LIVE_ADMIN_TOKENS,
     SUSPENDED_RETENTIONS
   }

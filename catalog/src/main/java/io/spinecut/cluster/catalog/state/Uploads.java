@@ -195,12 +195,15 @@ final class Uploads {
     }
     Upload upload = openAttempt(known.getId(), commit.getAttempt());
     checkMatch(upload);
+    if (!commit.getBase().isEmpty() || commit.getSharedCount() > 0) {
+      documents.checkAppend(upload.getDocument(), commit);
+    }
     placements.checkDurable(commit.getPlacement());
     if (timeline.isGuarded()) {
       placements.checkNoneDrains(commit.getPlacement());
     }
     Upload closed = close(upload, Upload.State.COMMITTED);
-    return documents.add(closed, commit.getPlacement(), commit.getInfo());
+    return documents.add(closed, commit);
   }
 
   Upload abort(Command.Progress request) {

@@ -11,8 +11,11 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,14 +37,25 @@ final class Client {
   @Nullable Version acknowledged;
   @Nullable SpinecutException refusal;
 
-  Client(SimulatedCluster cluster, Sample sample, String document, String key) {
+  Client(
+      SimulatedCluster cluster,
+      Sample sample,
+      String document,
+      String key,
+      Optional<String> under) {
     this.cluster = cluster;
     this.random = cluster.scheduler.random;
     this.process = cluster.scheduler.newProgram();
     this.sample = sample;
     this.request =
         new Uploads.Request(
-            USER, document, key, OptionalLong.empty(), sample.format(), sample.source().length);
+            USER,
+            document,
+            key,
+            OptionalLong.empty(),
+            sample.format(),
+            sample.source().length,
+            under);
   }
 
   Scheduler.Job<Boolean> start(Duration delay) {
@@ -53,13 +67,21 @@ final class Client {
           acknowledged =
               inRanges ? sendRanges() : call(u -> u.put(request, null, body(0, Long.MAX_VALUE)));
         } catch (SpinecutException e) {
-          refusal = e.kind() == SpinecutException.Kind.INVALID ? e : null;
+          refusal = e.kind() == SpinecutException.Kind.INVALID || removedVersion(e) > 0 ? e : null;
           cluster.count("upload failed with " + e.code());
           process.sleep(Duration.ofMillis(30));
         }
       }
       return true;
     });
+  }
+
+  /** The version that its key made, if the error says that a user has removed it; or else 0. */
+  static long removedVersion(SpinecutException error) {
+    Matcher said =
+        Pattern.compile("This ID made version ([0-9]+) of .*, which has been removed")
+            .matcher(String.valueOf(error.getMessage()));
+    return said.lookingAt() ? Long.parseLong(said.group(1)) : 0;
   }
 
   private Version sendRanges() {

@@ -73,7 +73,9 @@ public final class Invariants {
     for (Placement placement : view.placements()) {
       for (String file :
           filesByUpload.computeIfAbsent(placement.getUploadId(), id -> files(id, anywhere))) {
-        if (machines.getOrDefault(file, Set.of()).size() < Conventions.COPIES) {
+        boolean isNeeded =
+            !placement.getOutlivedVersion() || file.startsWith(placement.getUploadId());
+        if (isNeeded && machines.getOrDefault(file, Set.of()).size() < Conventions.COPIES) {
           throw new AssertionError("DURABLE: " + file + " is only on " + machines.get(file));
         }
       }
@@ -88,7 +90,8 @@ public final class Invariants {
     if (found != null) {
       Manifest manifest = Manifest.fromBytes(found.bytes);
       for (int chunk = 0; chunk < manifest.chunkCount(); chunk++) {
-        files.add(upload + "/" + Manifests.chunkFile(manifest, chunk));
+        String segment = manifest.chunk(chunk).seenFromOutside(upload).segment();
+        files.add(segment + "/" + Manifests.chunkFile(manifest, chunk));
       }
     }
     return files;
@@ -124,8 +127,9 @@ public final class Invariants {
   }
 
   /**
-   * HEALED: once faults stop, the disks hold exactly three intact copies of each live version's
-   * files, on three machines and on as many racks as there are, and nothing else.
+   * HEALED: once faults stop, the disks hold exactly three intact copies of the files of each
+   * segment that a live version names, on three machines and on as many racks as there are, and
+   * nothing else.
    */
   public void healed(List<Worker> inService) {
     destroyed.clear();
@@ -139,8 +143,15 @@ public final class Invariants {
       }
     }
     List<String> live = new ArrayList<>();
-    view.placements()
-        .forEach(each -> live.addAll(filesByUpload.getOrDefault(each.getUploadId(), List.of())));
+    view.placements().stream()
+        .filter(each -> !each.getOutlivedVersion())
+        .flatMap(each -> filesByUpload.getOrDefault(each.getUploadId(), List.of()).stream())
+        .map(file -> file.substring(0, file.indexOf('/')))
+        .distinct()
+        .forEach(segment ->
+            filesByUpload.getOrDefault(segment, List.of()).stream()
+                .filter(file -> file.startsWith(segment + "/"))
+                .forEach(live::add));
     assertThat(holders.keySet().stream().filter(file -> !live.contains(file)))
         .as("HEALED: garbage")
         .isEmpty();

@@ -16,8 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seeded history: uploads and healing under a storm of faults, a calm in which everything must
@@ -57,6 +59,7 @@ final class Schedule {
   private final List<Worker> draining = new ArrayList<>();
   private final Map<Long, Sample> oldVersions = new LinkedHashMap<>();
   private final int racks;
+  private @Nullable Appends appends;
 
   Schedule(long seed, List<Sample> samples) {
     cluster = new SimulatedCluster(seed);
@@ -71,7 +74,12 @@ final class Schedule {
     for (int key = 0; key < 2; key++) {
       cluster.addCoordinator().startHealing();
       clients.add(
-          new Client(cluster, samples.get(random.nextInt(samples.size())), DOCUMENT, "key" + key));
+          new Client(
+              cluster,
+              samples.get(random.nextInt(samples.size())),
+              DOCUMENT,
+              "key" + key,
+              Optional.empty()));
     }
   }
 
@@ -89,6 +97,18 @@ final class Schedule {
     }
     invariants.durable();
     cluster.coordinators.forEach(this::startConverting);
+    return this;
+  }
+
+  /** Adds clients that append to another document, whose versions are removed meanwhile. */
+  Schedule appending() {
+    Appends racing = new Appends(cluster);
+    appends = racing;
+    cluster.check =
+        () -> {
+          invariants.durable();
+          racing.noteLatest();
+        };
     return this;
   }
 
@@ -115,8 +135,15 @@ final class Schedule {
           clients.stream()
               .map(client -> client.start(upTo(clients.indexOf(client) * 600 + 1)))
               .toList();
-      for (int fault = 0; fault < FAULTS; fault++) {
+      List<Scheduler.Job<Boolean>> additions =
+          appends == null
+              ? List.of()
+              : appends.clients.stream().map(it -> it.start(upTo(1_000))).toList();
+      for (int fault = 0; fault < FAULTS + 6 * additions.size(); fault++) {
         cluster.sleep(upTo(150));
+        if (appends != null && random.nextInt(8) == 0) {
+          appends.removeAny();
+        }
         inject(pick(List.of(Fault.values())));
         cluster.sleep(upTo(50));
         recover(0.6);
@@ -124,9 +151,13 @@ final class Schedule {
       cluster.unreliability = 0;
       recover(1);
       uploads.forEach(upload -> upload.join(Duration.ofSeconds(30)));
+      additions.forEach(append -> append.join(Duration.ofSeconds(30)));
       settle();
       once();
       loseTwoMachines();
+      if (appends != null) {
+        appends.check(invariants);
+      }
     }
     return cluster.counts;
   }

@@ -10,7 +10,9 @@ import io.spinecut.cluster.ingest.IngestWorker;
 import io.spinecut.cluster.ingest.Uploads;
 import io.spinecut.cluster.ingest.proto.ConvertRequest;
 import io.spinecut.cluster.ingest.proto.ExtractRequest;
+import io.spinecut.cluster.ingest.proto.ProbeRequest;
 import io.spinecut.cluster.ingest.proto.Product;
+import io.spinecut.cluster.ingest.proto.RewriteRequest;
 import io.spinecut.cluster.ingest.proto.SealRequest;
 import io.spinecut.cluster.ingest.proto.TokenizeRequest;
 import io.spinecut.cluster.storage.Backlog;
@@ -299,6 +301,7 @@ public final class SimulatedCluster implements AutoCloseable {
               peers,
               address -> remote(IngestService.class, address),
               manifests,
+              (_, _, _) -> Appends.INNER,
               new Random(scheduler.random.nextLong()),
               64 << 20);
       this.peers = peers;
@@ -382,6 +385,16 @@ public final class SimulatedCluster implements AutoCloseable {
     @Override
     public Product convert(ConvertRequest request) {
       return worker.convert(request);
+    }
+
+    @Override
+    public Product probe(ProbeRequest request) {
+      return worker.probe(request);
+    }
+
+    @Override
+    public Product rewrite(RewriteRequest request) {
+      return worker.rewrite(request);
     }
   }
 

@@ -55,6 +55,15 @@ final class StorageSimulationTest {
     assertThat(counts.getOrDefault("torn file", 0)).isGreaterThanOrEqualTo(schedules / 20);
   }
 
+  @Test
+  void andEveryOneWithRacingAppends() {
+    Map<String, Integer> counts =
+        run(Math.ceilDiv(SCHEDULES, 10), seed -> new Schedule(seed, SAMPLES).appending());
+    if (SCHEDULES >= 1_000) {
+      assertThat(counts).containsKeys("base removed", "latest removed");
+    }
+  }
+
   private static Map<String, Integer> run(int schedules, LongFunction<Schedule> schedule) {
     Map<String, Integer> counts = new ConcurrentSkipListMap<>();
     Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();

@@ -1,0 +1,93 @@
+package io.spinecut.cluster.catalog.state;
+
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.tree.error.SpinecutException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Which versions name the files of other uploads. An upload's files go when its own version, and
+ * the last that names them, has been removed and is no longer held.
+ */
+final class Segments {
+  private final Tallies tallies;
+  private final PlacementRecords placements;
+  private final Table<Upload> uploads;
+
+  /** By upload ID, for as long as its version can be read. */
+  private final Table<Command.UploadIds> shared;
+
+  Segments(Store store, Tallies tallies, PlacementRecords placements, Table<Upload> uploads) {
+    this.tallies = tallies;
+    this.placements = placements;
+    this.uploads = uploads;
+    shared = new Table<>(store, "shared", Command.UploadIds.parser());
+  }
+
+  /** The other uploads whose chunks a version names. */
+  List<String> namedBy(String uploadId) {
+    return shared.get(uploadId).<List<String>>map(Command.UploadIds::getIdsList).orElse(List.of());
+  }
+
+  /** An append may name only what its base keeps in being. */
+  void check(Command.Commit append, Version latest) {
+    if (!latest.getUploadId().equals(append.getBase())) {
+      throw SpinecutException.unavailable(
+          "BASE_CHANGED", "The version that was appended to is no longer the latest.");
+    }
+    Set<String> kept = new HashSet<>(namedBy(append.getBase()));
+    kept.add(append.getBase());
+    if (!append.getSharedList().stream().allMatch(kept::remove)) {
+      throw SpinecutException.invalid(
+          "BAD_PLACEMENT", "An append names files that its base has not.");
+    }
+  }
+
+  void add(String uploadId, List<String> named) {
+    if (!named.isEmpty()) {
+      shared.put(Command.UploadIds.newBuilder().addAllIds(named).build(), uploadId);
+      named.forEach(id -> tallies.add(Tallies.Of.SHARERS, id, 1));
+    }
+  }
+
+  /** Lets go of a version that nothing holds. Returns about how many records that has changed. */
+  int release(Upload upload) {
+    List<String> named = namedBy(upload.getId());
+    int changes = named.size();
+    for (String id : named) {
+      tallies.add(Tallies.Of.SHARERS, id, -1);
+      if (!isNamed(id)) {
+        changes +=
+            uploads
+                .get(id)
+                .filter(it -> it.getState() == Upload.State.SHARED)
+                .map(this::delete)
+                .orElse(0);
+      }
+    }
+    if (!named.isEmpty()) {
+      shared.delete(upload.getId());
+    }
+    return changes + (isNamed(upload.getId()) ? keep(upload) : delete(upload));
+  }
+
+  private boolean isNamed(String uploadId) {
+    return tallies.get(Tallies.Of.SHARERS, uploadId) > 0;
+  }
+
+  private int keep(Upload upload) {
+    uploads.put(upload.toBuilder().setState(Upload.State.SHARED).build(), upload.getId());
+    Placement placement = placements.get(upload.getId()).orElseThrow();
+    placements.put(placement.toBuilder().setOutlivedVersion(true).build());
+    return placement.getGroupsCount();
+  }
+
+  private int delete(Upload upload) {
+    uploads.put(upload.toBuilder().setState(Upload.State.DELETED).build(), upload.getId());
+    return placements.delete(upload.getId());
+  }
+}

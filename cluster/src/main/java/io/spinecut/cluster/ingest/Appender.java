@@ -1,0 +1,85 @@
+package io.spinecut.cluster.ingest;
+
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.storage.Backlog;
+import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.VersionInfo;
+import io.spinecut.formats.Format;
+import io.spinecut.formats.input.SkippedLines;
+import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.splice.Splice;
+import java.time.Duration;
+
+/** Makes an upload's complete drafts into the next version, by a {@link Splice} on the latest. */
+record Appender(Services services, Manifests manifests, Targets targets) {
+  private static final int TRIES = 10;
+
+  /** A document of this size has slices of 16 MiB. Larger ones would make an append slow. */
+  private static final long LARGEST_SIZE_HINT = 64L << 30;
+
+  /** Refuses an append before its source is sent. Returns the size to cut its slices for. */
+  long admit(Uploads.Request request) {
+    VersionInfo base = VersionInfo.of(base(request.document(), request.format()));
+    return request.sizeHint() + Math.min(base.sourceBytes(), LARGEST_SIZE_HINT);
+  }
+
+  Version finish(OpenUpload upload, SavedWork work, SkippedLines skipped) {
+    Runnable waiting = new Finisher(services, manifests, upload, work)::heartbeat;
+    try (var _ = Turn.take(services.peers(), upload.document(), upload.id(), waiting)) {
+      for (int tries = 0; tries < TRIES; tries++) {
+        Version base = base(upload.document(), upload.format());
+        try {
+          var finisher = new Finisher(services, manifests, upload, work);
+          return new Splicing(services, finisher, upload, base, manifests.load(base))
+              .run(target(upload, base), skipped);
+        } catch (SpinecutException e) {
+          if (!mayBeOvertaken(e)
+              || latest(upload.document()).getUploadId().equals(base.getUploadId())) {
+            throw e;
+          }
+        }
+      }
+    }
+    throw SpinecutException.unavailable(
+        "BASE_CHANGED", "other versions kept coming first; send this again");
+  }
+
+  /** The base isn't held, since it is of no use once it has been removed. */
+  private static boolean mayBeOvertaken(SpinecutException failure) {
+    return failure.retryable() || failure.kind() == SpinecutException.Kind.NOT_FOUND;
+  }
+
+  private Targets.Element target(OpenUpload upload, Version base) {
+    String query = upload.under().orElseThrow();
+    return query.isEmpty()
+        ? new Targets.Element(Splice.ROOT, 1)
+        : targets.select(upload.user(), base, query);
+  }
+
+  private Version latest(String document) {
+    return services.peers().catalog().resolve(document, Conventions.LATEST, Duration.ZERO);
+  }
+
+  private Version base(String document, Format format) {
+    Version base = latest(document);
+    String stored = VersionInfo.of(base).format();
+    if ((format == Format.XML) != (Format.parse(stored) == Format.XML)) {
+      throw SpinecutException.invalid(
+          "WRONG_FORMAT",
+          "a source in %s can't be appended to a document in %s".formatted(format, stored));
+    }
+    CatalogView view = services.peers().view();
+    if (Backlog.isUnconverted(view.placement(base))) {
+      throw SpinecutException.unavailable(
+          "NOT_CONVERTED",
+          "the latest version must first be converted to the present format; see 'spinecut status'");
+    }
+    if (!view.isUpgraded() || view.members().stream().anyMatch(Backlog::isOlder)) {
+      throw SpinecutException.unavailable(
+          "OLDER_NODES", "appends begin once every node runs this release; see 'spinecut status'");
+    }
+    return base;
+  }
+}

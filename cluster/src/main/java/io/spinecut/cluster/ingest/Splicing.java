@@ -1,0 +1,126 @@
+package io.spinecut.cluster.ingest;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.proto.ChunkCopies;
+import io.spinecut.cluster.ingest.proto.ProbeRequest;
+import io.spinecut.cluster.ingest.proto.Product;
+import io.spinecut.cluster.ingest.proto.RewriteRequest;
+import io.spinecut.cluster.storage.Groups;
+import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.proto.Target;
+import io.spinecut.formats.input.SkippedLines;
+import io.spinecut.tree.spine.Manifest;
+import io.spinecut.tree.splice.Probe;
+import io.spinecut.tree.splice.Rewrite;
+import io.spinecut.tree.splice.Site;
+import io.spinecut.tree.splice.Splice;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** One try at an append: has the workers carry out a {@link Splice} on one base, and commits. */
+record Splicing(
+    Services services, Finisher finisher, OpenUpload upload, Version base, Manifest before) {
+  Version run(Targets.Element target, SkippedLines skipped) {
+    Manifest source = finisher.sealBelow(target.depth());
+    int chunkBytes =
+        SliceSizes.of(
+                before.sourceBytes() + source.sourceBytes(),
+                services.roster().workers(),
+                services.peers().settings().maxSliceBytes())
+            .merged();
+    var splice = new Splice(before, source, target.position(), chunkBytes, this::probe);
+    Product wrapper =
+        near(
+            before.chunkCount() + source.chunkOf(0),
+            (worker, at) -> service(worker).rewrite(request(splice.wrapper(), worker, at).build()));
+    List<Replicator.Maker> makers = new ArrayList<>();
+    for (Rewrite rewrite : splice.rewrites()) {
+      int number = source.chunkCount() + makers.size();
+      makers.add((worker, at) -> {
+        finisher.heartbeat();
+        return service(worker).rewrite(request(rewrite, worker, at).setNumber(number).build());
+      });
+    }
+    List<Rewrite.Result> results =
+        finisher.addChunks(makers).stream().map(Splicing::result).toList();
+    Manifest after =
+        splice.finish(
+            base.getUploadId(), finisher::isPermanent, result(wrapper.getReport()), results);
+    List<String> shared =
+        after.segments().stream().filter(id -> !id.equals(Manifest.OWN_SEGMENT)).toList();
+    return finisher.commit(after, skipped, new Catalog.Sharing(base.getUploadId(), shared));
+  }
+
+  private static Rewrite.Result result(ByteString report) {
+    return Rewrite.Result.fromBytes(report.toByteArray());
+  }
+
+  private Optional<Site> probe(int chunk, Probe probe) {
+    var request =
+        ProbeRequest.newBuilder()
+            .setSlot(probe.slot())
+            .setForText(probe.forText())
+            .setAt(probe.at());
+    ByteString site =
+        near(
+                chunk,
+                (worker, at) ->
+                    service(worker)
+                        .probe(request.setTarget(at).setChunk(copies(chunk, worker)).build()))
+            .getReport();
+    return site.isEmpty() ? Optional.empty() : Optional.of(Site.fromBytes(site.toByteArray()));
+  }
+
+  /** Asks a worker that has the chunk, if one is sound. */
+  private Product near(int chunk, Replicator.Maker question) {
+    finisher.heartbeat();
+    return services
+        .replicator()
+        .makeOnce(List.copyOf(folders(chunk).keySet()), upload.drafts(), question);
+  }
+
+  private IngestService service(Member worker) {
+    return services.network().ingest(worker.getAddress());
+  }
+
+  private RewriteRequest.Builder request(Rewrite rewrite, Member worker, Target at) {
+    return RewriteRequest.newBuilder()
+        .setTarget(at)
+        .setPlan(ByteString.copyFrom(rewrite.toBytes()))
+        .addAllInputs(rewrite.inputs().stream().map(chunk -> copies(chunk, worker)).toList());
+  }
+
+  private ChunkCopies copies(int chunk, Member reader) {
+    int added = chunk - before.chunkCount();
+    var copies =
+        ChunkCopies.newBuilder()
+            .setFile(
+                added < 0 ? Manifests.chunkFile(before, chunk).toString() : finisher.fileOf(added));
+    Map<Long, Holding> folders = folders(chunk);
+    Optional.ofNullable(folders.get(reader.getDiskId())).ifPresent(copies::setOwn);
+    return copies.addAllSources(services.roster().sources(folders)).build();
+  }
+
+  /** The chunk's folder on each disk that has it. */
+  private Map<Long, Holding> folders(int chunk) {
+    if (chunk >= before.chunkCount()) {
+      return finisher.copiesOf(chunk - before.chunkCount());
+    }
+    Placement placement = services.peers().view().placement(base, before.segmentOf(chunk));
+    int group = placement.getChunkGroups(before.numberOf(chunk));
+    Map<Long, Holding> folders = new LinkedHashMap<>();
+    placement
+        .getGroups(group)
+        .getDisksList()
+        .forEach(disk -> folders.put(disk, Groups.holding(placement, group, disk)));
+    return folders;
+  }
+}

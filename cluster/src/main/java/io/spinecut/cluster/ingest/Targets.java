@@ -1,0 +1,12 @@
+package io.spinecut.cluster.ingest;
+
+import io.spinecut.cluster.catalog.proto.Version;
+
+/** Finds the element that an append's query selects. */
+public interface Targets {
+  /** An element, by its position and its depth. */
+  record Element(long position, long depth) {}
+
+  /** Throws unless the query selects just one element. */
+  Element select(String user, Version version, String query);
+}
