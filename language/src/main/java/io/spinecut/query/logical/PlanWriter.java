@@ -73,7 +73,7 @@ public final class PlanWriter {
   }
 
   /** A text that is the same for expressions that differ only in their positions. */
-  static String key(Expr expr) {
+  public static String key(Expr expr) {
     var bytes = new ByteArrayOutputStream();
     PlanWriter writer = new PlanWriter(new DataOutputStream(bytes), _ -> {});
     try {

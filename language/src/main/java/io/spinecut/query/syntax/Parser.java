@@ -575,9 +575,10 @@ public final class Parser {
     return inner;
   }
 
-  private static Expr call(int position, String name, List<Expr> arguments) {
+  private Expr call(int position, String name, List<Expr> arguments) {
     if (!name.equals("sort") || arguments.size() != 1) {
-      return new Expr.Call(position, name, arguments);
+      return Statistics.expand(
+          new Expr.Call(position, name, arguments), reason -> tokens.error("UNSUPPORTED", reason));
     }
     Expr item = new Expr.Variable(position, "item");
     return new Expr.Flwor(

@@ -8,6 +8,7 @@ import io.spinecut.tree.JsonType;
 import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
 
 /** One call of a built-in function, on arguments that are already evaluated. */
 final class Functions {
@@ -52,6 +54,14 @@ final class Functions {
       case "round-half-to-even" ->
           numeric(number -> number.setScale(places(), RoundingMode.HALF_EVEN));
       case "xs:date", "xs:dateTime" -> dated(atom -> Moment.cast(atom, name.endsWith("Time")));
+      case "math:sqrt", "math:log", "math:log10", "math:exp", "math:pow" ->
+          MathFunction.call(name, arguments);
+      case "hash" -> cast(value -> Optional.of(value.scalar()), Functions::hash);
+      case "day-of-week" ->
+          dated(atom ->
+              Moment.of(atom).map(it -> BigDecimal.valueOf(it.local().getDayOfWeek().getValue())));
+      case "format-date", "format-dateTime" ->
+          dated(atom -> Moment.of(atom).map(moment -> moment.format(text(1))));
       case "parse-ietf-date" -> dated(IetfDate::parse);
       case "year-from-date",
           "month-from-date",
@@ -227,6 +237,12 @@ final class Functions {
       throw SpinecutException.invalid("NOT_A_NUMBER", number + " is not a whole number");
     }
     return number.setScale(0, RoundingMode.DOWN);
+  }
+
+  private static BigDecimal hash(Object atom) {
+    CRC32 crc = new CRC32();
+    crc.update(Values.string(atom).getBytes(StandardCharsets.UTF_8));
+    return BigDecimal.valueOf(crc.getValue());
   }
 
   private List<Object> dated(Function<Object, Optional<?>> function) {

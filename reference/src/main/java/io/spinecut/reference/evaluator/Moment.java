@@ -9,6 +9,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -105,6 +106,33 @@ record Moment(LocalDateTime local, @Nullable ZoneOffset zone, boolean hasTime) {
       case "minutes" -> BigDecimal.valueOf(local.getMinute());
       case "seconds" -> BigDecimal.valueOf(local.getSecond()).add(fraction);
       default -> BigDecimal.valueOf(start().getEpochSecond()).add(fraction);
+    };
+  }
+
+  /** For pictures with the commonest markers. */
+  String format(String picture) {
+    return Pattern.compile("\\[(.*?)]")
+        .matcher(picture)
+        .replaceAll(marker ->
+            DateTimeFormatter.ofPattern(letters(marker.group(1)), Locale.UK).format(local));
+  }
+
+  private static String letters(String marker) {
+    return switch (marker) {
+      case "Y" -> "u";
+      case "Y01" -> "uu";
+      case "M", "H", "h" -> marker;
+      case "M01" -> "MM";
+      case "MNn" -> "MMMM";
+      case "D" -> "d";
+      case "D01" -> "dd";
+      case "d" -> "D";
+      case "W" -> "w";
+      case "F", "FNn" -> "EEEE";
+      case "FNn,*-3" -> "EEE";
+      case "H01" -> "HH";
+      case "m", "s" -> marker + marker;
+      default -> throw SpinecutException.invalid("UNSUPPORTED", "the marker " + marker);
     };
   }
 

@@ -1,6 +1,7 @@
 package io.spinecut.query.lower.function;
 
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom;
@@ -9,9 +10,12 @@ import io.spinecut.query.lower.value.Atom.Unit;
 import io.spinecut.query.lower.value.Atoms;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Dates;
+import io.spinecut.query.lower.value.Text;
+import io.spinecut.query.operator.scalar.RowFunctions;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToIntFunction;
@@ -35,6 +39,15 @@ final class DateFunctions {
     }
     addPart(library, "hours", Unit.DATE_TIME, seconds -> Math.floorMod(seconds, Dates.DAY) / 3600);
     addPart(library, "minutes", Unit.DATE_TIME, seconds -> Math.floorMod(seconds, 3600) / 60);
+    add(
+        library,
+        "day-of-week",
+        (context, atom) ->
+            Numeric.of(
+                Dates.local(context, atom)
+                    .ofFloor("weekday", 7, ofDay(day -> day.getDayOfWeek().getValue()))));
+    library.addOfAtoms("format-date", 2, 2, DateFunctions::format);
+    library.addOfAtoms("format-dateTime", 2, 2, DateFunctions::format);
     add(library, "seconds-from-dateTime", DateFunctions::secondsOfMinute);
     add(library, "to-unix-time", (context, atom) -> Numeric.of(Dates.instant(context, atom)));
     add(library, "from-unix-time", DateFunctions::fromUnixTime);
@@ -55,6 +68,30 @@ final class DateFunctions {
 
   private static LongUnaryOperator ofDay(ToIntFunction<LocalDate> field) {
     return seconds -> field.applyAsInt(LocalDate.ofEpochDay(Math.floorDiv(seconds, Dates.DAY)));
+  }
+
+  /** Times within one step of the picture share a number, which is printed once for each tile. */
+  private static Atom format(Context context, List<Atom> both) {
+    if (!(both.getLast() instanceof Atom.Textual text
+        && text.text().literal() instanceof String written)) {
+      throw Refusal.unsupported("a date's picture has to be written in the query");
+    }
+    if (!written.contains("[")) {
+      throw Refusal.type("a date's picture has its parts in brackets, as in '[Y]-[M01]-[D01]'");
+    }
+    DatePicture picture = new DatePicture(written);
+    long step = picture.step();
+    Amounts steps =
+        Dates.local(context, both.getFirst())
+            .ofFloor(
+                "steps of " + step, Dates.LARGEST_SECOND / step, it -> Math.floorDiv(it, step));
+    var printed =
+        RowFunctions.text(
+            "format " + written,
+            List.of(steps.operator()),
+            row ->
+                row.number(0) instanceof BigDecimal count ? picture.print(count.longValue()) : "");
+    return Atom.Textual.of(Text.of(printed)).where(steps.valid());
   }
 
   private static Atom secondsOfMinute(Context context, Atom atom) {

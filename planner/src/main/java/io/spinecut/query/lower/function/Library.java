@@ -42,8 +42,8 @@ public final class Library {
       Map.of(
           "sort",
           "to sort by a key, use 'for ... order by'",
-          "format-dateTime",
-          "take a part of the text, as in substring(@date, 1, 7) for the month",
+          "random",
+          "an answer never changes, so sample by a key, as in [hash(id) mod 100 = 0]",
           "doc",
           "a query runs on one document, which is '/'",
           "id",
@@ -73,6 +73,7 @@ public final class Library {
     SequenceFunctions.register(library);
     NodeFunctions.register(library);
     NumberFunctions.register(library);
+    MathFunctions.register(library);
     StringFunctions.register(library);
     DateFunctions.register(library);
     return library;

@@ -1,6 +1,5 @@
 package io.spinecut.query.lower.function;
 
-import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Refusal;
@@ -14,21 +13,25 @@ import io.spinecut.query.lower.value.Atom.Unit;
 import io.spinecut.query.lower.value.Atoms;
 import io.spinecut.query.lower.value.Coercions;
 import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.Keys;
 import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.operator.scalar.Arithmetic;
+import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.TextUse;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Numeral;
+import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
 
 /** Arithmetic, the numeric functions and the casts. */
 public final class NumberFunctions {
@@ -58,11 +61,7 @@ public final class NumberFunctions {
         1,
         2,
         (context, atoms) -> round(context, atoms, RoundingMode.HALF_EVEN));
-    library.addOfNumbers(
-        "math:sqrt",
-        1,
-        1,
-        (context, atoms) -> root(context, Atoms.operand(context, atoms.getFirst())));
+    library.addOfAtoms("hash", 1, 1, (context, atoms) -> hash(context, atoms.getFirst()));
     for (String type : List.of("xs:decimal", "xs:double", "xs:float")) {
       library.addOfNumbers(type, 1, 1, (context, atoms) -> cast(context, atoms.getFirst()));
     }
@@ -204,12 +203,21 @@ public final class NumberFunctions {
     return new Numeric(new Amounts(rounded, amounts.valid(), null), number.nan(), Unit.NUMBER);
   }
 
-  /** To the places of a quotient, rounded down. A negative number's root is NaN. */
-  private static Numeric root(Context context, Numeric number) {
-    Mask negative = number.amounts().compare(Relation.LESS, Amounts.ZERO);
-    Amounts root = number.amounts().where(negative.not());
-    root = root.map(context.candidates(root.isConstant()), "square root", NumberMath::root);
-    return new Numeric(root, number.nan().or(negative), Unit.NUMBER);
+  /** The CRC-32 of a value's text in UTF-8, which most languages can reproduce. */
+  private static Numeric hash(Context context, Atom atom) {
+    Textual text = Atoms.string(Keys.checked(context, atom));
+    Mask rows = context.candidates(text.isConstant()).and(text.present());
+    var whole = text.text().whole(context.where(text.present()));
+    return Numeric.of(
+        Amounts.of(
+            RowFunctions.number(
+                "hash", rows.operator(), List.of(whole), row -> crc(row.bytes(0)))));
+  }
+
+  private static BigDecimal crc(Slice text) {
+    CRC32 crc = new CRC32();
+    crc.update(text.bytes(), text.start(), text.length());
+    return BigDecimal.valueOf(crc.getValue());
   }
 
   public static Value range(Value from, Value to) {
