@@ -1,6 +1,5 @@
 package io.spinecut.bench;
 
-import io.spinecut.bench.analysts.AnalystsCommand;
 import io.spinecut.bench.catalog.CatalogCommand;
 import io.spinecut.bench.designs.DesignsCommand;
 import io.spinecut.bench.disk.ColdCommand;
@@ -8,6 +7,7 @@ import io.spinecut.bench.engine.HuntCommand;
 import io.spinecut.bench.engine.MatrixCommand;
 import io.spinecut.bench.engine.NumbersCommand;
 import io.spinecut.bench.ingest.IngestSpeedCommand;
+import io.spinecut.bench.load.AnalystsCommand;
 import io.spinecut.bench.load.BusyHourCommand;
 import io.spinecut.bench.load.FloodCommand;
 import io.spinecut.bench.load.FormsCommand;

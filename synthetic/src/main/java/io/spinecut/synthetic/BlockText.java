@@ -27,10 +27,20 @@ public record BlockText(long blocks, ObjLongConsumer<TextBuffer> writer) {
 
   /** Writes every block once, on all cores, to learn where each starts. */
   public SeekableText measured() {
+    return startingAt(starts());
+  }
+
+  /** Where each block starts, and then the size. It takes a pass over the text. */
+  public long[] starts() {
     long[] starts = new long[Math.toIntExact(blocks + 1)];
     ThreadLocal<TextBuffer> buffers = ThreadLocal.withInitial(TextBuffer::new);
     Arrays.parallelSetAll(starts, end -> end == 0 ? 0 : length(end - 1L, buffers.get()));
     Arrays.parallelPrefix(starts, Long::sum);
+    return starts;
+  }
+
+  /** Takes what {@link #starts} gave earlier, and makes no pass. */
+  public SeekableText startingAt(long[] starts) {
     return new SeekableText(this, block -> starts[(int) block]);
   }
 

@@ -66,6 +66,17 @@ public final class TextBuffer {
     return this;
   }
 
+  /** Text of any length. It makes its own room. */
+  public TextBuffer utf8(String text) {
+    byte[] encoded = text.getBytes(UTF_8);
+    if (bytes.length - length < encoded.length) {
+      bytes = Arrays.copyOf(bytes, bytes.length + bytes.length / 4 + encoded.length);
+    }
+    System.arraycopy(encoded, 0, bytes, length, encoded.length);
+    length += encoded.length;
+    return this;
+  }
+
   public TextBuffer character(int ascii) {
     bytes[length++] = (byte) ascii;
     return this;

@@ -1,12 +1,21 @@
 package io.spinecut.bench.analysts;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,23 +38,55 @@ final class Answers {
   }
 
   static long distinct(Stream<?> values) {
-    return values.unordered().distinct().count();
+    return Groups.counts(values).entries().count();
+  }
+
+  /** The first page of a stable sort, without holding the other items. */
+  static <T> Stream<T> first(Stream<T> items, Comparator<? super T> order) {
+    BiConsumer<List<T>, T> add =
+        (kept, item) -> {
+          kept.add(item);
+          if (kept.size() == 2 * Question.PAGE) {
+            kept.sort(order);
+            kept.subList(Question.PAGE, kept.size()).clear();
+          }
+        };
+    return items
+        .collect(
+            ArrayList::new, add, (left, right) -> right.forEach(item -> add.accept(left, item)))
+        .stream()
+        .sorted(order)
+        .limit(Question.PAGE);
   }
 
   static String median(LongStream values) {
-    long[] sorted = values.sorted().toArray();
-    if (sorted.length == 0) {
+    NavigableMap<Long, Long> ranks = byLastRank(values);
+    if (ranks.isEmpty()) {
       return "";
     }
-    long middles = sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2];
-    return cell(BigDecimal.valueOf(middles * 5, 1));
+    long count = ranks.lastKey();
+    return cell(BigDecimal.valueOf((at(ranks, (count + 1) / 2) + at(ranks, count / 2 + 1)) * 5, 1));
   }
 
   static String percentile(LongStream values, int percent) {
-    long[] sorted = values.sorted().toArray();
-    return sorted.length == 0
-        ? ""
-        : cell(sorted[(int) Math.ceilDiv((long) sorted.length * percent, 100) - 1]);
+    NavigableMap<Long, Long> ranks = byLastRank(values);
+    return ranks.isEmpty() ? "" : cell(at(ranks, Math.ceilDiv(ranks.lastKey() * percent, 100)));
+  }
+
+  /** Each distinct value, under the count of the values at or below it. */
+  private static NavigableMap<Long, Long> byLastRank(LongStream values) {
+    NavigableMap<Long, Long> ranks = new TreeMap<>();
+    long rank = 0;
+    for (var same :
+        values.boxed().collect(groupingBy(value -> value, TreeMap::new, counting())).entrySet()) {
+      rank += same.getValue();
+      ranks.put(rank, same.getKey());
+    }
+    return ranks;
+  }
+
+  private static long at(NavigableMap<Long, Long> ranks, long rank) {
+    return requireNonNull(ranks.ceilingEntry(rank)).getValue();
   }
 
   /** {@code round(avg(values), 2)}, for a mean that isn't negative. */

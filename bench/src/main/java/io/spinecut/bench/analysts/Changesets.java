@@ -8,8 +8,6 @@ import static io.spinecut.bench.analysts.Groups.groups;
 import static io.spinecut.bench.analysts.Question.scalar;
 import static io.spinecut.bench.analysts.Question.table;
 import static io.spinecut.bench.analysts.Question.topTen;
-import static java.util.stream.Collectors.collectingAndThen;
-import static java.util.stream.Collectors.summarizingLong;
 import static java.util.stream.Collectors.summingLong;
 
 import java.math.BigDecimal;
@@ -228,15 +226,12 @@ record Changesets(long size) implements Dump<Changesets.Changeset> {
             """,
             () ->
                 counts(
-                        groups(
-                            edits.all(),
-                            c -> uid(c.user),
-                            collectingAndThen(
-                                summarizingLong(c -> c.created.written().getYear()),
-                                years -> years.getMin()))
-                            .values()
-                            .values()
-                            .stream())
+                        Tally.of(
+                                edits.all(),
+                                c -> uid(c.user),
+                                c -> c.created.written().getYear(),
+                                Math::min)
+                            .map(first -> first.getValue()))
                     .byKey()),
         topTen(
             "hashtags",

@@ -2,26 +2,23 @@ package io.spinecut.bench.analysts;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayInputStream;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Enumeration;
+import io.spinecut.synthetic.BlockText;
+import io.spinecut.synthetic.GeneratedDocument;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.synthetic.TextBuffer;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** A dump at one seed and size. It keeps no record, so any size fits in memory. */
-final class Document<R> {
-  private static final int RECORDS_A_BATCH = 1024;
+/** A dump at one seed and of about one size. It keeps no record, so any size fits in memory. */
+public final class Document<R> implements GeneratedDocument {
+  private static final int RECORDS_A_BLOCK = 512;
 
   private final Dump<R> dump;
   private final long seed;
   private final long size;
   private long count;
-  private long bytes;
 
   Document(Dump<R> dump, long seed, long size) {
     this.dump = dump;
@@ -29,39 +26,61 @@ final class Document<R> {
     this.size = size;
   }
 
-  String name() {
+  @Override
+  public String kind() {
     return dump.name();
   }
 
-  String format() {
-    return dump.root().isEmpty() ? "jsonl" : "xml";
+  @Override
+  public String label() {
+    return kind() + "-" + size + "-" + seed;
   }
 
-  /** The text, which ends with the record that reaches the size. Read it once, and first. */
-  InputStream open() {
-    if (dump.root().isEmpty()) {
-      return new SequenceInputStream(new Texts());
+  @Override
+  public Notation notation() {
+    return dump.root().isEmpty() ? Notation.JSONL : Notation.XML;
+  }
+
+  @Override
+  public BlockText text() {
+    return new BlockText(Math.ceilDiv(count(), RECORDS_A_BLOCK), this::write);
+  }
+
+  private void write(TextBuffer out, long block) {
+    long end = Math.min(count(), (block + 1) * RECORDS_A_BLOCK);
+    if (block == 0 && notation() == Notation.XML) {
+      out.utf8("<?xml version=\"1.0\" encoding=\"utf-8\"?>\n<" + dump.root() + ">\n");
     }
-    String head = "<?xml version=\"1.0\" encoding=\"utf-8\"?>\n<" + dump.root() + ">\n";
-    String tail = "</" + dump.root() + ">\n";
-    return new SequenceInputStream(
-        new ByteArrayInputStream(head.getBytes(UTF_8)),
-        new SequenceInputStream(
-            new SequenceInputStream(new Texts()), new ByteArrayInputStream(tail.getBytes(UTF_8))));
+    for (long index = block * RECORDS_A_BLOCK; index < end; index++) {
+      out.utf8(dump.text(record(index))).utf8("\n");
+    }
+    if (end == count() && notation() == Notation.XML) {
+      out.utf8("</" + dump.root() + ">\n");
+    }
   }
 
-  /** The length of the records' text. */
-  long bytes() {
-    return bytes;
+  /** How many records make the size, to judge by the first ones, with three chains among them. */
+  private synchronized long count() {
+    if (count == 0) {
+      long sample = 3L * Tree.treesToAChain(size);
+      long bytes =
+          LongStream.range(0, sample)
+              .parallel()
+              .map(index -> dump.text(record(index)).getBytes(UTF_8).length + 1L)
+              .sum();
+      count = Math.max(1, Math.round((double) size / (double) bytes * (double) sample));
+    }
+    return count;
   }
 
-  List<Question> questions() {
-    return dump.questions(this, new Dice(seed, -1));
+  /** Each draw, from 0, has the same questions with other literals. */
+  public List<Question> questions(int draw) {
+    return dump.questions(this, new Dice(seed, -1L - draw));
   }
 
   /** The records in document order, made in parallel. */
   Stream<R> all() {
-    return LongStream.range(0, count).parallel().mapToObj(this::record);
+    return LongStream.range(0, count()).parallel().mapToObj(this::record);
   }
 
   Stream<R> where(Predicate<R> condition) {
@@ -70,35 +89,15 @@ final class Document<R> {
 
   /** One of the records, to take a literal from. */
   R any(Dice dice) {
-    return record(dice.below(count));
+    return record(dice.below(count()));
+  }
+
+  /** The record that another refers to by its index, or none if that lies past the end. */
+  Stream<R> at(long index) {
+    return index < count() ? Stream.of(record(index)) : Stream.empty();
   }
 
   private R record(long index) {
     return dump.record(index, new Dice(seed, index));
-  }
-
-  @SuppressWarnings("JdkObsolete") // SequenceInputStream takes nothing else.
-  private final class Texts implements Enumeration<InputStream> {
-    private final Deque<byte[]> ready = new ArrayDeque<>();
-
-    @Override
-    public boolean hasMoreElements() {
-      return bytes < size;
-    }
-
-    @Override
-    public InputStream nextElement() {
-      if (ready.isEmpty()) {
-        ready.addAll(
-            LongStream.range(count, count + RECORDS_A_BATCH)
-                .parallel()
-                .mapToObj(index -> (dump.text(record(index)) + "\n").getBytes(UTF_8))
-                .toList());
-      }
-      byte[] text = ready.remove();
-      count++;
-      bytes += text.length;
-      return new ByteArrayInputStream(text);
-    }
   }
 }

@@ -1,27 +1,36 @@
 package io.spinecut.bench.analysts;
 
-import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingByConcurrent;
 
 import java.util.Comparator;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collector;
 import java.util.stream.Stream;
 
 /** The expected result of a {@code group by}. Integers sort as numbers, and the rest as text. */
-record Groups(Map<?, ?> values) {
+record Groups(Stream<? extends Map.Entry<?, ?>> entries) {
   private static final Comparator<Map.Entry<?, ?>> BY_KEY =
       (a, b) -> compare(a.getKey(), b.getKey());
   private static final Comparator<Map.Entry<?, ?>> GREATEST_FIRST =
       (a, b) -> compare(b.getValue(), a.getValue());
 
   static Groups counts(Stream<?> keys) {
-    return groups(keys, key -> key, counting());
+    return sums(keys, key -> key, key -> 1);
   }
 
+  static <T> Groups sums(Stream<T> items, Function<T, Object> key, ToLongFunction<T> value) {
+    return new Groups(Tally.of(items, key, value, Long::sum));
+  }
+
+  /** For few keys: it holds them all in memory. */
   static <T> Groups groups(Stream<T> items, Function<T, Object> key, Collector<T, ?, ?> value) {
-    return new Groups(items.collect(groupingByConcurrent(key, value)));
+    return new Groups(items.collect(groupingByConcurrent(key, value)).entrySet().stream());
+  }
+
+  Stream<?> values() {
+    return entries.map(Map.Entry::getValue);
   }
 
   Stream<String> byKey() {
@@ -34,8 +43,7 @@ record Groups(Map<?, ?> values) {
   }
 
   private Stream<String> rows(Comparator<Map.Entry<?, ?>> order) {
-    return values.entrySet().stream()
-        .sorted(order)
+    return Answers.first(entries, order)
         .map(group -> Answers.row(group.getKey(), group.getValue()));
   }
 

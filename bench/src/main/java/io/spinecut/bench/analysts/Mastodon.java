@@ -237,7 +237,8 @@ record Mastodon(long size) implements Dump<Mastodon.Status> {
             "one-time-posters",
             "count(for $s in /json/_ group by $a := $s/account/id where count($s) = 1 return $a)",
             () ->
-                counts(posts.all().map(s -> s.account.id)).values().values().stream()
+                counts(posts.all().map(s -> s.account.id))
+                    .values()
                     .filter(n -> n.equals(1L))
                     .count()),
         scalar(

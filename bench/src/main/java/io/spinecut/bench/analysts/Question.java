@@ -5,8 +5,13 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A query, the most rows to fetch, and those rows as {@link Answers#row} writes them. */
-record Question(String name, String query, int limit, Supplier<List<String>> expected) {
-  private static final int PAGE = 1000;
+public record Question(String name, String query, int limit, Supplier<List<String>> expected) {
+  static final int PAGE = 1000;
+
+  /** Whether it pairs records by a variable, which release a5670f57 refuses. Its name tells. */
+  public boolean isJoin() {
+    return name.startsWith("join-");
+  }
 
   /** An answer of "" stands for the empty sequence. */
   static Question scalar(String name, String query, Supplier<Object> answer) {

@@ -18,8 +18,8 @@ record Tree<T>(List<T> nodes, int[] parents) {
    */
   static <T> Tree<T> grow(
       long index, long documentSize, Dice dice, T root, UnaryOperator<T> childOf) {
-    int scale = (int) Math.min(documentSize, 2_000_000_000);
-    boolean chain = index % Math.max(20, scale / 100_000) == 3;
+    int scale = scale(documentSize);
+    boolean chain = index % treesToAChain(documentSize) == 3;
     int size = 1 + (chain ? dice.between(scale / 20_000, scale / 6_000) : dice.tail(7));
     List<T> nodes = new ArrayList<>(List.of(root));
     int[] parents = new int[size];
@@ -33,6 +33,14 @@ record Tree<T>(List<T> nodes, int[] parents) {
       nodes.add(childOf.apply(nodes.get(parent)));
     }
     return new Tree<>(nodes, parents);
+  }
+
+  static int treesToAChain(long documentSize) {
+    return Math.max(20, scale(documentSize) / 100_000);
+  }
+
+  private static int scale(long documentSize) {
+    return (int) Math.min(documentSize, 2_000_000_000);
   }
 
   T root() {

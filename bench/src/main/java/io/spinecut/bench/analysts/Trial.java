@@ -15,9 +15,9 @@ import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A question on a stored document, and what each asking of it has taken. */
-final class Trial {
+public final class Trial {
   private static final String COLUMNS = "%-48s %9s %9s %10s %12s";
-  static final String HEADING =
+  public static final String HEADING =
       String.format(COLUMNS, "question", "first ms", "median ms", "supersteps", "task ms a GB");
 
   private record Timing(double waitMillis, long supersteps, double taskMillis) {}
@@ -30,7 +30,7 @@ final class Trial {
   private final List<Timing> timings = new ArrayList<>();
   private @Nullable ApiException refusal;
 
-  Trial(String name, String document, long sourceBytes, Question question) {
+  public Trial(String name, String document, long sourceBytes, Question question) {
     this.name = name;
     this.document = document;
     this.sourceBytes = sourceBytes;
@@ -43,7 +43,7 @@ final class Trial {
    *
    * @throws IOException if the answer is wrong
    */
-  void ask(SpinecutClient client) throws IOException {
+  public void ask(SpinecutClient client) throws IOException {
     if (refusal != null) {
       return;
     }
@@ -87,19 +87,23 @@ final class Trial {
     return cell instanceof Answer.Scalar scalar ? scalar.text() : Objects.toString(cell, "");
   }
 
-  String query() {
+  public String query() {
     return question.query();
   }
 
-  boolean isAnswered() {
+  public boolean isJoin() {
+    return question.isJoin();
+  }
+
+  public boolean isAnswered() {
     return refusal == null;
   }
 
-  double taskMillisPerGigabyte() {
+  public double taskMillisPerGigabyte() {
     return median(Timing::taskMillis) * 1e9 / (double) sourceBytes;
   }
 
-  String row() {
+  public String row() {
     if (refusal != null) {
       return name + " was refused with " + refusal.code() + ": " + refusal.getMessage();
     }

@@ -2,8 +2,8 @@ package io.spinecut.bench.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spinecut.bench.analysts.AskedDocument;
 import io.spinecut.cli.option.ByteSize;
-import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.cli.trial.Specimen;
@@ -51,7 +51,7 @@ final class Archivist {
    */
   List<Specimen> store(List<? extends GeneratedDocument> documents)
       throws IOException, InterruptedException {
-    List<Specimen> specimens = chosen(documents).stream().map(this::specimen).toList();
+    List<Specimen> specimens = options.chosen(documents).stream().map(this::specimen).toList();
     if (options.await) {
       terminal
           .err()
@@ -84,17 +84,6 @@ final class Archivist {
     return specimens;
   }
 
-  private List<? extends GeneratedDocument> chosen(List<? extends GeneratedDocument> documents) {
-    if (options.documents.isEmpty()) {
-      return documents;
-    }
-    if (!options.ingestOnly
-        || options.documents.stream().anyMatch(n -> n < 1 || n > documents.size())) {
-      throw new UsageException("--document needs --ingest-only, and is 1 to " + documents.size());
-    }
-    return options.documents.stream().map(number -> documents.get(number - 1)).toList();
-  }
-
   private Specimen specimen(GeneratedDocument document) {
     return new Specimen(name(document), document, () -> answers(document));
   }
@@ -104,6 +93,9 @@ final class Archivist {
   }
 
   private QuerySet answers(GeneratedDocument document) {
+    if (document instanceof AskedDocument asked) {
+      return asked.queries();
+    }
     if (document instanceof Dump dump) {
       return new DumpWorkload(dump, options.answers);
     }
@@ -117,7 +109,9 @@ final class Archivist {
 
   /** A pass over a dump takes every core by itself, and some memory for each. */
   private static void workOutAnswers(List<Specimen> specimens) {
-    boolean dumps = specimens.stream().anyMatch(specimen -> specimen.document() instanceof Dump);
+    boolean dumps =
+        specimens.stream()
+            .anyMatch(specimen -> !(specimen.document() instanceof SyntheticDocument));
     (dumps ? specimens.stream() : specimens.parallelStream()).forEach(Specimen::workload);
   }
 
@@ -125,7 +119,7 @@ final class Archivist {
   private String ingest(Specimen specimen) {
     terminal.err().println("Storing " + specimen.document().kind() + "...");
     Specimen.Ingest ingest;
-    if (options.parts == 1 && !(specimen.document() instanceof Dump)) {
+    if (options.parts == 1 && specimen.document() instanceof SyntheticDocument) {
       ingest = specimen.ingest(client);
     } else {
       if (specimen.document() instanceof SyntheticDocument shape && isAnsweredInParts(shape)) {

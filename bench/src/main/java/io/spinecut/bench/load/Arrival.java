@@ -18,6 +18,10 @@ public record Arrival(double time, Specimen specimen, CheckedQuery query) {
       long hedgedTasks,
       Work work,
       String error) {
+    static Outcome refused(Arrival arrival, String code) {
+      return new Outcome(arrival, Double.POSITIVE_INFINITY, 0, 0, Work.NONE, code);
+    }
+
     double end() {
       return arrival.time() + millis / 1e3;
     }

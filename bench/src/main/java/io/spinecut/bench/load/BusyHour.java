@@ -3,6 +3,7 @@ package io.spinecut.bench.load;
 import static io.spinecut.synthetic.Notation.JSON;
 import static io.spinecut.synthetic.Notation.XML;
 
+import io.spinecut.bench.analysts.AskedDocument;
 import io.spinecut.bench.load.Arrival.Outcome;
 import io.spinecut.bench.load.BusyHourReport.Injected;
 import io.spinecut.cli.launch.LocalCluster;
@@ -13,6 +14,7 @@ import io.spinecut.client.ApiException;
 import io.spinecut.client.QueryResult;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.reference.workload.dump.Mix;
+import io.spinecut.synthetic.GeneratedDocument;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
 import io.spinecut.synthetic.SyntheticDocument;
@@ -65,11 +67,7 @@ public final class BusyHour {
     if (!options.faults.isEmpty()) {
       testbed.processes().awaitReady();
     }
-    List<Specimen> specimens =
-        testbed.store(
-            options.isPlain()
-                ? plainDocuments(largest, testbed.seed())
-                : Mix.documents(largest, testbed.seed(), options.heldOut));
+    List<Specimen> specimens = testbed.store(documents(largest));
     if (testbed.ingestOnly()) {
       return;
     }
@@ -99,6 +97,16 @@ public final class BusyHour {
     trace.write(options.trace);
   }
 
+  private List<? extends GeneratedDocument> documents(long largest) throws IOException {
+    if (!options.sets.isEmpty()) {
+      return AskedDocument.of(
+          options.sets, largest, testbed.seed(), !options.noJoins, testbed.answersFolder());
+    }
+    return options.isPlain()
+        ? plainDocuments(largest, testbed.seed())
+        : Mix.documents(largest, testbed.seed(), options.heldOut);
+  }
+
   /** Each plain document's shape and format, from the most popular down. */
   public static List<String> labels() {
     return BY_POPULARITY.stream().map(kind -> kind.shape() + "." + kind.notation()).toList();
@@ -117,11 +125,16 @@ public final class BusyHour {
   }
 
   private List<Outcome> askInTurn(List<Arrival> arrivals) {
-    return arrivals.stream()
-        .map(a ->
-            new Outcome(
-                a, a.specimen().ask(testbed.client(), a.query()).millis(), 0, 0, Work.NONE, ""))
-        .toList();
+    return arrivals.stream().map(this::askAlone).toList();
+  }
+
+  private Outcome askAlone(Arrival arrival) {
+    try {
+      double millis = arrival.specimen().ask(testbed.client(), arrival.query()).millis();
+      return new Outcome(arrival, millis, 0, 0, Work.NONE, "");
+    } catch (ApiException e) {
+      return Outcome.refused(arrival, e.code());
+    }
   }
 
   private List<Injected> play(List<Arrival> arrivals, List<Outcome> outcomes)
@@ -164,7 +177,7 @@ public final class BusyHour {
           testbed.work(arrival.specimen(), result),
           "");
     } catch (ApiException e) {
-      return new Outcome(arrival, Double.POSITIVE_INFINITY, 0, 0, Work.NONE, e.code());
+      return Outcome.refused(arrival, e.code());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.spinecut.bench.load;
 
+import io.spinecut.bench.analysts.Sets;
 import io.spinecut.cli.option.ByteSize;
 import io.spinecut.cli.option.UsageException;
 import io.spinecut.reference.workload.QueryClass;
@@ -47,6 +48,16 @@ final class BusyHourOptions {
   boolean heldOut;
 
   @Option(
+      names = "--sets",
+      paramLabel = "N",
+      split = ",",
+      description = "Play these sets of 'bench analysts', the most popular first.")
+  List<Integer> sets = List.of();
+
+  @Option(names = "--no-joins", description = "Leave out the sets' joins.")
+  boolean noJoins;
+
+  @Option(
       names = "--burst",
       description = "Then go on for 60 s, with 20 more queries a second in the first 30.")
   boolean burst;
@@ -73,6 +84,16 @@ final class BusyHourOptions {
   void check() {
     if (seconds < 1 || !(rate > 0) || faultSeconds < 1) {
       throw new UsageException("--seconds, --rate and --fault-seconds must be positive");
+    }
+    if (sets.stream().filter(set -> set >= 1 && set <= Sets.COUNT).distinct().count()
+        < sets.size()) {
+      throw new UsageException("--sets are 1 to " + Sets.COUNT + ", each at most once");
+    }
+    if (!sets.isEmpty() && (heldOut || isPlain())) {
+      throw new UsageException("--sets goes without --plain, --queries and --held-out");
+    }
+    if (noJoins && sets.isEmpty()) {
+      throw new UsageException("--no-joins needs --sets");
     }
     if (heldOut && isPlain()) {
       throw new UsageException("the plain mix has nothing held out");

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 
-/** Hands out queries so that no document is asked the same text twice. */
+/** Hands out queries so that no document is asked the same text twice, unless its set repeats. */
 public final class QuerySupply {
   private record Key(String document, Form form) {}
 
@@ -35,7 +35,12 @@ public final class QuerySupply {
   public CheckedQuery next(Specimen specimen, Form form) {
     int count = specimen.workload().variants(form);
     Iterator<Integer> variants =
-        unused.computeIfAbsent(new Key(specimen.name(), form), _ -> shuffled(count));
+        unused.computeIfAbsent(
+            new Key(specimen.name(), form),
+            _ ->
+                specimen.workload().repeats()
+                    ? IntStream.iterate(0, i -> (i + 1) % count).iterator()
+                    : shuffled(count));
     if (!variants.hasNext()) {
       throw new UsageException(
           "this run needs more than the " + count + " distinct texts of " + form);

@@ -18,6 +18,7 @@ import io.spinecut.client.Request;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.synthetic.GeneratedDocument;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -107,6 +108,10 @@ public final class Testbed implements AutoCloseable {
 
   public long seed() {
     return options.seed;
+  }
+
+  @Nullable Path answersFolder() {
+    return options.answers;
   }
 
   QuerySupply newSupply() {

@@ -102,7 +102,20 @@ public final class TestbedOptions {
   @Option(names = "--keep", description = "Leave the documents that this run stores.")
   boolean keep;
 
+  /** Those of a run's documents that {@code --document} names. */
+  <T> List<T> chosen(List<T> all) {
+    if (documents.stream().anyMatch(number -> number < 1 || number > all.size())) {
+      throw new UsageException("--document is 1 to " + all.size());
+    }
+    return documents.isEmpty()
+        ? all
+        : documents.stream().map(number -> all.get(number - 1)).toList();
+  }
+
   void check() {
+    if (!documents.isEmpty() && !ingestOnly) {
+      throw new UsageException("--document needs --ingest-only");
+    }
     if (part < 1
         || part > parts
         || parts > Parts.MAX_UPLOADERS

@@ -9,7 +9,12 @@ public interface QuerySet {
 
   boolean has(Form form);
 
-  /** How many distinct texts a form has: at least 500. */
+  /** Whether a form has only a few texts, which are asked again and again. */
+  default boolean repeats() {
+    return false;
+  }
+
+  /** How many texts a form has: at least 500 distinct ones, unless it {@link #repeats}. */
   int variants(Form form);
 
   /**

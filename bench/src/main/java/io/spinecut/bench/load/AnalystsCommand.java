@@ -1,23 +1,23 @@
-package io.spinecut.bench.analysts;
+package io.spinecut.bench.load;
 
+import io.spinecut.bench.analysts.Document;
+import io.spinecut.bench.analysts.Question;
+import io.spinecut.bench.analysts.Sets;
+import io.spinecut.bench.analysts.Trial;
 import io.spinecut.cli.command.BaseCommand;
-import io.spinecut.cli.launch.TemporaryCluster;
 import io.spinecut.cli.option.ByteSize;
 import io.spinecut.cli.output.Terminal;
-import io.spinecut.client.ClientSettings;
 import io.spinecut.client.Request;
 import io.spinecut.client.Source;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.client.Upload;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -35,7 +35,7 @@ import picocli.CommandLine.Spec;
 public final class AnalystsCommand extends BaseCommand {
   @Spec private CommandSpec command;
 
-  @Option(names = "--set", paramLabel = "N", description = "1, 2 or 3. Default: 1.")
+  @Option(names = "--set", paramLabel = "N", description = "1 to 5. Default: 1.")
   private int set = 1;
 
   @Option(
@@ -44,12 +44,6 @@ public final class AnalystsCommand extends BaseCommand {
       converter = ByteSize.class,
       description = "Of each document. Default: 1GB.")
   private long size = 1_000_000_000;
-
-  @Option(
-      names = "--seed",
-      paramLabel = "N",
-      description = "Of records and literals. Default: fresh.")
-  private long seed = System.currentTimeMillis() % 1_000_000;
 
   @Option(names = "--runs", paramLabel = "N", description = "After the first. Default: 7.")
   private int runs = 7;
@@ -64,26 +58,7 @@ public final class AnalystsCommand extends BaseCommand {
   @Option(names = "--queries", description = "Print each query below its figures.")
   private boolean showQueries;
 
-  @Option(
-      names = "--workers",
-      paramLabel = "N",
-      description = "In the new cluster that is used unless SPINECUT_URL is set. Default: 4.")
-  private int workers = 4;
-
-  @Option(names = "--port", paramLabel = "P", description = "Its first API port. Default: any.")
-  private int port;
-
-  @Option(
-      names = "--scratch",
-      paramLabel = "DIR",
-      description = "Where it lives until the end. Default: $TMPDIR.")
-  private Path scratch = TemporaryCluster.defaultParent();
-
-  @Option(
-      names = "--spinecut",
-      paramLabel = "COMMAND",
-      description = "Start it with this command, of another checkout or release.")
-  private @Nullable Path otherBuild;
+  @Mixin TestbedOptions cluster;
 
   public AnalystsCommand(Terminal terminal) {
     super(terminal);
@@ -96,26 +71,21 @@ public final class AnalystsCommand extends BaseCommand {
           command.commandLine(),
           "--set is 1 to " + Sets.COUNT + ", and --size and --runs are positive");
     }
-    Optional<String> urls = terminal.variable("SPINECUT_URL");
-    if (urls.isPresent()) {
-      String token = terminal.variable("SPINECUT_TOKEN").orElse("");
-      measure(ClientSettings.of(List.of(urls.get().split(",")), token));
-      return;
-    }
-    try (var cluster = new ScratchCluster(terminal, otherBuild, scratch)) {
-      measure(cluster.up(workers, port));
+    try (Testbed testbed = new Testbed(terminal, cluster)) {
+      measure(testbed.client());
     }
   }
 
-  private void measure(ClientSettings settings) throws IOException, InterruptedException {
-    var client = new SpinecutClient(settings);
-    terminal.println(
-        "set " + set + ", seed " + seed + ", " + ByteSize.format(size) + " a document");
+  private void measure(SpinecutClient client) throws IOException, InterruptedException {
+    terminal.println("set " + set + ", " + ByteSize.format(size) + " a document");
     List<Trial> trials = new ArrayList<>();
-    for (Document<?> document : Sets.documents(set, seed, size)) {
-      if (isChosen(document.name())) {
+    for (Document<?> document : Sets.documents(set, cluster.seed, size)) {
+      if (isChosen(document.kind())) {
         trials.addAll(store(client, document));
       }
+    }
+    if (cluster.ingestOnly) {
+      return;
     }
     while (client.call(new Request("GET", "status")).objects("nodes").stream()
         .anyMatch(node -> node.flag("warming"))) {
@@ -131,16 +101,18 @@ public final class AnalystsCommand extends BaseCommand {
   }
 
   private List<Trial> store(SpinecutClient client, Document<?> document) {
-    String stored = "analysts-" + document.name() + "-" + seed;
-    var version = client.ingest(Upload.of(stored, document.format(), Source.of(document.open())));
+    String stored = "analysts-" + document.kind() + "-" + cluster.seed;
+    var version =
+        client.ingest(
+            Upload.of(stored, document.notation().toString(), Source.of(document.open())));
     terminal
         .err()
         .println(stored + ": " + version.nodes() + " nodes, " + version.depth() + " deep");
     List<Trial> trials = new ArrayList<>();
-    for (Question question : document.questions()) {
-      String name = document.name() + "/" + question.name();
+    for (Question question : document.questions(0)) {
+      String name = document.kind() + "/" + question.name();
       if (isChosen(name)) {
-        trials.add(new Trial(name, stored, document.bytes(), question));
+        trials.add(new Trial(name, stored, version.json().count("sourceBytes"), question));
       }
     }
     return trials;
@@ -158,18 +130,24 @@ public final class AnalystsCommand extends BaseCommand {
     for (Trial trial : trials) {
       terminal.println(trial.row() + (showQueries ? "\n" + trial.query().indent(4) : ""));
     }
+    terminal.println(
+        summary(trials)
+            + ". Without joins: "
+            + summary(trials.stream().filter(trial -> !trial.isJoin()).toList()));
+  }
+
+  private static String summary(List<Trial> trials) {
     double[] costs =
         trials.stream()
             .filter(Trial::isAnswered)
             .mapToDouble(Trial::taskMillisPerGigabyte)
             .toArray();
-    terminal.println(
-        String.format(
-            Locale.ROOT,
-            "%d right, %d refused; task ms a GB: mean %.1f, geometric mean %.1f",
-            costs.length,
-            trials.size() - costs.length,
-            Arrays.stream(costs).average().orElse(Double.NaN),
-            Math.exp(Arrays.stream(costs).map(Math::log).average().orElse(Double.NaN))));
+    return String.format(
+        Locale.ROOT,
+        "%d right, %d refused; task ms a GB: mean %.1f, geometric mean %.1f",
+        costs.length,
+        trials.size() - costs.length,
+        Arrays.stream(costs).average().orElse(Double.NaN),
+        Math.exp(Arrays.stream(costs).map(Math::log).average().orElse(Double.NaN)));
   }
 }
