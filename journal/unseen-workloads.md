@@ -5,8 +5,8 @@
 Every benchmark so far was written beside the engine, so none can tell a general gain from one that fits its own queries. The release costs 16 task ms a GB
 on the project's own mix, and 69 and 75 on two mixes written by others. `spinecut bench analysts` adds three more such mixes, of three documents and thirty questions each.
 
-**A set counts as seen once anyone has profiled the engine on it.** Set 1 is open for tuning. Keep sets 2 and 3 to judge the result: don't open `GitHub`, `PubMed`,
-`MailingLists` (set 2), `Mastodon`, `Changesets` or `Registry` (set 3), and read only the last line of their runs. Note here when one has been spent, and get a new one from someone who hasn't read the engine.
+**A set counts as seen once anyone has profiled the engine on it.** Sets 1 and 2 are open for tuning. Keep sets 3 to 5 to judge the result: don't open
+`Mastodon`, `Changesets` or `Registry` (set 3), and read only the last line of their runs. Note here when one has been spent, and get a new one from someone who hasn't read the engine.
 
 ## What their author had read
 
@@ -81,3 +81,27 @@ Set 1, with the supersteps and waits of seed 1:
 | `hacker-news/people-below-dead-comments` | 6 | 402 | 190 | 472 | 775 | 405 |
 
 Two questions make half of the mean: a group by `issued/date-parts/_[1]/_[1]`, and a top ten of the DOIs in all references. Neither has been profiled.
+
+## Sets 4 and 5, and their busy hour
+
+Set 2 has been spent: it was profiled. Sets 3 to 5 are unseen. Don't open `Reviews`, `Discogs` or `Traces` (set 4), `Contracts`, `LegalEntities` or `TalkPages` (set 5).
+
+Their author had read the round's brief, the targets, the style notes, the interface's "To add", `docs/queries.md` (with most of its section on cost), `docs/benchmarks.md`, this page with its table of set 1,
+the `analysts` package's shared classes, `HackerNews` and single lines of the other dumps, the busy hour's sources, and the generator's and client's types that those use. Not the engine, its design or the pages on performance.
+No query was changed after it had first run. The schemas are from memory, and each has one added member that refers to another record, for the joins. All twelve joins are of many records to one: none pairs many with many.
+
+| Check, at seed 5 | Result |
+|---|---|
+| Each set on a5670f57, 15 MB a document | 24 right, and the 6 joins refused with `NOT_LINEAR`. Eight nodes and a build shared two cores, so the times mean nothing |
+| The joins' unchanged texts in Saxon-HE 13.1, at 1.5 MB, with JSON rewritten as XML and groups sorted afterwards | all 12 agree. Three of them are empty or zero at that size |
+
+`SetsTest` reports a join that is refused with `NOT_LINEAR` as skipped, and checks one that is answered. Remove that assumption once all are accepted.
+
+| Problem at 30 to 500 GB | Choice | Not chosen |
+|---|---|---|
+| The count of records was known only once the text had been sent, so neither parts nor answers could start earlier | Estimate it from the first records, with three chains among them. Documents of 1.5 to 6 MB came out 13% under to 25% over. Counts, and so some literals, differ from those behind the tables above | An exact count, which is a pass over all of the text |
+| Each uploader of the project's own mix generates the whole text to learn its offsets | `--prepare` keeps the offsets beside the answers | Padding blocks to one size, which no real dump has |
+| Groups and distinct values were hash maps, and sorts and medians held every item | `Tally` holds two million keys and spills by hash; a sort keeps a page; a quantile counts each distinct number; a join makes the record referred to again from its index | One pass for all questions, which would need every answer rewritten as a collector |
+
+Nothing has run above 15 MB a document, so the time and memory of `--prepare` at full size are unmeasured, and so is the main number.
+It makes up to 31 passes over each document's records, and can be shared among nine machines at most.
