@@ -194,6 +194,16 @@ public interface Tile {
     return null;
   }
 
+  /** Whether it is stored with its {@link #paths}, which one with a hole never is. */
+  default boolean hasPaths() {
+    return false;
+  }
+
+  /** For a tile that has them. It reads their table. */
+  default TilePaths paths() {
+    throw new UnsupportedOperationException("this tile has no paths");
+  }
+
   /** The same forest with a row for every folded node. It decodes nothing until it is asked to. */
   default Tile unfolded() {
     return this;

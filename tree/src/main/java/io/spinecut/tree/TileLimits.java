@@ -7,7 +7,7 @@ package io.spinecut.tree;
  *     it too, for less
  * @param fragmentBytes content longer than this is split into fragments
  * @param alphabets whether strings may be stored as planes, whose code is slow until it has been
- *     compiled. A process that soon ends does better with native LZ4
+ *     compiled. A process that soon ends does better with native LZ4, and without {@link TilePaths}
  */
 public record TileLimits(int rows, int fragmentBytes, boolean alphabets) {
   public static final TileLimits DEFAULT = new TileLimits(32_768, 1 << 18);

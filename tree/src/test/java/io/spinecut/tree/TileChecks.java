@@ -72,6 +72,9 @@ final class TileChecks {
           expanded.checkSelections();
           assertThat(expanded.extent()).isEqualTo(skeleton.extent(part));
           stored.checkFolding(unfolded);
+          if (tile.hasPaths()) {
+            unfolded.checkPaths(tile.paths());
+          }
           unfolded.checkAgainst(expanded);
           unfolded.checkProfile(manifest.profile());
           expanded.checkProfile(manifest.profile());
@@ -388,6 +391,53 @@ final class TileChecks {
       assertMask(
           mask, rows, row -> places[row] >= 0 && test.matches(unfolded.labels.get(places[row])));
       assertThat(lane.mayHave(test) || Bits.isEmpty(mask, rows)).isTrue();
+    }
+  }
+
+  /** Each element of this unfolded tile is the next node of the path that its names make. */
+  private void checkPaths(TilePaths paths) {
+    List<List<Integer>> byPath =
+        IntStream.range(0, paths.size()).<List<Integer>>mapToObj(_ -> new ArrayList<>()).toList();
+    int[] pathAtDepth = new int[rows + 1];
+    pathAtDepth[0] = -1;
+    boolean hasOtherRows = false;
+    for (int row = 0; row < rows; row++) {
+      Label label = labels.get(row);
+      if (label.kind() != NodeKind.ELEMENT && label.kind() != NodeKind.DOCUMENT) {
+        hasOtherRows = true;
+        continue;
+      }
+      LabelTest named = LabelTest.named(label.kind(), label.name());
+      int path = paths.next(named, 0);
+      while (paths.parent(path) != pathAtDepth[depths[row]]) {
+        path = paths.next(named, path + 1);
+        assertThat(path).isPositive();
+      }
+      pathAtDepth[depths[row] + 1] = path;
+      byPath.get(path).add(row);
+    }
+    assertThat(paths.hasOtherRows()).isEqualTo(hasOtherRows);
+    @Nullable String[] values = ColumnChecks.strings(tile.value(ANY), rows);
+    for (int path = 0; path < paths.size(); path += 1 + random.nextInt(1 + paths.size() / 6)) {
+      if (paths.kind(path) != NodeKind.ATTRIBUTE) {
+        checkPath(new TileChecks(paths.nodes(path), random), byPath.get(path), values);
+      }
+    }
+  }
+
+  private void checkPath(TileChecks view, List<Integer> places, @Nullable String[] values) {
+    long[] real = dirtyMask(view.rows);
+    view.tile.select(ANY, real);
+    @Nullable String[] own = view.check(view.tile.value(ANY));
+    assertThat(Bits.count(real, view.rows)).isEqualTo(places.size());
+    int row = -1;
+    for (int place : places) {
+      row = Bits.next(real, row + 1, view.rows);
+      assertThat(
+              Arrays.asList(
+                  view.labels.get(row), view.ranks[row], own[row], view.hasChildRows(row)))
+          .isEqualTo(
+              Arrays.asList(labels.get(place), ranks[place], values[place], hasChildRows(place)));
     }
   }
 

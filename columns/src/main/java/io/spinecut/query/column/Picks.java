@@ -27,7 +27,7 @@ public record Picks(
    * @param sources if known without positions, the row that each valid row has picked, or else the
    *     complement of an index among the visitors
    * @param node the node on a row of those columns
-   * @param isInOrder whether each row has picked its own node, and they are in document order
+   * @param isInOrder whether the sources are {@link #OWN_ROW}, and no later row has an earlier node
    */
   public record Provenance(
       Supplier<Texts> texts,

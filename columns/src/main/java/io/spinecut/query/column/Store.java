@@ -97,6 +97,13 @@ final class Store {
     return store;
   }
 
+  /** The same for the rows of a mask, whose values are computed on first use. */
+  static Store packed(Scratch scratch, long[] mask, Function<Selection, Integers> source) {
+    Lazy<Integers> values = new Lazy<>(() -> source.apply(scratch.exactly(mask)));
+    return deferred(
+        scratch, scratch::none, rows -> rows.repack(values.get(), scratch.exactly(mask)));
+  }
+
   static Store constant(Scratch scratch, long constant) {
     return new Store(
         scratch,

@@ -160,6 +160,46 @@ public final class Integers {
         : Lanes.maximum(longs(), flip, mask, count);
   }
 
+  /** The same values, in the arrays of another scratch that has room for them. */
+  public Integers copyTo(Scratch other) {
+    if (ints != null) {
+      int[] copy = other.ints();
+      System.arraycopy(ints, 0, copy, 0, count);
+      return of(other, copy, count);
+    }
+    long[] copy = other.longs();
+    System.arraycopy(longs(), 0, copy, 0, count);
+    return of(other, copy, count);
+  }
+
+  /**
+   * So many places in another scratch, where each in a mask takes the next value, and any other the
+   * last.
+   */
+  Integers repeat(long[] firsts, int places, Scratch other) {
+    long[] values = longs();
+    long[] into = other.longs();
+    for (int place = 0, at = -1; place < places; place++) {
+      at += (int) (firsts[place >>> 6] >>> place) & 1;
+      into[place] = values[at];
+    }
+    return of(other, into, places);
+  }
+
+  /** The maxima (sign 1) or minima (-1) of so many runs, given the mask of their first places. */
+  Integers runExtremes(long[] firsts, int runs, int sign) {
+    long[] values = longs();
+    long[] into = scratch.longs();
+    long best = 0;
+    for (int place = 0, run = -1; place < count; place++) {
+      int starts = (int) (firsts[place >>> 6] >>> place) & 1;
+      run += starts;
+      best = Math.max(starts == 0 ? best : Long.MIN_VALUE, sign * values[place]);
+      into[run] = sign * best;
+    }
+    return of(scratch, into, runs);
+  }
+
   /** Only the places of a mask, which has so many. */
   Integers gather(long[] mask, int places) {
     if (ints != null) {

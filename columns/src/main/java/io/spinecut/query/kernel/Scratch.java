@@ -26,6 +26,11 @@ public final class Scratch {
   private final Shelf<long[]> parentheses = new Shelf<>(capacity -> new long[capacity / 32 + 32]);
   private final Shelf<?>[] shelves = {masks, longs, doubles, ints, chars, bytes, parentheses};
   private final List<Selection> selections = new ArrayList<>();
+
+  /** By the number of bits in their rows, so that a few rows don't hold on to long arrays. */
+  private final List<List<Scratch>> others = new ArrayList<>();
+
+  private final int[] othersLent = new int[Integer.SIZE];
   private long[] stack = {};
   private int[] intStack = {};
   private long[] temporary = {};
@@ -51,8 +56,25 @@ public final class Scratch {
     }
     this.rows = rows;
     selections.clear();
+    if (!others.isEmpty()) {
+      Arrays.fill(othersLent, 0);
+    }
     all = null;
     none = null;
+  }
+
+  /** A scratch for so many other rows of the same tile, which is lent like an array. */
+  public Scratch other(int otherRows) {
+    int size = Integer.SIZE - Integer.numberOfLeadingZeros(otherRows / SPARE_ROWS);
+    while (others.size() <= size) {
+      others.add(new ArrayList<>());
+    }
+    if (othersLent[size] == others.get(size).size()) {
+      others.get(size).add(new Scratch());
+    }
+    Scratch other = others.get(size).get(othersLent[size]++);
+    other.reset(otherRows);
+    return other;
   }
 
   private static int capacityFor(int rows) {
@@ -77,7 +99,9 @@ public final class Scratch {
   public long footprint() {
     return (long) capacity
             * (8 * (longs.arrays.size() + doubles.arrays.size()) + 4 * ints.arrays.size())
-        + 8L * stack.length;
+        + 8L * stack.length
+        + 4L * intStack.length
+        + others.stream().flatMap(List::stream).mapToLong(Scratch::footprint).sum();
   }
 
   /** A mask with arbitrary content. */

@@ -51,6 +51,9 @@ final class Guards {
   /** Whether only one "and" or "or" uses it, which never asks about a row twice. */
   final boolean[] isAskedOnce;
 
+  /** The inputs that see other rows, or are computed from one that does. */
+  final int[][] farSighted;
+
   Guards(Graph graph) {
     int size = graph.size();
     rules = new Rule[size];
@@ -59,6 +62,7 @@ final class Guards {
     conjuncts = new int[size][];
     alternatives = new int[size][];
     isAskedOnce = new boolean[size];
+    farSighted = new int[size][];
     int[] uses = new int[size];
     for (int id = 0; id < size; id++) {
       for (int input : graph.inputs(id)) {
@@ -75,6 +79,13 @@ final class Guards {
   }
 
   private void add(Graph graph, int id) {
+    farSighted[id] =
+        graph.inputs(id).stream()
+            .filter(it -> !graph.isSink(it))
+            .filter(it ->
+                farSighted[it].length > 0 || graph.operator(it).sight() != Operator.Sight.OWN_ROW)
+            .mapToInt(it -> it)
+            .toArray();
     int[] own = graph.relevance().guards(id);
     asks[id] = RULES_ITSELF_OUT.get(graph.operator(id).getClass());
     rules[id] =

@@ -289,10 +289,7 @@ final class Guesses {
         } else if (isSaturated(frame, id)) {
           outcome = frame.tile().hole() < 0 ? graph.scan(id).empty() : graph.scan(id).hole();
         } else {
-          outcome =
-              isShifted(id)
-                  ? shifting(id).summarizeUnshifted(frame)
-                  : graph.scan(id).summarize(frame);
+          outcome = isShifted(id) ? shifting(id).summarizeUnshifted(frame) : frame.summarize(id);
         }
         for (int alike = 0; alike < outcomes.length; alike++) {
           if (((alike ^ world) & telling) == 0) {

@@ -28,7 +28,7 @@ abstract class MemoFrame implements Frame {
   private final Guards guards;
   private final Guesses guesses;
   private final boolean hasWorlds;
-  private final Scratch scratch;
+  private Scratch scratch;
   private @Nullable Object[] columns;
   private @Nullable Answered[] answered;
   private final byte[] ruledOut;
@@ -66,6 +66,12 @@ abstract class MemoFrame implements Frame {
   final void forget() {
     forgetColumns();
     Arrays.fill(ruledOut, UNKNOWN);
+  }
+
+  /** The same, for rows that have another scratch. */
+  final void moveTo(Scratch other) {
+    forget();
+    scratch = other;
   }
 
   /** Keeps only what is ruled out, which holds for any part of the rows. */

@@ -218,7 +218,7 @@ final class PieceSweep {
       frame.learn(id, relay::boundary);
     } else {
       Object[] summaries = had.byPart().clone();
-      forEachTile(new int[] {id}, part -> summaries[part] = scan.summarize(frame));
+      forEachTile(new int[] {id}, part -> summaries[part] = frame.summarize(id));
       kept.put(id, had.with(work.of(id), summaries));
       solve(id, summaries, boundary);
     }
@@ -260,7 +260,7 @@ final class PieceSweep {
           }
           for (int at = 0; at < summarized.length; at++) {
             if (work.of(summarized[at]).get(part)) {
-              summaries[at][part] = graph.scan(summarized[at]).summarize(frame);
+              summaries[at][part] = frame.summarize(summarized[at]);
               work.noteSummary(summarized[at], part, summaries[at][part]);
             }
           }
@@ -353,7 +353,7 @@ final class PieceSweep {
       }
       for (Relay relay : relays) {
         boolean matters = work.of(relay.id()).get(part) && !relay.isSaturated(part);
-        relay.add(part, matters ? graph.scan(relay.id()).summarize(frame) : relay.had(part));
+        relay.add(part, matters ? frame.summarize(relay.id()) : relay.had(part));
       }
       if (tile != null) {
         close(tile);

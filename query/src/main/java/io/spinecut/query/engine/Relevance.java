@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * half is about stored rows and whose high half is about folded nodes.
  */
 final class Relevance {
-  private static final int FIRST_NAME = NodeKind.values().length;
+  static final int FIRST_NAME = NodeKind.values().length;
 
   /** Any more names count as other elements. */
   static final int MAX_NAMES = Integer.SIZE - FIRST_NAME;
@@ -34,6 +34,10 @@ final class Relevance {
   private static final long OTHER_ELEMENTS = 1L << NodeKind.ELEMENT.ordinal();
   private static final long ELEMENTS = OTHER_ELEMENTS | ROWS & ALL << FIRST_NAME;
   private static final long TEXT = 1L << NodeKind.TEXT.ordinal();
+
+  /** The classes of the rows that have a {@linkplain io.spinecut.tree.TilePaths path}. */
+  static final long ON_PATHS =
+      ELEMENTS | 1L << NodeKind.DOCUMENT.ordinal() | 1L << NodeKind.ATTRIBUTE.ordinal();
 
   static final long OTHER_FIELDS = OTHER_ELEMENTS << Integer.SIZE;
   static final long FOLDED_TEXT = TEXT << Integer.SIZE;

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.physical.Boundary;
+import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Origin;
 import io.spinecut.query.physical.Sink;
+import io.spinecut.query.physical.Support;
 import io.spinecut.tree.Extent;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
@@ -26,7 +28,8 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A worker's frame, which visits tiles. It shows each as it is stored, with its fields as {@link
+ * A worker's frame, which visits tiles. It leaves the work on one to its {@link Paths}, if it has
+ * them and they serve. Otherwise it shows it as it is stored, with its fields as {@link
  * FieldFrame}s, unless an operator that has work there needs a row for each of them, they are too
  * many and too sparse, or none needs what lies below the roots.
  */
@@ -42,6 +45,10 @@ final class TileFrame extends MemoFrame {
   private final List<@Nullable IntFunction<Boundary<Object>>> boundaries;
   private final Map<Integer, Object[]> summaries = new HashMap<>();
   private final Fields fields;
+  private final Paths paths;
+
+  /** Whether the sinks and scans that have work on this tile go by its paths. */
+  private boolean isByPaths;
 
   /** By scan, whether no tile of this piece has anything around it or in it. */
   private final boolean[] isAlone;
@@ -77,6 +84,7 @@ final class TileFrame extends MemoFrame {
     this.results = results;
     this.boundaries = new ArrayList<>(Collections.nCopies(graph.size(), null));
     this.fields = new Fields(this, guesses);
+    this.paths = new Paths(this, guesses);
     this.isAlone = new boolean[graph.size()];
   }
 
@@ -130,12 +138,14 @@ final class TileFrame extends MemoFrame {
     shape = null;
     met = 0;
     unmet = 0;
+    isByPaths = false;
     fields.open(view);
   }
 
   /** Shows the smallest view in which these sinks can be collected and scans summarized. */
   void chooseView(int[] targets) {
-    if (tile().fields() == 0 && !tile().hasFoldedText()) {
+    isByPaths = servesByPaths(targets);
+    if (isByPaths || (tile().fields() == 0 && !tile().hasFoldedText())) {
       return;
     }
     // This comes first, since asking whether the stored view serves may evaluate a wildcard on it.
@@ -169,6 +179,64 @@ final class TileFrame extends MemoFrame {
       shape = null;
       fields.narrow(roots);
     }
+  }
+
+  /** The paths aren't read if the synopsis alone rules the tile out. */
+  private boolean servesByPaths(int[] targets) {
+    boolean isOpen = false;
+    boolean serves = tile().hasPaths();
+    for (world = 0; serves && world < guesses.worlds(); world++) {
+      paths.forgetVisits();
+      for (int at = 0; serves && mayBeIn(world) && at < targets.length; at++) {
+        int id = targets[at];
+        if (graph.isSink(id)
+            ? lacksPrerequisite(id) || isOfTile(id)
+            : graph.scan(id).isBlank(this)) {
+          continue;
+        }
+        if (!isOpen) {
+          paths.open(tile().paths());
+          isOpen = true;
+        }
+        serves =
+            graph.isSink(id)
+                ? paths.serve(id)
+                : graph.scan(id) instanceof FollowsPaths scan
+                    && scan.summarizesByPaths()
+                    && paths.serve(graph.inputs(id).getFirst());
+      }
+      serves &= !isSparse(paths.cells());
+    }
+    world = 0;
+    return serves && isOpen;
+  }
+
+  /** Whether a sink reads what the tile lists, and no node. */
+  private boolean isOfTile(int sink) {
+    return relevance.support(sink) instanceof Support.StoredRows;
+  }
+
+  /** A scan's summary of the tile. */
+  Object summarize(int id) {
+    Homomorphism<Object, ?> scan = graph.scan(id);
+    if (!isByPaths || scan.isBlank(this)) {
+      return scan.summarize(this);
+    }
+    Object summary = scan.empty();
+    for (Frame path : paths.having(graph.inputs(id).getFirst())) {
+      summary = scan.beside(summary, scan.summarize(path));
+    }
+    return summary;
+  }
+
+  /** Whether this frame's own rows may have something for a sink. */
+  private boolean hasOnRows(int sink) {
+    return (!isByPaths || isOfTile(sink)) && !isRuledOut(sink);
+  }
+
+  /** The frames of the fields or the paths that may. */
+  private List<? extends Frame> othersHaving(int sink) {
+    return isByPaths && !isOfTile(sink) ? paths.having(sink) : fields.having(sink);
   }
 
   private boolean mayWaste() {
@@ -329,8 +397,8 @@ final class TileFrame extends MemoFrame {
       return partial;
     }
     Sink<Object> sink = graph.sink(id);
-    Object collected = isRuledOut(id) ? partial : sink.collect(partial, rowsOf(sink));
-    for (Frame field : fields.having(id)) {
+    Object collected = hasOnRows(id) ? sink.collect(partial, rowsOf(sink)) : partial;
+    for (Frame field : othersHaving(id)) {
       collected = sink.collect(collected, field.rowsOf(sink));
     }
     return collected;
@@ -340,18 +408,18 @@ final class TileFrame extends MemoFrame {
   List<Frame> framesFor(int id) {
     List<Frame> frames = new ArrayList<>();
     if (!lacksPrerequisite(id)) {
-      if (!isRuledOut(id)) {
+      if (hasOnRows(id)) {
         frames.add(this);
       }
-      frames.addAll(fields.having(id));
+      frames.addAll(othersHaving(id));
     }
     return frames;
   }
 
   /** What a sink that keeps the best can't pass on the tile's rows and fields, if that is known. */
   @Nullable Object limit(int id, Sink.Extreme<Object> extreme) {
-    Object limit = isRuledOut(id) ? graph.sink(id).start() : extreme.limit(this);
-    for (Frame field : fields.having(id)) {
+    Object limit = hasOnRows(id) ? extreme.limit(this) : graph.sink(id).start();
+    for (Frame field : othersHaving(id)) {
       limit =
           limit != null && extreme.limit(field) instanceof Object other
               ? graph.sink(id).merge(limit, other)

@@ -65,12 +65,14 @@ final class Cut {
   }
 
   /**
-   * The document uncut; cut at every legal position at once; in tiles of one row; and cut into
-   * chunks of each of the given sizes, with tiles and text fragments of random small sizes.
+   * The document uncut, with and without its paths; cut at every legal position at once; in tiles
+   * of one row; and cut into chunks of each of the given sizes, with tiles and text fragments of
+   * random small sizes.
    */
   static List<Cut> of(byte[] text, Notation notation, IntStream chunkBytes) {
     List<Cut> cuts = new ArrayList<>();
     cuts.add(new Cut(text, notation, text.length, TileLimits.DEFAULT));
+    cuts.add(new Cut(text, notation, text.length, TileLimits.DEFAULT.withoutAlphabets()));
     cuts.add(new Cut(text, notation, 1, TileLimits.DEFAULT));
     cuts.add(new Cut(text, notation, text.length, new TileLimits(1, FRAGMENT_BYTES[0])));
     SplittableRandom random = new SplittableRandom(text.length);

@@ -42,6 +42,15 @@ public class ByteTable {
     return id >= 0 && keys[id] == key ? id : probeShort(key, string);
   }
 
+  /** Gives a string one more number, which no search finds. */
+  protected final int duplicate(int id) {
+    int slot = firstSlot(keys[id]);
+    while (slots[slot] != 0) {
+      slot = (slot + 1) & (slotCount - 1);
+    }
+    return add(slot, keys[id], bytes(), start(id), end(id));
+  }
+
   /** The number of a string, or -1. Threads may share a table that they only search. */
   public final int find(int tag, byte[] bytes, int start, int end) {
     long key =

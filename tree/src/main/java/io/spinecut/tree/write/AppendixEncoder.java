@@ -107,8 +107,8 @@ final class AppendixEncoder {
     return new Range(least, greatest);
   }
 
-  /** Stores the links after all else, and ends the header. */
-  void write(TileOutput out) {
+  /** Stores the links after the columns, and writes the appendix up to its paths. */
+  void write(TileOutput out, boolean hasPaths) {
     if (tile.roots < tile.rows) {
       int words = Bits.words(tile.rows);
       int hasChild = -1;
@@ -120,7 +120,7 @@ final class AppendixEncoder {
         hasNextSibling = out.addSet(links);
       }
       TileAppendix.write(hasChild, hasNextSibling, sums, out.appendix);
-    } else if (out.hasParts()) {
+    } else if (hasPaths || out.hasParts()) {
       TileAppendix.write(-1, -1, sums, out.appendix);
     }
     sums.clear();

@@ -113,6 +113,15 @@ final class CodedRows {
     findRoots();
   }
 
+  /** A label's first code from the given one on, or -1. One of both rows and fields has two. */
+  int codeOf(int id, int from) {
+    int code = from;
+    while (code < labels && ids[code] != id) {
+      code++;
+    }
+    return code < labels ? code : -1;
+  }
+
   int tag(int code) {
     return table.tag(ids[code]);
   }

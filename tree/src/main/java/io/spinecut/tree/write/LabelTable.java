@@ -4,6 +4,8 @@ import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Tags;
 import io.spinecut.tree.bits.ByteTable;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The labels of the rows that are waiting for a tile. Those without a name have fixed ids. */
 final class LabelTable extends ByteTable {
@@ -13,6 +15,11 @@ final class LabelTable extends ByteTable {
   static final int COMMENT = 3;
   static final int HOLE = 4;
   static final int DOCUMENT = 5;
+
+  /** By a label's id in the high half and a path's hash in the low. */
+  private final Map<Long, Integer> twins = new HashMap<>();
+
+  private final Map<Integer, Integer> pathOfTwin = new HashMap<>();
 
   LabelTable() {
     NodeKind[] fixed = {
@@ -30,6 +37,20 @@ final class LabelTable extends ByteTable {
 
   Label label(int id) {
     return Tags.label(tag(id), bytes(), start(id), end(id));
+  }
+
+  /** Another id for a label, which keeps the values of one path apart. Its hash isn't 0. */
+  int twin(int id, int pathHash) {
+    int twin =
+        twins.computeIfAbsent(
+            (long) id << 32 | Integer.toUnsignedLong(pathHash), _ -> duplicate(id));
+    pathOfTwin.put(twin, pathHash);
+    return twin;
+  }
+
+  /** The hash of the path that an id is a {@link #twin} for, or 0. */
+  int pathOf(int id) {
+    return pathOfTwin.getOrDefault(id, 0);
   }
 
   /** Replaces the first so many ids, which are another table's, by this one's. */

@@ -5,6 +5,9 @@ import io.spinecut.tree.bits.Marks;
 import io.spinecut.tree.bits.PlaneWriter;
 import io.spinecut.tree.format.v3.TileHeader;
 import io.spinecut.tree.format.v3.TileHeader.Count;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Sorts the cells of a tile into columns, and writes those. */
 final class TileColumns {
@@ -44,7 +47,7 @@ final class TileColumns {
     rowColumns = assign(tile.firstAttribute, tile.labels, MAX_ATTRIBUTE_COLUMNS, valueColumns);
     columns = rowColumns;
     for (int lane = 0; lane < lanes.count(); lane++) {
-      assignOne(
+      assignLane(
           tile.rowLabels + lanes.firstPlaces[lane], tile.rowLabels + lanes.firstPlaces[lane + 1]);
     }
     laneColumnsEnd = columns;
@@ -87,7 +90,7 @@ final class TileColumns {
     }
   }
 
-  private int count(int column) {
+  int count(int column) {
     return starts[column + 1] - starts[column];
   }
 
@@ -117,15 +120,18 @@ final class TileColumns {
     return candidates > most ? next + 1 : next;
   }
 
-  /** Gives some labels one column, if they have any cell. */
-  private void assignOne(int fromCode, int toCode) {
-    int cells = 0;
+  /** Gives a lane a column for each path that is kept apart, and one for its other values. */
+  private void assignLane(int fromCode, int toCode) {
+    Map<Integer, Integer> byPath = new HashMap<>();
+    int first = columns;
     for (int code = fromCode; code < toCode; code++) {
-      cells += tile.cellCounts[code];
+      tile.columnOf[code] =
+          tile.cellCounts[code] == 0
+              ? first
+              : byPath.computeIfAbsent(tile.table.pathOf(tile.ids[code]), _ -> columns++);
     }
-    int column = cells > 0 ? columns++ : -1;
-    for (int code = fromCode; code < toCode; code++) {
-      tile.columnOf[code] = column;
+    if (byPath.isEmpty()) {
+      Arrays.fill(tile.columnOf, fromCode, toCode, -1);
     }
   }
 

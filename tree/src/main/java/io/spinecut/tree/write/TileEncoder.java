@@ -27,6 +27,8 @@ final class TileEncoder {
   private final LabelEncoder labels = new LabelEncoder(tile, lanes);
   private final AppendixEncoder appendix = new AppendixEncoder(tile);
   private final TileColumns columns = new TileColumns(tile, lanes, appendix);
+  private final PathFinder paths = new PathFinder();
+  private final PathEncoder pathEncoder = new PathEncoder(paths, tile, labels, columns);
   private final PackedColumns depthColumn = new PackedColumns();
   private final Outlines outlines = new Outlines();
   private Function<ByteWriter, Blob> file = _ -> new Blob(0, 0, 0);
@@ -42,7 +44,9 @@ final class TileEncoder {
 
   /** Appends a tile to the file. The hole is a row of the buffer, or -1. */
   TileForest.Entry encode(Rows source, int from, int to, int hole, LabelTable table) {
-    load(source, from, to, hole, table);
+    Forest forest = withoutNamespaces(source, from, to, hole, table);
+    boolean isByPaths = alphabets && paths.find(forest);
+    folder.fold(forest);
     columns.census.addNodes();
     out.clear();
     writeCounts();
@@ -52,7 +56,11 @@ final class TileEncoder {
     writeLanes();
     labels.writePages(out);
     columns.write(alphabets, out);
-    appendix.write(out);
+    boolean hasPaths = isByPaths && header.get(Count.POOLED) == 0;
+    appendix.write(out, hasPaths);
+    if (hasPaths) {
+      pathEncoder.write(out);
+    }
     return new TileForest.Entry(
         file.apply(out.body()),
         out.synopsis(),
@@ -64,7 +72,7 @@ final class TileEncoder {
 
   /** Folds some rows only to see what is left of them, and writes nothing. */
   CodedRows tryFolding(Rows source, LabelTable table) {
-    load(source, 0, source.count, -1, table);
+    folder.fold(withoutNamespaces(source, 0, source.count, -1, table));
     return tile;
   }
 
@@ -73,14 +81,13 @@ final class TileEncoder {
     return tile;
   }
 
-  private void load(Rows source, int from, int to, int hole, LabelTable table) {
+  private Forest withoutNamespaces(Rows source, int from, int to, int hole, LabelTable table) {
     namespaces.clear();
     if (NamespaceEncoder.occurIn(source, from, to, table)) {
       NamespaceEncoder.separate(source, from, to, table, withoutNamespaces, namespaces);
-      folder.fold(new Forest(withoutNamespaces, 0, to - from, hole < 0 ? -1 : hole - from, table));
-    } else {
-      folder.fold(new Forest(source, from, to, hole, table));
+      return new Forest(withoutNamespaces, 0, to - from, hole < 0 ? -1 : hole - from, table);
     }
+    return new Forest(source, from, to, hole, table);
   }
 
   private void writeCounts() {
@@ -120,10 +127,13 @@ final class TileEncoder {
       int set = out.addSet(lanes.rowsInLane(lane));
       int first = lanes.firstPlaces[lane];
       int end = lanes.firstPlaces[lane + 1];
-      for (int place = first; place < end; place++) {
-        out.fieldSets.writeShort(end - first == 1 ? set : out.addSet(lanes.rowsWith(place)));
-      }
       int code = tile.rowLabels + first;
+      for (int place = first; place < end; place++) {
+        out.fieldSets.writeShort(
+            TileHeader.fieldEntry(
+                end - first == 1 ? set : out.addSet(lanes.rowsWith(place)),
+                tile.columnOf[tile.rowLabels + place] - tile.columnOf[code]));
+      }
       out.addLane(
           labels.storedCodes[code], set, tile.columnOf[code], lanes.isInDocumentOrder(lane));
     }

@@ -60,6 +60,11 @@ final class TileOutput implements ColumnOutput {
         reference.array(), 0, header.bytes(), TileHeader.reference(section), reference.size());
   }
 
+  /** Ends a section that the appendix refers to next. */
+  void endInAppendix() {
+    refer(body.size() - sectionStart, appendix);
+  }
+
   void endPage(int firstCode) {
     refer(body.size() - sectionStart, pages);
     pages.writeInt(firstCode);

@@ -43,6 +43,11 @@ public final class CodedCells<V> implements IntFunction<V> {
     return codes[row];
   }
 
+  /** By row. It must not be changed. */
+  public int[] codes() {
+    return codes;
+  }
+
   public int bound() {
     return byCode.size();
   }

@@ -7,9 +7,11 @@ import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Searches;
+import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Origin;
+import io.spinecut.query.physical.PathFrame;
 import io.spinecut.query.physical.Support;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
@@ -110,7 +112,7 @@ public final class Nodes {
     }
   }
 
-  private static final class TopLevel extends OfStoredRows {
+  private static final class TopLevel extends OfStoredRows implements FollowsPaths {
     TopLevel() {
       super("child of the document", List.of(), List.of(DOCUMENT));
     }
@@ -125,6 +127,11 @@ public final class Nodes {
     @Override
     public boolean isRuledOut(Frame frame) {
       return frame.origin().depth() > 1;
+    }
+
+    @Override
+    public List<PathFrame> sources(PathFrame path) {
+      return List.of();
     }
 
     @Override
@@ -319,7 +326,7 @@ public final class Nodes {
         position < positions[0]
             ? 0
             : Searches.lastAtMost(positions, frame.scratch().rows(), position, near);
-    return positions[row] == position ? row : -1;
+    return positions[row] == position && Bits.get(frame.real(), row) ? row : -1;
   }
 
   static <C> Operator<C> stored(String name, List<?> parameters, Function<Frame, C> body) {

@@ -1,16 +1,19 @@
 package io.spinecut.query.operator.scan;
 
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Runs;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.PathFrame;
 import io.spinecut.query.physical.Support;
 import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.List;
 
 /** Whether any row is marked. */
 enum AnyMonoid implements Monoid.Joining<long[], Boolean> {
@@ -57,6 +60,16 @@ enum AnyMonoid implements Monoid.Joining<long[], Boolean> {
   @Override
   public long[] moved(Frame from, Operator<long[]> marks) {
     return from.among(from.real(), marks);
+  }
+
+  @Override
+  public long[] toParents(Runs runs, long[] column) {
+    return runs.parentsOf(column);
+  }
+
+  @Override
+  public long[] toItems(Runs runs, long[] column) {
+    return runs.itemsOf(column);
   }
 
   @Override
@@ -108,7 +121,15 @@ enum AnyMonoid implements Monoid.Joining<long[], Boolean> {
     }
 
     @Override
+    public List<PathFrame> sources(PathFrame path) {
+      return List.of();
+    }
+
+    @Override
     public boolean isRuledOut(Frame frame) {
+      if (frame instanceof PathFrame path) {
+        return !outside(path);
+      }
       Boundary<Summary<Boolean>> boundary = frame.boundary(this);
       return frame.owner() != null && axis.isVertical() && axis != Axis.ANCESTOR
           || !outsideBit(boundary.outside()) && !insideBit(boundary.inside());

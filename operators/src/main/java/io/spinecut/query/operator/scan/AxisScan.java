@@ -5,22 +5,25 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.Crossing;
+import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.PathFrame;
 import io.spinecut.query.physical.Support;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Each row's total over an axis. A forest matters to other nodes in two ways only, so a summary is
  * two totals: what nodes around it see of it, and what nodes at the top of its hole see of it.
  */
-class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
+class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> implements FollowsPaths {
   /** Where a forest's hole is. Only the axes that stop at one level tell the last two apart. */
   enum Hole {
     NONE,
@@ -74,6 +77,9 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
     if (frame.owner() instanceof Frame owner) {
       return onField(owner);
     }
+    if (frame instanceof PathFrame path) {
+      return onPath(path);
+    }
     Boundary<Summary<V>> boundary = frame.boundary(this);
     V inside = boundary.inside().outward;
     C ofFields = axis.looksOutside() ? null : totalOfFields(frame);
@@ -87,6 +93,57 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
     // The ancestors of a row see its fields just as they see the row.
     C seen = axis == Axis.CHILD ? column : join(scratch, column, ofFields);
     return join(scratch, monoid.scan(frame, axis, seen, monoid.identity(), inside), ofFields);
+  }
+
+  private C onPath(PathFrame path) {
+    Scratch scratch = path.scratch();
+    V outside = outside(path);
+    if (PathScans.goesByShape(path, axis)) {
+      C own = path.isRuledOut(input) ? monoid.none(scratch) : monoid.moved(path, input);
+      return monoid.scan(path, axis, own, outside, monoid.identity());
+    }
+    List<C> columns = new ArrayList<>();
+    if (!monoid.identity().equals(outside)) {
+      columns.add(monoid.scan(path, axis, monoid.none(scratch), outside, monoid.identity()));
+    }
+    if (sources(path) instanceof List<PathFrame> sources) {
+      for (PathFrame source : sources) {
+        C column = monoid.moved(source, input);
+        columns.add(
+            axis.isVertical()
+                ? PathScans.carry(monoid, column, source, path, axis)
+                : monoid.alongRuns(path.runs(), axis, column));
+      }
+    }
+    return monoid.asTotals(
+        scratch,
+        Objects.requireNonNullElseGet(joinAll(scratch, columns), () -> monoid.none(scratch)));
+  }
+
+  /** What the nodes of a path see around their tile. */
+  final V outside(PathFrame path) {
+    return PathScans.seesOutside(path, axis)
+        ? path.boundary(this).outside().inward
+        : monoid.identity();
+  }
+
+  @Override
+  public @Nullable List<PathFrame> sources(PathFrame path) {
+    List<PathFrame> sources = PathScans.sources(path, axis, input);
+    if (sources == null || sources.isEmpty() || PathScans.goesByShape(path, axis)) {
+      return sources;
+    }
+    boolean isServed =
+        axis.isVertical()
+            ? monoid instanceof Monoid.Joining
+                || (sources.size() == 1 && monoid.identity().equals(outside(path)))
+            : monoid.scansRuns(input);
+    return isServed ? sources : null;
+  }
+
+  @Override
+  public boolean summarizesByPaths() {
+    return true;
   }
 
   /** A field sees the row that owns it, and what that row sees above itself. */
@@ -106,9 +163,13 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
     for (Frame field : frame.fieldsWith(input)) {
       columns.add(monoid.moved(field, input));
     }
+    return joinAll(frame.scratch(), columns);
+  }
+
+  private @Nullable C joinAll(Scratch scratch, List<C> columns) {
     return columns.size() < 2
         ? columns.isEmpty() ? null : columns.getFirst()
-        : ((Monoid.Joining<C, V>) monoid).joinAll(frame.scratch(), columns);
+        : ((Monoid.Joining<C, V>) monoid).joinAll(scratch, columns);
   }
 
   private boolean seesOnlyFields(Frame frame) {
@@ -122,6 +183,11 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
 
   @Override
   public boolean isRuledOut(Frame frame) {
+    if (frame instanceof PathFrame path) {
+      return !monoid.isEverywhere()
+          && monoid.identity().equals(outside(path))
+          && PathScans.seesNothing(path, axis, input);
+    }
     Frame rows = frame.owner() instanceof Frame owner ? owner : frame;
     Boundary<Summary<V>> boundary = frame.boundary(this);
     return !monoid.isEverywhere()
@@ -211,6 +277,11 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> {
 
   @Override
   public Summary<V> summarize(Frame frame) {
+    if (frame instanceof PathFrame path) {
+      return PathScans.seesOutside(path, axis.inverse())
+          ? new Summary<>(Hole.NONE, total(path, path.real()), monoid.identity())
+          : empty;
+    }
     Summary<V> blank = frame.tile().hole() < 0 ? empty : blank(frame.extent().levels());
     if (isBlank(frame)) {
       return blank;

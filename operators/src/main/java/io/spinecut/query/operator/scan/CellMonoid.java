@@ -2,8 +2,10 @@ package io.spinecut.query.operator.scan;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Representatives;
+import io.spinecut.query.column.Transfer;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Lazy;
+import io.spinecut.query.kernel.Runs;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.operator.item.CodedCells;
@@ -158,6 +160,42 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
   public Cells<V> moved(Frame from, Operator<Cells<V>> input) {
     Cells<V> cells = from.get(input);
     return new Cells<>(from.scratch().and(cells.valid(), from.real()), cells.values());
+  }
+
+  @Override
+  public Cells<V> toParents(Runs runs, Cells<V> column) {
+    long[] valid = column.valid();
+    if (runs.items.isSame(runs.firstOf(valid), valid)) {
+      return transferred(Transfer.up(runs, valid), column);
+    }
+    var totals = new Lazy<>(() -> totalsOfRuns(runs, column));
+    return new Cells<>(runs.parentsOf(valid), row -> Objects.requireNonNull(totals.get().get(row)));
+  }
+
+  @Override
+  public Cells<V> toItems(Runs runs, Cells<V> column) {
+    return transferred(Transfer.down(runs), column);
+  }
+
+  private List<@Nullable V> totalsOfRuns(Runs runs, Cells<V> cells) {
+    List<@Nullable V> totals = Cells.slots(runs.parents.rows());
+    int[] parents = runs.parentOfItem();
+    for (int row = runs.items.next(cells.valid(), 0);
+        row >= 0;
+        row = runs.items.next(cells.valid(), row + 1)) {
+      totals.set(parents[row], combiner.merge(totals.get(parents[row]), cells.values().apply(row)));
+    }
+    return totals;
+  }
+
+  private Cells<V> transferred(Transfer transfer, Cells<V> cells) {
+    long[] valid = transfer.targetsOf(cells.valid());
+    IntFunction<V> values = row -> cells.values().apply(transfer.sourceOf(row));
+    return new Cells<>(
+        valid,
+        cells.values() instanceof CodedCells<V> coded
+            ? new CodedCells<>(transfer.of(coded.codes(), valid), coded.bound(), values)
+            : values);
   }
 
   @Override

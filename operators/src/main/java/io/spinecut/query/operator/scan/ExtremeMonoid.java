@@ -3,8 +3,11 @@ package io.spinecut.query.operator.scan;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.RunTotals;
+import io.spinecut.query.column.Transfer;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.kernel.Runs;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.physical.Frame;
@@ -60,6 +63,16 @@ enum ExtremeMonoid implements Monoid.Joining<Numbers, Optional<BigDecimal>> {
   @Override
   public Numbers moved(Frame from, Operator<Numbers> input) {
     return Arithmetic.among(from, from.real(), input);
+  }
+
+  @Override
+  public Numbers toParents(Runs runs, Numbers column) {
+    return RunTotals.totals(runs, column, sign);
+  }
+
+  @Override
+  public Numbers toItems(Runs runs, Numbers column) {
+    return Transfer.down(runs).of(column);
   }
 
   @Override

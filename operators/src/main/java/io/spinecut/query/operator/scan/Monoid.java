@@ -1,6 +1,7 @@
 package io.spinecut.query.operator.scan;
 
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Runs;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.physical.Codec;
 import io.spinecut.query.physical.Frame;
@@ -36,6 +37,22 @@ interface Monoid<C, V> extends Codec<V> {
 
   /** The column of a field, or of the rows that own one, for the same rows of the other frame. */
   C moved(Frame from, Operator<C> input);
+
+  /** The total of each run of a column, on its parent's row. */
+  C toParents(Runs runs, C column);
+
+  /** The value of each parent, on the rows of its items. */
+  C toItems(Runs runs, C column);
+
+  /** Whether {@link #alongRuns} takes the columns of an operator. */
+  default boolean scansRuns(Operator<C> input) {
+    return false;
+  }
+
+  /** Each item's total over those of its run that it sees on an axis of siblings. */
+  default C alongRuns(Runs runs, Axis axis, C column) {
+    throw new UnsupportedOperationException(name() + " has no scan along runs");
+  }
 
   /** Whether a row that sees nothing has a total all the same. */
   default boolean isEverywhere() {

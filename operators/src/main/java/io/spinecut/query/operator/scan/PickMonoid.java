@@ -1,19 +1,25 @@
 package io.spinecut.query.operator.scan;
 
 import io.spinecut.query.column.Narrow;
+import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.Picks.Picked;
+import io.spinecut.query.column.RunTotals;
+import io.spinecut.query.column.Transfer;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Pairing;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.kernel.Runs;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.PathFrame;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
@@ -200,6 +206,26 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
   }
 
   @Override
+  public Picks toParents(Runs runs, Picks column) {
+    long[] valid = column.valid();
+    long[] chosen = sign < 0 ? runs.firstOf(valid) : runs.lastOf(valid);
+    boolean inOrder = column.provenance() instanceof Picks.Provenance known && known.isInOrder();
+    if (!inOrder && !runs.items.isSame(chosen, valid)) {
+      Numbers positions = column.positions().get().where(valid);
+      Numbers best = Transfer.down(runs).of(RunTotals.totals(runs, positions, sign));
+      long[] winners = runs.items.copy(valid);
+      NumberMath.retain(positions, Relation.EQUAL, best, winners);
+      chosen = runs.firstOf(winners);
+    }
+    return Transfer.up(runs, chosen).of(column);
+  }
+
+  @Override
+  public Picks toItems(Runs runs, Picks column) {
+    return Transfer.down(runs).of(column);
+  }
+
+  @Override
   public Picks none(Scratch scratch) {
     return new Picks(
         scratch.none(),
@@ -209,7 +235,7 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
         });
   }
 
-  /** No row's node is its own any more, so the order of the rows says nothing of theirs. */
+  /** But for those of a path, the order of the rows then says nothing of their nodes'. */
   @Override
   public Picks moved(Frame from, Operator<Picks> input) {
     Picks picks = from.get(input);
@@ -218,7 +244,9 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
         from.scratch().and(picks.valid(), from.real()),
         picks.positions(),
         picks.lookup(),
-        provenance == null ? null : provenance.with(LongStream.empty(), provenance.sources()));
+        provenance == null || from instanceof PathFrame
+            ? provenance
+            : provenance.with(LongStream.empty(), provenance.sources()));
   }
 
   /** Gives the rows that pick a child, and lets the hole's parent choose the only visitor. */

@@ -172,12 +172,13 @@ final class PickedTexts extends Texts {
         && known.texts.numbers(pairing.targetsOf(valid)) instanceof Narrow numbers) {
       return numbers.toStarts(pairing);
     }
+    if (known != null && known.rows.equals(Picks.Provenance.OWN_ROW)) {
+      return known.texts.numbers(valid);
+    }
     if (known == null || !(known.texts instanceof StoredTexts)) {
       return super.numbers(rows);
     }
-    if (known.rows.equals(Picks.Provenance.OWN_ROW)) {
-      return known.texts.numbers(valid);
-    }
+
     List<@Nullable BigDecimal> visitors = new ArrayList<>();
     for (long position : known.visitors) {
       visitors.add(Numeral.parse(picks.lookup().apply(position).text()));

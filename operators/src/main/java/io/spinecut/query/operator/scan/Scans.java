@@ -10,6 +10,7 @@ import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.PathFrame;
 import io.spinecut.tree.Tile;
 import java.math.BigDecimal;
 import java.util.List;
@@ -126,11 +127,15 @@ public final class Scans {
         });
   }
 
-  /** A folded tile may have to be unfolded before its marks can be evaluated. */
+  /**
+   * A folded tile may have to be unfolded before its marks can be evaluated, and a path has only
+   * some of them.
+   */
   private static boolean isMarked(Frame frame, Operator<long[]> marks) {
     Tile tile = frame.tile();
     return !frame.isAbsent(marks)
-        && (tile.fields() > 0
+        && (frame instanceof PathFrame
+            || tile.fields() > 0
             || tile.hasFoldedText()
             || !frame.scratch().isEmpty(frame.among(frame.real(), marks)));
   }

@@ -3,12 +3,16 @@ package io.spinecut.query.operator.scan;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.RunTotals;
+import io.spinecut.query.column.Transfer;
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Runs;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.PathFrame;
 import io.spinecut.query.wire.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -50,6 +54,26 @@ enum SumMonoid implements Monoid.Joining<Numbers, BigDecimal> {
   @Override
   public Numbers moved(Frame from, Operator<Numbers> input) {
     return Arithmetic.among(from, from.real(), input);
+  }
+
+  @Override
+  public Numbers toParents(Runs runs, Numbers column) {
+    return RunTotals.sums(runs, column);
+  }
+
+  @Override
+  public Numbers toItems(Runs runs, Numbers column) {
+    return Transfer.down(runs).of(column);
+  }
+
+  @Override
+  public boolean scansRuns(Operator<Numbers> input) {
+    return Arithmetic.areOnes(input);
+  }
+
+  @Override
+  public Numbers alongRuns(Runs runs, Axis axis, Numbers ones) {
+    return RunTotals.counts(runs, axis, ones.valid());
   }
 
   @Override
@@ -113,6 +137,12 @@ enum SumMonoid implements Monoid.Joining<Numbers, BigDecimal> {
 
     @Override
     public int most(Frame frame) {
+      if (frame instanceof PathFrame path) {
+        List<PathFrame> children = sources(path);
+        return children == null || children.stream().anyMatch(PathFrame::repeats)
+            ? -1
+            : children.size();
+      }
       Frame rows = frame.owner() instanceof Frame owner ? owner : frame;
       return rows.isRuledOut(ones)
               && !rows.mayBeOnFoldedText(ones)

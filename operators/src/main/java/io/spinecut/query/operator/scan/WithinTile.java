@@ -3,15 +3,17 @@ package io.spinecut.query.operator.scan;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.physical.Filter;
+import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.PathFrame;
 import io.spinecut.query.physical.Support;
 import io.spinecut.tree.bits.Bits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that see a mark in their own tile, which is the same whatever the boundary. */
-class WithinTile extends Filter {
+class WithinTile extends Filter implements FollowsPaths {
   private final Axis axis;
   final Operator<long[]> marks;
 
@@ -36,6 +38,8 @@ class WithinTile extends Filter {
     Scratch scratch = frame.scratch();
     if (frame.owner() instanceof Frame owner) {
       retainOnField(owner, rows);
+    } else if (frame instanceof PathFrame path && !PathScans.goesByShape(path, axis)) {
+      PathScans.retainSeeing(path, axis, marks, rows);
     } else if (axis == Axis.CHILD) {
       retainParents(frame, rows);
     } else if (axis == Axis.DESCENDANT && !frame.fieldsWith(marks).isEmpty()) {
@@ -86,8 +90,19 @@ class WithinTile extends Filter {
     return rest;
   }
 
+  /** A shape takes every row for a node. */
+  @Override
+  public @Nullable List<PathFrame> sources(PathFrame path) {
+    return PathScans.goesByShape(path, axis) && path.parent() != null && !path.repeats()
+        ? null
+        : PathScans.sources(path, axis, marks);
+  }
+
   @Override
   public boolean isRuledOut(Frame frame) {
+    if (frame instanceof PathFrame path) {
+      return PathScans.seesNothing(path, axis, marks);
+    }
     if (seeksRepeatsOfAField(frame.owner() instanceof Frame owner ? owner : frame)) {
       return true;
     }

@@ -7,13 +7,16 @@ import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.physical.Field;
+import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Parts;
+import io.spinecut.query.physical.PathFrame;
 import io.spinecut.query.physical.Support;
 import io.spinecut.tree.bits.Bits;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rows that share an <i>owner</i>, as a record's tags share the record. A sum by tag has to count
@@ -114,7 +117,7 @@ public final class Sharers {
     return runs;
   }
 
-  private static final class Below extends Operator<Runs> {
+  private static final class Below extends Operator<Runs> implements FollowsPaths {
     private final int levels;
     private final Operator<long[]> mask;
 
@@ -133,7 +136,41 @@ public final class Sharers {
       long[] members = frame.among(frame.real(), mask);
       int[] rows = scratch.ints();
       int count = Bits.list(members, scratch.rows(), rows);
-      return runs(scratch, rows, owners(frame.shape(), members, rows, count), count);
+      int[] owners =
+          frame instanceof PathFrame path
+              ? owners(path, rows, count)
+              : owners(frame.shape(), members, rows, count);
+      return runs(scratch, rows, owners, count);
+    }
+
+    /** An owner's rows are one run only if they are on one path. */
+    @Override
+    public @Nullable List<PathFrame> sources(PathFrame path) {
+      PathFrame owner = path;
+      for (int level = 0; level < levels && owner != null; level++) {
+        owner = owner.parent();
+      }
+      return owner == null
+              || (!path.mayBeOffPaths(mask) && owner.seen(Axis.DESCENDANT, mask).size() <= 1)
+          ? List.of(path)
+          : null;
+    }
+
+    private int[] owners(PathFrame path, int[] rows, int count) {
+      int[] owners = path.scratch().ints();
+      System.arraycopy(rows, 0, owners, 0, count);
+      PathFrame reached = path;
+      for (int level = 0; level < levels && reached != null; level++) {
+        if (reached.repeats()) {
+          int[] parents = reached.runs().parentOfItem();
+          for (int at = 0; at < count; at++) {
+            owners[at] = parents[owners[at]];
+          }
+        }
+        reached = reached.parent();
+      }
+      Arrays.fill(owners, 0, reached == null ? count : 0, NO_OWNER);
+      return owners;
     }
 
     /** Each row's owner, unless that has other rows in the hole or in another run. */

@@ -2,20 +2,23 @@ package io.spinecut.query.operator.text;
 
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.PathFrame;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scan of the text below each wanted row, in document order. A summary stands for the text on
  * each side of the hole by a {@code T} of constant size. Text with no wanted ancestor is never
  * read.
  */
-abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
+abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> implements FollowsPaths {
   record Summary<T>(boolean hasHole, T before, T after) {}
 
   /**
@@ -82,6 +85,11 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
     return frame.isRuledOut(source.wanted);
   }
 
+  @Override
+  public final @Nullable List<PathFrame> sources(PathFrame path) {
+    return path.isRuledOut(source.wanted) ? List.of() : null;
+  }
+
   /** Whether {@link #onWanted} includes the text of folded nodes. */
   boolean readsFoldedText() {
     return false;
@@ -101,7 +109,9 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> {
 
   @Override
   public final C evaluate(Frame frame) {
-    return frame.isRuledOut(source.wanted) ? nowhere(frame.scratch()) : onWanted(frame);
+    return frame.isRuledOut(source.wanted) || frame instanceof PathFrame
+        ? nowhere(frame.scratch())
+        : onWanted(frame);
   }
 
   /** The column, which may hold anything on other rows. */

@@ -31,11 +31,10 @@ class FirstRowsTest {
   /** The sample goes by place, so a document can give the least keys to the rows that it draws. */
   @Test
   void aSampleThatMisleadsCostsAPassAndNoRow() {
-    // The document and its root have the first two rows of the only tile.
-    int[] drawn =
-        FirstRows.draw(0, ROWS + 2, FirstRows.spacing(KEEP)).map(row -> row - 2).toArray();
+    // The only tile is visited by its paths, so these are all the rows of a frame.
+    int[] drawn = FirstRows.draw(0, ROWS, FirstRows.spacing(KEEP)).toArray();
     int[] keys = IntStream.range(0, ROWS).map(row -> ROWS + row).toArray();
-    IntStream.of(drawn).filter(row -> row >= 0).forEach(row -> keys[row] = row);
+    IntStream.of(drawn).forEach(row -> keys[row] = row);
     Query.Result result = run(row -> keys[row]);
     assertThat(keys(result)).isEqualTo(IntStream.of(keys).sorted().limit(KEEP).boxed().toList());
     assertThat(result.supersteps()).isEqualTo(6);

@@ -26,6 +26,10 @@ final class ColumnNumbers {
     return sections.rows();
   }
 
+  ColumnSections sections() {
+    return sections;
+  }
+
   int storedRows() {
     return sections.storedRows();
   }

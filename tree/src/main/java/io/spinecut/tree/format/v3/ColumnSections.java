@@ -4,6 +4,7 @@ import io.spinecut.tree.TileSums;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Scratch;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,17 +26,21 @@ public final class ColumnSections {
   private final int number;
   private final byte[] entry;
 
-  /** Null unless the rows are only these. */
-  private final @Nullable Roots roots;
+  private final int rows;
+
+  /** Null unless the values are on other rows than those that they were stored for. */
+  private final @Nullable Supplier<long[]> moved;
 
   private long @Nullable [] all;
 
   ColumnSections(TileSections tile, int number, byte[] entry) {
-    this(tile, number, entry, null);
+    this(tile, number, entry, Bytes.getInt(entry, ROWS), null);
   }
 
-  private ColumnSections(TileSections tile, int number, byte[] entry, @Nullable Roots roots) {
-    this.roots = roots;
+  private ColumnSections(
+      TileSections tile, int number, byte[] entry, int rows, @Nullable Supplier<long[]> moved) {
+    this.rows = rows;
+    this.moved = moved;
     this.number = number;
     this.tile = tile;
     this.entry = entry;
@@ -48,7 +53,7 @@ public final class ColumnSections {
   }
 
   int rows() {
-    return roots == null ? storedRows() : roots.count;
+    return rows;
   }
 
   /** The rows that it was laid out for. */
@@ -64,7 +69,25 @@ public final class ColumnSections {
 
   /** For a column that {@link #isOnRoots}: the same values, where the roots are all the rows. */
   ColumnSections onRoots() {
-    return new ColumnSections(tile, number, entry, tile.roots());
+    return on(tile.roots().count, () -> tile.roots().of(set()));
+  }
+
+  /** The same values in the same order, on a mask of so many other rows. */
+  ColumnSections on(int otherRows, Supplier<long[]> present) {
+    return new ColumnSections(tile, number, entry, otherRows, present);
+  }
+
+  boolean isMoved() {
+    return moved != null;
+  }
+
+  /** For a column that is moved: a temporary mask of the stored rows of some of its values. */
+  long[] storedRowsOf(long[] chosen) {
+    long[] bySlot = scratch.temporary.mask(rows);
+    long[] stored = scratch.temporary.mask(storedRows());
+    Bits.extract(chosen, present(), rows, bySlot);
+    Bits.deposit(bySlot, tile.set(set()), storedRows(), stored);
+    return stored;
   }
 
   /** How many rows have a value: at least one. */
@@ -82,7 +105,7 @@ public final class ColumnSections {
   long[] present() {
     int set = set();
     if (set >= 0) {
-      return roots == null ? tile.set(set) : roots.of(set);
+      return moved == null ? tile.set(set) : moved.get();
     }
     if (all == null) {
       all = scratch.kept.mask(rows());
@@ -93,7 +116,7 @@ public final class ColumnSections {
 
   /** Those of the first limb. */
   @Nullable TileSums sums() {
-    return roots == null ? tile.appendix().sums(number) : null;
+    return moved == null ? tile.appendix().sums(number) : null;
   }
 
   int length(int section) {

@@ -137,6 +137,14 @@ final class GatheredColumn implements ValueColumn {
     temporary = scratch.temporary;
   }
 
+  /** The same, or else the one column that is in its place, or null if there are no parts. */
+  static @Nullable ValueColumn of(int rows, List<Part> parts, Scratch scratch) {
+    if (parts.size() == 1 && parts.getFirst() instanceof InPlace(StoredColumn column)) {
+      return column;
+    }
+    return parts.isEmpty() ? null : new GatheredColumn(rows, parts, scratch);
+  }
+
   List<Part> parts() {
     return parts;
   }

@@ -6,13 +6,18 @@ import io.spinecut.tree.Tile;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The folded fields of one name, on the rows of their parents. It has a label for each type. */
+/**
+ * The folded fields of one name, on the rows of their parents. It has a label for each type and
+ * column.
+ */
 final class Lane implements Tile {
   private final StoredTile tile;
   private final LabelPage labels;
@@ -65,19 +70,18 @@ final class Lane implements Tile {
 
   /** The same in a view of so many rows, given the mask that each set has there. */
   void select(LabelTest test, IntFunction<long[]> sets, int rows, long[] into) {
-    int passing = 0;
-    for (int code = labels.next(test, firstLabel, endLabel);
-        code >= 0;
-        code = labels.next(test, code + 1, endLabel)) {
-      passing |= 1 << (code - firstLabel);
+    int failing = firstLabel;
+    while (labels.next(test, failing, endLabel) == failing) {
+      failing++;
     }
-    if (Integer.bitCount(passing) == endLabel - firstLabel) {
+    if (failing == endLabel) {
       Bits.copy(sets.apply(tile.header.laneSet(number)), into, rows);
       return;
     }
     Bits.clearAll(into, rows);
-    for (; passing != 0; passing &= passing - 1) {
-      int code = firstLabel + Integer.numberOfTrailingZeros(passing);
+    for (int code = labels.next(test, firstLabel, endLabel);
+        code >= 0;
+        code = labels.next(test, code + 1, endLabel)) {
       Bits.or(sets.apply(tile.header.fieldSet(code)), into, rows);
     }
   }
@@ -113,8 +117,16 @@ final class Lane implements Tile {
 
   @Override
   public @Nullable ValueColumn value(LabelTest test) {
-    int column = tile.header.laneColumn(number);
-    return column >= 0 && mayHave(test) ? tile.column(column) : null;
+    List<GatheredColumn.Part> parts = new ArrayList<>(1);
+    for (int code = labels.next(test, firstLabel, endLabel);
+        code >= 0;
+        code = labels.next(test, code + 1, endLabel)) {
+      int column = tile.header.fieldColumn(number, code);
+      if (column >= 0 && (parts.isEmpty() || !parts.contains(tile.column(column).asPart()))) {
+        parts.add(tile.column(column).asPart());
+      }
+    }
+    return GatheredColumn.of(rows(), parts, tile.sections.scratch);
   }
 
   @Override

@@ -1,26 +1,24 @@
 package io.spinecut.tree.format.v3;
 
-import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Tile;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@linkplain Tile#onlyRoots roots} of a stored tile, or their fields in one of its lanes. */
-final class RootsView implements Tile {
+final class RootsView extends FlatView {
   private final StoredTile stored;
-  private final Tile whole;
+
   private final Roots roots;
   private final Scratch.Pool temporary;
 
   RootsView(StoredTile stored, Tile whole) {
+    super(whole);
     this.stored = stored;
-    this.whole = whole;
     roots = stored.sections.roots();
     temporary = stored.sections.scratch.temporary;
   }
@@ -28,34 +26,6 @@ final class RootsView implements Tile {
   @Override
   public int rows() {
     return roots.count;
-  }
-
-  @Override
-  public int hole() {
-    return -1;
-  }
-
-  @Override
-  public void parentheses(long[] into) {
-    StoredTile.writeLeaves(rows(), into);
-  }
-
-  @Override
-  public void roots(long[] into) {
-    Bits.fill(into, rows());
-  }
-
-  @Override
-  public boolean parents(long[] into) {
-    Bits.clearAll(into, rows());
-    return true;
-  }
-
-  @Override
-  public boolean followed(long[] into) {
-    Bits.fill(into, rows());
-    Bits.clear(into, rows() - 1);
-    return true;
   }
 
   @Override
@@ -91,16 +61,6 @@ final class RootsView implements Tile {
   }
 
   @Override
-  public void forEachLabel(LabelTest test, Consumer<Label> visitor) {
-    whole.forEachLabel(test, visitor);
-  }
-
-  @Override
-  public void forEachNamespace(BiConsumer<String, String> visitor) {
-    whole.forEachNamespace(visitor);
-  }
-
-  @Override
   public @Nullable ValueColumn attribute(String name) {
     return narrow(whole.attribute(name));
   }
@@ -130,11 +90,6 @@ final class RootsView implements Tile {
   @Override
   public long rank(int row) {
     return whole.rank(roots.rows()[row]);
-  }
-
-  @Override
-  public long bytesRead() {
-    return whole.bytesRead();
   }
 
   @Override
@@ -172,16 +127,6 @@ final class RootsView implements Tile {
           }
         },
         into);
-  }
-
-  @Override
-  public Tile unfolded() {
-    return whole.unfolded();
-  }
-
-  @Override
-  public Tile expanded() {
-    return whole.expanded();
   }
 
   /** A root has child rows if the next row is no root. */

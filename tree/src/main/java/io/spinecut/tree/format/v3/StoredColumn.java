@@ -16,6 +16,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A column of a {@link StoredTile}, laid out as {@link ColumnHeader} says. */
@@ -50,6 +51,11 @@ final class StoredColumn implements ValueColumn {
   /** See {@link ColumnSections#onRoots}. */
   StoredColumn onRoots() {
     return new StoredColumn(sections.onRoots(), header);
+  }
+
+  /** See {@link ColumnSections#on}. */
+  StoredColumn on(int otherRows, Supplier<long[]> present) {
+    return new StoredColumn(sections.on(otherRows, present), header);
   }
 
   int valueCount() {

@@ -31,7 +31,7 @@ final class StoredLimb implements Limb {
     this.header = header;
     this.offset = offset;
     rows = column.rows();
-    places = header.places(column.storedRows());
+    places = column.sections().isMoved() ? header.holders() : header.places(column.storedRows());
     temporary = column.scratch().temporary;
   }
 
@@ -256,7 +256,13 @@ final class StoredLimb implements Limb {
     if (planes == null) {
       byte[] bytes = column.part(offset, bytes());
       int start = RowSets.bytes(header.holders(), column.count());
-      planes = new Planes(bytes, start, places, header.bits());
+      planes = new Planes(bytes, start, header.places(column.storedRows()), header.bits());
+      if (planes.count() > places) {
+        int mark = temporary.mark();
+        long[] held = column.sections().storedRowsOf(holders());
+        planes = planes.only(held, places, column.scratch());
+        temporary.release(mark);
+      }
     }
     return planes;
   }

@@ -7,6 +7,7 @@ import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Tags;
 import io.spinecut.tree.Tile;
+import io.spinecut.tree.TilePaths;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Bytes;
@@ -43,6 +44,7 @@ final class StoredTile implements Tile {
   private @Nullable TileAttributes attributes;
   private @Nullable FoldedRuns runs;
   private @Nullable TileRanks ranks;
+  private @Nullable TilePaths paths;
   private @Nullable Tile unfolded;
   private @Nullable Tile expanded;
 
@@ -184,14 +186,7 @@ final class StoredTile implements Tile {
 
   @Override
   public @Nullable ValueColumn attribute(LabelTest named) {
-    int code = findAttribute(named);
-    if (code < 0) {
-      return null;
-    }
-    int column = labels.column(code);
-    return header.isPool(column)
-        ? new GatheredColumn(rows, List.of(attributes().withLabel(code)), sections.scratch)
-        : column(column);
+    return GatheredColumn.of(rows, attributeParts(named), sections.scratch);
   }
 
   @Override
@@ -283,6 +278,19 @@ final class StoredTile implements Tile {
   }
 
   @Override
+  public boolean hasPaths() {
+    return sections.appendix().paths() >= 0;
+  }
+
+  @Override
+  public TilePaths paths() {
+    if (paths == null) {
+      paths = new StoredPaths(this, sections.appendix().paths());
+    }
+    return paths;
+  }
+
+  @Override
   public Tile unfolded() {
     if (unfolded == null) {
       unfolded = isFolded() ? new UnfoldedTile(this) : this;
@@ -302,11 +310,17 @@ final class StoredTile implements Tile {
     return header.get(Count.HOLDERS) >= 0;
   }
 
-  /** The code of an attribute, or -1. */
-  int findAttribute(LabelTest named) {
-    return header.get(Count.ROW_COLUMNS) == header.get(Count.VALUE_COLUMNS)
-        ? -1
-        : labels.next(named, labels.endOfFields);
+  /** The values of an attribute, which has a label for each of its columns. */
+  List<GatheredColumn.Part> attributeParts(LabelTest named) {
+    boolean hasAny = header.get(Count.ROW_COLUMNS) > header.get(Count.VALUE_COLUMNS);
+    List<GatheredColumn.Part> parts = new ArrayList<>(1);
+    for (int code = hasAny ? labels.next(named, labels.endOfFields) : -1;
+        code >= 0;
+        code = labels.next(named, code + 1)) {
+      int column = labels.column(code);
+      parts.add(header.isPool(column) ? attributes().withLabel(code) : column(column).asPart());
+    }
+    return parts;
   }
 
   /** The set of the columns, of which there are at most 64, with own values of rows that pass. */

@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  * The optional end of a {@link TileHeader}, which holds nothing that can't be worked out from the
  * tile's sections. It has 32 bits each for the sets of the two {@link Link}s, or -1, and for how
  * many columns have {@link TileSums}. Then each of those has 32 bits for its number, and 64 for
- * each sum of its first limb. What a {@link PartTable} keeps in the header comes last.
+ * each sum of its first limb.
+ *
+ * <p>A tile with a {@link PathTable} then has a reference to all of its sets, one to the table, and
+ * for each column 32 bits of a hash of the one path whose values it holds, or 0. What a {@link
+ * PartTable} keeps in the header comes last.
  */
 public final class TileAppendix {
   /** The sets of rows that give a tile's shape without its parentheses. */
@@ -22,15 +26,18 @@ public final class TileAppendix {
 
   private static final int COUNT = 4 * Link.values().length;
   private static final int SUMS_BYTES = 52;
+  private static final int PATHS_BYTES = 2 * TileHeader.REFERENCE_BYTES;
 
   private final byte[] bytes;
   private final int start;
+  private final int end;
   private final boolean isPresent;
 
   /** A view of what lies between the header's last table and its end. */
   TileAppendix(byte[] bytes, int start, int end) {
     this.bytes = bytes;
     this.start = start;
+    this.end = end;
     isPresent = start < end;
   }
 
@@ -55,6 +62,23 @@ public final class TileAppendix {
   /** -1 if the set isn't stored. */
   int set(Link link) {
     return isPresent ? Bytes.getInt(bytes, start + 4 * link.ordinal()) : -1;
+  }
+
+  /** Where the header has the reference to the {@link PathTable}, or -1. */
+  int paths() {
+    int at = isPresent ? start + COUNT + 4 + SUMS_BYTES * Bytes.getInt(bytes, start + COUNT) : end;
+    return end - at >= PATHS_BYTES ? at + TileHeader.REFERENCE_BYTES : -1;
+  }
+
+  /** For a tile with paths: where it has the one to their sets. */
+  int setsOfPaths() {
+    return paths() - TileHeader.REFERENCE_BYTES;
+  }
+
+  int pathHash(int column) {
+    return paths() < 0
+        ? 0
+        : Bytes.getInt(bytes, paths() + TileHeader.REFERENCE_BYTES + Integer.BYTES * column);
   }
 
   @Nullable TileSums sums(int column) {

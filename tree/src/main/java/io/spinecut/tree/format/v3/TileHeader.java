@@ -1,6 +1,7 @@
 package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.bits.Bytes;
+import java.util.Objects;
 
 /**
  * All that opening a tile reads. It starts the tile's <i>synopsis</i>, which lies in the chunk's
@@ -13,9 +14,10 @@ import io.spinecut.tree.bits.Bytes;
  *   <li>for each page of rare labels, a reference and its first code;
  *   <li>for each {@linkplain RowSets set of rows}, a reference with its size in place of a length;
  *   <li>for each column, the CRC32C of its entry;
- *   <li>for each lane, 16 bits each for its first label, its set, its column plus one, and whether
- *       it is in document order;
- *   <li>for each of the fields' labels, 16 bits for the set of the rows with such a field;
+ *   <li>for each lane, 16 bits each for its first label, its set, its first column plus one, and
+ *       whether it is in document order;
+ *   <li>for each of the fields' labels, 11 bits for the set of the rows with such a field, and 5
+ *       for which of its lane's columns has their values;
  *   <li>the {@link LabelPage} of the frequent labels.
  * </ul>
  *
@@ -83,6 +85,8 @@ public final class TileHeader {
 
   private static final int PAGE_BYTES = REFERENCE_BYTES + 4;
   private static final int LANE_BYTES = 8;
+  private static final int SET_BITS = 11;
+  public static final int MAX_LANE_COLUMNS = 1 << (Short.SIZE - SET_BITS);
 
   private final byte[] bytes;
 
@@ -166,9 +170,17 @@ public final class TileHeader {
     return laneField(lane, 1);
   }
 
-  /** -1 if all of the lane's fields are empty. */
-  int laneColumn(int lane) {
-    return laneField(lane, 2) - 1;
+  /** The column for one of a lane's labels, or -1 if all of the lane's fields are empty. */
+  int fieldColumn(int lane, int code) {
+    return laneField(lane, 2)
+        - 1
+        + ((Bytes.getInt(bytes, fieldSetStart(code)) & 0xFFFF) >>> SET_BITS);
+  }
+
+  /** What the header has for a field's label, whose values are in the nth column of its lane. */
+  public static int fieldEntry(int set, int nth) {
+    return Objects.checkIndex(set, 1 << SET_BITS)
+        | Objects.checkIndex(nth, MAX_LANE_COLUMNS) << SET_BITS;
   }
 
   boolean isInDocumentOrder(int lane) {
@@ -176,7 +188,7 @@ public final class TileHeader {
   }
 
   int fieldSet(int code) {
-    return Bytes.getInt(bytes, fieldSetStart(code)) & 0xFFFF;
+    return Bytes.getInt(bytes, fieldSetStart(code)) & ((1 << SET_BITS) - 1);
   }
 
   int frequentLabelsStart() {

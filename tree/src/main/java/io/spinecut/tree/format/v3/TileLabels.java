@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The labels of a stored tile by code, followed by two that aren't stored: the hole's, and that of
- * the text nodes without a row. A label that both rows and fields have is listed twice.
+ * the text nodes without a row. A label that both rows and fields have is listed twice, and once
+ * more for each path that has a column to itself.
  *
  * <p>The labels of the frequent names are in the header. The others are spread over pages by the
  * hash of their name, so a look-up in a tile with thousands of names reads one small page at most.
@@ -98,7 +99,7 @@ final class TileLabels extends AbstractList<Label> implements RandomAccess, Tile
   /** The column with a stored label's values, or -1. */
   int column(int code) {
     int home = pageWith(code).home(code);
-    return isField(code) ? header.laneColumn(home) : home;
+    return isField(code) ? header.fieldColumn(home, code) : home;
   }
 
   /** The first stored code from the given one on that passes, or -1. */

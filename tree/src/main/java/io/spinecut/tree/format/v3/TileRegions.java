@@ -40,7 +40,8 @@ public final class TileRegions {
   // The keys of the structure: the sections, and then these.
   private static final long LINKS = Section.values().length;
   private static final long HOLDERS = LINKS + Link.values().length;
-  private static final long PAGES = HOLDERS + 1;
+  private static final long PATHS = HOLDERS + 1;
+  private static final long PAGES = PATHS + 2;
 
   /** The columns of rare names, and of whitespace. */
   private static final long UNNAMED = 1L << 62;
@@ -54,12 +55,14 @@ public final class TileRegions {
   private final TileSections tile;
   private final TileHeader header;
   private final LabelPage labels;
+  private final TileAppendix appendix;
   private final Visitor visitor;
 
   private TileRegions(TileSections tile, Visitor visitor) {
     this.tile = tile;
     this.header = tile.header;
     this.labels = tile.frequentLabels();
+    this.appendix = tile.appendix();
     this.visitor = visitor;
   }
 
@@ -85,9 +88,13 @@ public final class TileRegions {
       showReferred(section.ordinal(), TileHeader.reference(section));
     }
     for (Link link : Link.values()) {
-      showSet(LINKS + link.ordinal(), tile.appendix().set(link));
+      showSet(LINKS + link.ordinal(), appendix.set(link));
     }
     showSet(HOLDERS, header.get(Count.HOLDERS));
+    if (appendix.paths() >= 0) {
+      showReferred(PATHS, appendix.paths());
+      showReferred(PATHS + 1, appendix.setsOfPaths());
+    }
     for (int page = 0; page < header.get(Count.PAGES); page++) {
       showReferred(PAGES + page, TileHeader.pageReference(page));
     }
@@ -98,21 +105,22 @@ public final class TileRegions {
     for (int lane = 0; lane < header.get(Count.LANES); lane++) {
       int first = header.firstLabel(lane);
       int end = header.firstLabel(lane + 1);
-      long owner = owner(first, 0);
+      long owner = owner(labels.nameHash(first), 0);
       showSet(key(owner, Role.ROWS), header.laneSet(lane));
       for (int code = first; end - first > 1 && code < end; code++) {
         showSet(key(owner, Role.ROWS_BY_TYPE) | labels.tag(code), header.fieldSet(code));
-      }
-      if (header.laneColumn(lane) >= 0) {
-        owners[header.laneColumn(lane)] = owner;
       }
     }
     for (int code = labels.endCode - 1; code >= 0; code--) {
       boolean isField =
           code >= header.get(Count.FIRST_FIELD_LABEL)
               && code < header.get(Count.END_OF_FIELD_LABELS);
-      if (!isField && labels.home(code) >= 0) {
-        owners[labels.home(code)] = owner(code, 1 + labels.tag(code));
+      int column = isField ? header.fieldColumn(labels.home(code), code) : labels.home(code);
+      if (column >= 0) {
+        owners[column] =
+            owner(
+                labels.nameHash(code) + appendix.pathHash(column),
+                isField ? 0 : 1 + labels.tag(code));
       }
     }
     for (int number = 0; number < owners.length; number++) {
@@ -120,8 +128,8 @@ public final class TileRegions {
     }
   }
 
-  private long owner(int code, int tag) {
-    return (Integer.toUnsignedLong(labels.nameHash(code)) + 1 << Byte.SIZE | tag) << TAG_SHIFT;
+  private static long owner(int hash, int tag) {
+    return (Integer.toUnsignedLong(hash) + 1 << Byte.SIZE | tag) << TAG_SHIFT;
   }
 
   private static long key(long owner, Role role) {

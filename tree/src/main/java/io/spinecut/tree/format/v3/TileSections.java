@@ -206,6 +206,11 @@ final class TileSections {
       read(TileHeader.reference(section), pool);
       pool.release(mark);
     }
+    if (appendix().paths() >= 0) {
+      read(appendix().paths(), pool);
+      read(appendix().setsOfPaths(), pool);
+      pool.release(mark);
+    }
     for (int page = 0; page < header.get(Count.PAGES); page++) {
       read(TileHeader.pageReference(page), pool);
       pool.release(mark);
@@ -223,7 +228,7 @@ final class TileSections {
     }
   }
 
-  private byte[] read(int reference, Scratch.Pool pool) {
+  byte[] read(int reference, Scratch.Pool pool) {
     return read(header.start(reference), header.size(reference), header.checksum(reference), pool);
   }
 

@@ -160,16 +160,8 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
 
   @Override
   public final @Nullable ValueColumn attribute(String name) {
-    int code = stored.findAttribute(LabelTest.named(NodeKind.ATTRIBUTE, name));
-    if (code < 0) {
-      return null;
-    }
-    int column = labels.column(code);
-    Part part =
-        stored.header.isPool(column)
-            ? stored.attributes().withLabel(code)
-            : stored.column(column).asPart();
-    return new GatheredColumn(rows, List.of(onOwnRows(part)), scratch);
+    List<Part> parts = stored.attributeParts(LabelTest.named(NodeKind.ATTRIBUTE, name));
+    return GatheredColumn.of(rows, parts.stream().map(this::onOwnRows).toList(), scratch);
   }
 
   @Override
@@ -217,12 +209,13 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
   /** The values of some lanes, and perhaps the folded whitespace. One walk places them all. */
   final List<Part> foldedParts(IntPredicate lanes, boolean blanks) {
     List<Moved> parts = new ArrayList<>();
-    int[] partOfLane = new int[stored.fields()];
-    Consumer<Moved> placeAll = _ -> placeFolded(parts, partOfLane, blanks);
-    for (int lane = 0; lane < partOfLane.length; lane++) {
-      int column = stored.header.laneColumn(lane);
-      partOfLane[lane] = column >= 0 && lanes.test(lane) ? parts.size() : -1;
-      if (partOfLane[lane] >= 0) {
+    int[] partOfColumn = new int[stored.header.get(Count.COLUMNS)];
+    Arrays.fill(partOfColumn, -1);
+    Consumer<Moved> placeAll = _ -> placeFolded(parts, partOfColumn, lanes, blanks);
+    for (int code = labels.firstField; code < labels.endOfFields; code++) {
+      int column = labels.column(code);
+      if (column >= 0 && partOfColumn[column] < 0 && lanes.test(labels.frequent.home(code))) {
+        partOfColumn[column] = parts.size();
         parts.add(new Moved(stored.column(column), stored.column(column).valueCount(), placeAll));
       }
     }
@@ -233,7 +226,8 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
     return new ArrayList<>(parts);
   }
 
-  private void placeFolded(List<Moved> parts, int[] partOfLane, boolean blanks) {
+  private void placeFolded(
+      List<Moved> parts, int[] partOfColumn, IntPredicate lanes, boolean blanks) {
     int[][] places = new int[parts.size()][];
     int[][] sources = new int[parts.size()][];
     Arrays.setAll(places, part -> scratch.kept.ints(parts.get(part).count()));
@@ -245,14 +239,15 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
           if (member >= firstBlank) {
             return ofBlanks;
           }
-          return (member & 1) == 0 ? -1 : partOfLane[labels.frequent.home(labelOf(member))];
+          int column = (member & 1) == 0 ? -1 : labels.column(labelOf(member));
+          return column < 0 ? -1 : partOfColumn[column];
         };
     if (parts.size() > 1 || ofBlanks == 0) {
       placement().list(partOf, places, sources);
     } else {
       boolean isInOrder =
-          IntStream.range(0, partOfLane.length)
-              .allMatch(lane -> partOfLane[lane] < 0 || stored.header.isInDocumentOrder(lane));
+          IntStream.range(0, stored.fields())
+              .allMatch(lane -> !lanes.test(lane) || stored.header.isInDocumentOrder(lane));
       placement()
           .listOne(
               member -> partOf.applyAsInt(member) == 0,
