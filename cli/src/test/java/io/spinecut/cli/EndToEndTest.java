@@ -139,6 +139,17 @@ class EndToEndTest {
   }
 
   @Test
+  void aDocumentGrowsAtItsRootAndUnderAQuery() {
+    shell().withInput("<r><a/></r>").output("ingest", "grown", "-");
+    for (int sent = 0; sent < 2; sent++) {
+      shell().withInput("<r><b/></r>").output("ingest", "grown", "-", "--append", "--id", "b");
+    }
+    shell().withInput("<r>x</r>").output("ingest", "grown", "-", "--append", "--under", "/r/*[1]");
+    assertThat(shell().error(USAGE, "ingest", "grown", "-", "--under", "/r")).contains("--append");
+    assertThat(shell().output("export", "grown")).isEqualTo("<r><a>x</a><b/></r>\n");
+  }
+
+  @Test
   void manyWorkersAreNotPutInsideTheFolderOfOne() {
     String settings = dir().resolve("config/w1.properties").toString();
 

@@ -233,7 +233,7 @@ final class Uploader {
   private Request describe(Request request, String format) {
     return request
         .parameter("format", format)
-        .parameter("under", upload.under())
+        .parameter("under", "".equals(upload.under()) ? null : upload.under())
         .parameter("size", upload.source().size().orElse(0))
         .header("Idempotency-Key", upload.id())
         .header("If-Match", upload.ifVersion());
