@@ -160,7 +160,8 @@ public final class Query {
     Driver driver = new Driver(prepared.plan, prepared.recipe, layout, executor, done, settles);
     try (driver) {
       driver.run();
-      if (driver.hasFailed(ItemSets.OVERFLOW::equals) && gatheringByKey() instanceof Query other) {
+      if (driver.hasFailed(code -> prepared.plan.isHopeful() || code.equals(ItemSets.OVERFLOW))
+          && gatheringByKey() instanceof Query other) {
         return other.run(layout, page, executor, driver.supersteps(), general, settles);
       }
       // An error about a text node without a row would name its element, and whether it has a row

@@ -32,7 +32,7 @@ record Request(
     }
     List<Output.Check> checks = new ArrayList<>(List.of(search.check()));
     checks.addAll(output.checks());
-    return new Output(output.result(), checks, output.expanded());
+    return new Output(output.result(), checks, output.expanded(), output.hopeful());
   }
 
   void write(DataOutput out) throws IOException {

@@ -121,7 +121,8 @@ public final class Exprs {
   public static boolean usesContextItem(Expr expr) {
     return switch (expr) {
       case Expr.Step _, Expr.ContextItem _ -> true;
-      case Expr.Call call when call.arguments().isEmpty() -> true;
+      case Expr.Call call when call.arguments().isEmpty() ->
+          !call.name().equals("true") && !call.name().equals("false");
       case Expr.Path path -> usesContextItem(path.left());
       case Expr.SimpleMap map -> usesContextItem(map.left());
       case Expr.Filter filter -> usesContextItem(filter.base());

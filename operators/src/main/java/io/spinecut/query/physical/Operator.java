@@ -76,6 +76,14 @@ public abstract class Operator<C> {
     widen(input);
   }
 
+  /** Leaves a sink with fewer things to collect, on the same rows. */
+  final void replace(List<?> fewerParameters, List<Operator<?>> fewerInputs) {
+    parameters = List.copyOf(fewerParameters);
+    inputs = List.copyOf(fewerInputs);
+    scope = Scope.CONSTANT;
+    inputs.forEach(this::widen);
+  }
+
   /** An operator that works row by row. */
   public static <C> Operator<C> local(
       String name,

@@ -1,6 +1,7 @@
 package io.spinecut.query.physical;
 
 import io.spinecut.query.model.Answer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 
@@ -10,12 +11,35 @@ import java.util.function.BiFunction;
  * @param checks if any fails the query fails, with the one about the earliest node, or among equals
  *     the first listed
  * @param expanded whether tiles need a row for every attribute and text node
+ * @param hopeful whether a check may fail only because the plan hoped for too much, so that the
+ *     query has to run again with one that doesn't
  */
-public record Output(Result result, List<Check> checks, boolean expanded) {
+public record Output(Result result, List<Check> checks, boolean expanded, boolean hopeful) {
+  /** The operators that the engine reads. */
+  public List<Operator<?>> roots() {
+    List<Operator<?>> roots = new ArrayList<>();
+    for (Check check : checks) {
+      roots.add(check.failing);
+      roots.addAll(check.subject.operators());
+    }
+    switch (result) {
+      case Scalar scalar -> roots.addAll(scalar.value.operators());
+      case Table table ->
+          table.runs.stream()
+              .flatMap(List::stream)
+              .forEach(part -> {
+                roots.add(part.rows);
+                part.fields.forEach(field -> roots.addAll(field.operators()));
+                part.order.forEach(order -> roots.addAll(order.key.operators()));
+              });
+    }
+    return roots;
+  }
+
   /** A table with other names for its columns. */
   public Output withColumns(List<String> columns) {
     return result instanceof Table table
-        ? new Output(new Table(columns, table.runs), checks, expanded)
+        ? new Output(new Table(columns, table.runs), checks, expanded, hopeful)
         : this;
   }
 

@@ -22,6 +22,11 @@ public abstract class Sink<R> extends Operator<R> implements Codec<R> {
     append(parameter, input);
   }
 
+  /** Keeps only some of its inputs, before a plan is made. */
+  protected final void collectOnly(List<?> parameters, List<Operator<?>> inputs) {
+    replace(parameters, inputs);
+  }
+
   /** A partial result of no rows. */
   public abstract R start();
 

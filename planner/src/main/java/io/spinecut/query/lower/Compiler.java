@@ -9,6 +9,7 @@ import io.spinecut.query.lower.value.Compilation;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Guarding;
 import io.spinecut.query.lower.value.SetPlan;
+import io.spinecut.query.operator.sink.JoinTable;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Output;
 import io.spinecut.tree.Profile;
@@ -88,8 +89,11 @@ public final class Compiler {
       throw new IllegalStateException(
           "the query's types didn't show that it needs the expanded view");
     }
-    return new Lowered(
-        new Output(result, compilation.checks(), compilation.isExpanded()),
-        compilation.gathersByKey());
+    Output output =
+        new Output(result, compilation.checks(), compilation.isExpanded(), compilation.hasHoped());
+    if (compilation.nextTable() > 0) {
+      JoinTable.dropUnread(output.roots());
+    }
+    return new Lowered(output, compilation.gathersByKey());
   }
 }

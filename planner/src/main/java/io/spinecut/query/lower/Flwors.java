@@ -14,6 +14,7 @@ import io.spinecut.query.lower.value.Keys;
 import io.spinecut.query.lower.value.Lists;
 import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.OwnOrder;
+import io.spinecut.query.lower.value.PairedNodes;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.SortKey;
 import io.spinecut.query.lower.value.Tables;
@@ -21,13 +22,16 @@ import io.spinecut.query.lower.value.Tables.Flat;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Nodes;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +43,7 @@ final class Flwors {
   private static final Value TUPLE = new Value.Row(Mask.ALL);
 
   private final Translator translator;
+  private final Expr.Flwor flwor;
   private final Set<String> used;
   private final Set<String> bound = new LinkedHashSet<>();
   private List<SortKey> order = List.of();
@@ -47,6 +52,7 @@ final class Flwors {
   private boolean collecting;
 
   Flwors(Translator translator, Expr.Flwor flwor) {
+    this.flwor = flwor;
     this.used = Exprs.usedVariables(flwor);
     this.translator = translator;
   }
@@ -54,7 +60,7 @@ final class Flwors {
   Value translate(Context outer, Expr.Flwor flwor) {
     Value own = outer.focus().isSingle() ? null : sortOwn(outer, flwor.clauses(), flwor.result());
     Value listed = own == null ? sortListed(outer, flwor) : own;
-    return listed == null ? overDocument(outer, flwor) : listed;
+    return listed == null ? PairedNodes.asTable(outer, overDocument(outer, flwor)) : listed;
   }
 
   /** Null unless the clauses end by sorting what one {@code for} takes from a list of literals. */
@@ -212,12 +218,7 @@ final class Flwors {
             clause.position(),
             () ->
                 switch (clause) {
-                  case Clause.For each ->
-                      Mapping.bind(
-                          context,
-                          source(context, each),
-                          (inner, item, place) ->
-                              nest(bind(inner, each, item, place), rest, result));
+                  case Clause.For each -> loop(context, each, rest, result);
                   case Clause.Let let -> nest(bind(context, let), rest, result);
                   case Clause.Where(_, Expr condition) -> {
                     Mask kept = translator.test(context, condition);
@@ -226,6 +227,69 @@ final class Flwors {
                   case Clause.OrderBy _, Clause.GroupBy _ ->
                       throw new IllegalStateException("not nested");
                 });
+  }
+
+  private Value loop(
+      Context context, Clause.For each, List<Clause> rest, Function<Context, Value> result) {
+    int checks = context.compilation().checkCount();
+    Value source = source(context, each);
+    if (mayJoin(context, source)
+        && JoinClauses.of(each, rest, context.variablesOfRows()) instanceof JoinClauses join
+        && Collections.disjoint(JoinClauses.uses(each), context.variablesOfRows())) {
+      var _ = context.compilation().withdrawChecks(checks);
+      return nest(context, join.left(), left -> join(left, join, result));
+    }
+    Mapping.Mapper body =
+        (inner, item, place) -> nest(bind(inner, each, item, place), rest, result);
+    return collecting
+        ? PairedNodes.bind(context, source, body)
+        : each(context, source, usedAfter(rest), body);
+  }
+
+  /** Whether going through a sequence for each row in hand takes a join. */
+  static boolean mayJoin(Context context, Value source) {
+    return !context.focus().isSingle()
+        && source.isConstant()
+        && (source instanceof Nodes
+            || source instanceof Value.Each
+            || source instanceof Value.Table)
+        && (!Singles.isAtMostOne(source) || source.leadsNowhere());
+  }
+
+  /** The results of a body that uses some variables. A join's pairs are listed only if need be. */
+  static Value each(Context context, Value items, Set<String> uses, Mapping.Mapper body) {
+    return Collections.disjoint(uses, context.variablesOfRows())
+        ? Mapping.bind(context, items, body)
+        : PairedNodes.bind(context, items, body);
+  }
+
+  /** The variables that some clauses, any sort and the result use. */
+  private Set<String> usedAfter(List<Clause> clauses) {
+    Set<String> names = JoinClauses.uses(flwor.result());
+    Stream.concat(
+            clauses.stream(), flwor.clauses().stream().filter(Clause.OrderBy.class::isInstance))
+        .forEach(clause -> names.addAll(JoinClauses.uses(clause)));
+    return names;
+  }
+
+  private Value join(Context left, JoinClauses clauses, Function<Context, Value> result) {
+    Flwors side = new Flwors(translator, flwor);
+    Context right = side.tuples(left.detach(), clauses.right()).onRows();
+    bound.addAll(side.bound);
+    Joiner joiner = new Joiner(translator, left, right, clauses);
+    Joiner.Matched matched = joiner.match(side.order);
+    List<Clause> rest = matched.rest();
+    if (!collecting
+        && right.isInDocument()
+        && side.order.isEmpty()
+        && !joiner.usesLeft(usedAfter(rest))) {
+      Value body = nest(joiner.onMatches(matched.matches()), rest, result);
+      return body instanceof Nodes own && own.route().moves().isEmpty()
+          ? own.via(matched.matches().route())
+          : new Value.Each(matched.matches(), body);
+    }
+    PairedNodes pairs = Objects.requireNonNull(PairedNodes.of(left, matched.matches()));
+    return pairs.each(nest(joiner.bind(pairs.enter(left), pairs.node().route()), rest, result));
   }
 
   private Value source(Context context, Clause.For each) {
@@ -250,7 +314,10 @@ final class Flwors {
     if (!used.contains(let.variable())) {
       var _ = context.compilation().withdrawChecks(checks);
     }
-    return bind(context, let.variable(), value);
+    bound.add(let.variable());
+    return Collections.disjoint(JoinClauses.uses(let), context.variablesOfRows())
+        ? context.with(let.variable(), value)
+        : context.withOfRows(let.variable(), value);
   }
 
   private Context bind(Context context, String name, Value value) {

@@ -4,6 +4,7 @@ import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Labels;
+import io.spinecut.query.lower.path.PositionRange;
 import io.spinecut.query.lower.path.Reach;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Context;
@@ -12,14 +13,22 @@ import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.MixedSteps;
 import io.spinecut.query.lower.value.MixedSteps.Use;
 import io.spinecut.query.lower.value.NodeSets;
+import io.spinecut.query.lower.value.PairedNodes;
+import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.SortKey;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Members;
 import io.spinecut.query.lower.value.Value.Nodes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Translates steps and the slashes between them. */
 final class Paths {
+  private static final Set<String> TESTS =
+      Set.of(
+          "not", "boolean", "exists", "empty", "contains", "starts-with", "ends-with", "matches");
+
   private final Translator translator;
 
   Paths(Translator translator) {
@@ -49,10 +58,65 @@ final class Paths {
             && step.axis() != Axis.ATTRIBUTE;
     // From any one node the predicates can still see the row in hand.
     boolean seesStart =
-        from.route().isFunctional() && step.predicates().stream().anyMatch(context::isUsedBy);
+        (from.route().isFunctional()
+                || (from.route().hasJoin()
+                    && step.predicates().stream().noneMatch(Paths::countsSiblings)))
+            && step.predicates().stream().anyMatch(context::isUsedBy);
+    if (from.isConstant()
+        && step.predicates().stream().anyMatch(context::isUsedBy)
+        && !context.focus().isSingle()
+        && (step.axis() == Axis.CHILD || step.axis() == Axis.ATTRIBUTE)) {
+      return lookUp(context, from, nodes, step);
+    }
     return fixed || seesStart
         ? filter(context, nodes.via(from.route()), step)
         : filter(each, nodes, step).via(from.route());
+  }
+
+  /** A step from document-wide nodes whose predicates use the row in hand, which is a join. */
+  private Nodes lookUp(Context context, Nodes from, Nodes nodes, Expr.Step step) {
+    List<Expr> own = step.predicates().stream().takeWhile(it -> !context.isUsedBy(it)).toList();
+    List<Expr> rest =
+        new ArrayList<>(step.predicates().subList(own.size(), step.predicates().size()));
+    Nodes children = filter(context.enter(from), nodes, with(step, own));
+    if (rest.stream().anyMatch(Paths::countsSiblings)) {
+      Nodes parents = from.along(from.route().keep(children.route().exists()));
+      context.check(
+          Sequences.count(context, parents).atLeast(2),
+          "UNSUPPORTED",
+          "after a look-up, a position would count within each parent. To count among all the"
+              + " matches, write (//b[@ref = $id])[1]");
+    }
+    // Conditions in a row may be the parts of one key.
+    while (rest.size() > 1 && isCondition(rest.get(0)) && isCondition(rest.get(1))) {
+      Expr first = rest.removeFirst();
+      rest.set(0, new Expr.And(first.position(), first, rest.getFirst()));
+    }
+    return filter(context, children.via(from.route()), with(step, rest));
+  }
+
+  private static Expr.Step with(Expr.Step step, List<Expr> predicates) {
+    return new Expr.Step(step.position(), step.axis(), step.test(), predicates);
+  }
+
+  /** Whether a predicate may be a position, or ask for one. */
+  private static boolean countsSiblings(Expr predicate) {
+    return !isCondition(predicate) && !givesNodes(predicate);
+  }
+
+  /** Whether its form shows that a predicate is true or false, wherever the item stands. */
+  private static boolean isCondition(Expr predicate) {
+    boolean isTruth =
+        switch (predicate) {
+          case Expr.Comparison _, Expr.NodeComparison _, Expr.And _, Expr.Or _, Expr.Quantified _ ->
+              true;
+          case Expr.Call call -> TESTS.contains(call.name());
+          default -> false;
+        };
+    return isTruth
+        && !Exprs.contains(
+            predicate,
+            it -> PositionRange.isCall(it, "position") || PositionRange.isCall(it, "last"));
   }
 
   private Nodes filter(Context context, Nodes nodes, Expr.Step step) {
@@ -74,6 +138,14 @@ final class Paths {
     Value left = translator.translate(context, start == null ? path.left() : start);
     if (left instanceof Nodes && left.isConstant() && isAbsent(context, path.right())) {
       return new Nodes(Route.NOWHERE, null);
+    }
+    if (start != null
+        && left instanceof Nodes from
+        && (from.isConstant() || from.route().hasJoin())
+        && path.right() instanceof Expr.Step step
+        && !context.focus().isSingle()
+        && step.predicates().stream().anyMatch(context::isUsedBy)) {
+      return slash(context, below(context, from).via(from.route()), step, use);
     }
     if (start != null) {
       // Values would come again for each node on the left that is above theirs.
@@ -125,6 +197,15 @@ final class Paths {
               one,
               (inner, item, place) -> translator.translate(inner.withItem(item, place), right));
       return result(context, one, each, use);
+    }
+    if (!(right instanceof Expr.Step)
+        && context.isUsedBy(right)
+        && PairedNodes.of(context, left) instanceof PairedNodes pairs) {
+      Value each =
+          pairs.map(
+              context,
+              (inner, item, place) -> translator.translate(inner.withItem(item, place), right));
+      return result(context, left, each, use);
     }
     if (right instanceof Expr.Step step) {
       if (NodeSets.ofMembers(context, left) instanceof Members members) {

@@ -14,6 +14,7 @@ import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Mapping;
+import io.spinecut.query.lower.value.PairedNodes;
 import io.spinecut.query.lower.value.Selection;
 import io.spinecut.query.lower.value.Truths;
 import io.spinecut.query.lower.value.Value;
@@ -61,7 +62,7 @@ final class Predicates {
    */
   private Expr withNumbers(Expr expr) {
     if (expr instanceof Expr.Variable(int position, String name)
-        && context.variables().get(name) instanceof Context.Binding(Numeric number, _)
+        && context.variables().get(name) instanceof Context.Binding(Numeric number, _, _)
         && number.unit() == Atom.Unit.NUMBER
         && number.amounts().valid().isAll()
         && number.amounts().literal() instanceof BigDecimal literal) {
@@ -96,6 +97,11 @@ final class Predicates {
     if (range != null) {
       return Selection.select(context, items, range, reverse);
     }
+    if (items instanceof Nodes nodes
+        && context.isUsedBy(predicate)
+        && joined(nodes, predicate) instanceof Nodes kept) {
+      return kept;
+    }
     if (items instanceof Nodes nodes) {
       Route selected =
           Positions.dependOnStart(nodes.route())
@@ -116,6 +122,20 @@ final class Predicates {
         context,
         items,
         (each, item, place) -> item.where(verdict(each.withItem(item, place), item, predicate)));
+  }
+
+  /** Null unless the predicate, which uses the row in hand, makes a join or filters one's pairs. */
+  private @Nullable Nodes joined(Nodes nodes, Expr predicate) {
+    if (PairedNodes.of(context, nodes) instanceof PairedNodes pairs) {
+      Context rows = pairs.enter(context).withItem(pairs.node(), Mapping.UNKNOWN_PLACE);
+      return pairs.where(verdict(rows, pairs.node(), predicate)).nodes();
+    }
+    return nodes.isConstant()
+            && !nodes.route().isFunctional()
+            && !reverse
+            && !context.focus().isSingle()
+        ? Joiner.lookUp(translator, context, nodes, predicate)
+        : null;
   }
 
   /** The rows whose context item passes. */

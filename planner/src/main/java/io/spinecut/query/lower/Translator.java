@@ -22,6 +22,7 @@ import io.spinecut.query.lower.value.Dates;
 import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.MixedSteps.Use;
 import io.spinecut.query.lower.value.NodeSets;
+import io.spinecut.query.lower.value.PairedNodes;
 import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.lower.value.Translation;
@@ -144,10 +145,7 @@ final class Translator implements Translation {
       case Expr.Step step -> paths.step(context, step);
       case Expr.Path path -> paths.path(context, path, Use.IN_ORDER);
       case Expr.SimpleMap(_, Expr left, Expr right) ->
-          Mapping.map(
-              context,
-              translate(context, left),
-              (inner, item, place) -> translate(inner.withItem(item, place), right));
+          map(context, translate(context, left), right);
       case Expr.Filter filter -> filter(context, filter, new Predicates(this, context, false));
       case Expr.Sequence sequence -> new Items(translateAll(context, sequence.items()), false);
       case Expr.ArrayConstructor(_, List<Expr> members, List<String> headings) ->
@@ -183,6 +181,13 @@ final class Translator implements Translation {
       case Expr.Quantified quantified -> quantify(context, quantified);
       case Expr.Flwor flwor -> new Flwors(this, flwor).translate(context, flwor);
     };
+  }
+
+  private Value map(Context context, Value items, Expr body) {
+    Mapping.Mapper mapper = (inner, item, place) -> translate(inner.withItem(item, place), body);
+    return items instanceof Value.Nodes nodes && nodes.route().hasJoin() && context.isUsedBy(body)
+        ? PairedNodes.bind(context, items, mapper)
+        : Mapping.map(context, items, mapper);
   }
 
   private Value filter(Context context, Expr.Filter filter, Predicates series) {
@@ -260,10 +265,22 @@ final class Translator implements Translation {
     if (new Witnesses(this, context).of(quantified, source) instanceof Mask found) {
       return Truth.of(found);
     }
+    if (Flwors.mayJoin(context, source)
+        && context.isUsedBy(quantified.condition())
+        && !quantified.every()) {
+      int at = quantified.position();
+      List<Clause> clauses =
+          List.of(
+              new Clause.For(at, quantified.variable(), null, quantified.source()),
+              new Clause.Where(at, quantified.condition()));
+      Expr ones = new Expr.Flwor(at, clauses, new Expr.NumberLiteral(at, BigDecimal.ONE));
+      return Truth.of(Sequences.exists(context, translate(context, ones)));
+    }
     Value witnesses =
-        Mapping.bind(
+        Flwors.each(
             context,
             source,
+            JoinClauses.uses(quantified.condition()),
             (inner, item, _) -> {
               Mask holds = test(inner.with(quantified.variable(), item), quantified.condition());
               return Truth.of(Mask.ALL).where(quantified.every() ? holds.not() : holds);

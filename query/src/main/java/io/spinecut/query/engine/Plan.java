@@ -199,6 +199,11 @@ public final class Plan {
     return passes;
   }
 
+  /** Whether an error may be none in a plan that gathers by key. */
+  public boolean isHopeful() {
+    return output.hopeful();
+  }
+
   public boolean isExpanded() {
     return output.expanded();
   }

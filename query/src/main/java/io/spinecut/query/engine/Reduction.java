@@ -346,7 +346,9 @@ public final class Reduction {
           sink.write(results.apply(id), out);
         } else {
           long firstGroup = (task.partition + 1L) << Integer.SIZE;
-          Object partial = DriverFrame.collect(graph, id, results, () -> firstGroup);
+          Object partial =
+              DriverFrame.collect(
+                  graph, id, results, () -> firstGroup, it -> task.outbox.trim(id, sink, it));
           sink.write(task.outbox.finish(id, sink, partial), out);
         }
       }

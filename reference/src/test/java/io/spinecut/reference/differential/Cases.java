@@ -118,6 +118,24 @@ final class Cases {
         .ask(random, () -> grammar.derive("question", 4, random));
   }
 
+  /** Two lists of records with keys of one of several kinds, and joins of them. */
+  static Cases ofJoins(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Notation notation = random.nextInt(4) == 0 ? Notation.XML : Notation.JSON;
+    List<String> keys =
+        List.of("numbers", "numbers", "strings", "strings", "mixed", "mixed", "truths");
+    Map<String, String> palette =
+        Map.of(
+            "key",
+            keys.get(random.nextInt(keys.size())),
+            "odd",
+            random.nextInt(3) == 0 ? "dirty" : "clean");
+    Grammar grammar = new Grammar(List.of("joins.grammar"), palette, Map.of());
+    Derivation document = grammar.derive(notation.toString(), random.nextInt(4, 30), random);
+    return new Cases(notation, new Source(grammar, document, text -> text, grammar))
+        .ask(random, () -> grammar.derive("query", 0, random));
+  }
+
   private Cases ask(RandomGenerator random, Supplier<Derivation> draw) {
     TreeNode tree = TreeReader.read(document().getBytes(UTF_8), notation);
     while (queries.size() < QUERIES) {

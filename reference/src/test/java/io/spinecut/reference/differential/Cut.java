@@ -31,7 +31,7 @@ final class Cut {
   private static final int[] FRAGMENT_BYTES = {4, 7, TileLimits.DEFAULT.fragmentBytes()};
   private static final Page ALL_ROWS = new Page(0, Page.MAX_LIMIT);
   private static final Pattern MAY_GROUP =
-      Pattern.compile("group|distinct|join|median|quantile|= *\\(*/");
+      Pattern.compile("group|distinct|join|median|quantile|/json/[ab]/|= *\\(*/");
   private static final TaskRunner MERGER = new TaskRunner();
 
   private final String name;

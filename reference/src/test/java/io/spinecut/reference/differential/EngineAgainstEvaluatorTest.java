@@ -47,6 +47,11 @@ class EngineAgainstEvaluatorTest {
   }
 
   @Test
+  void joinsAgree() {
+    check("joins", 600, 0.03, Cases::ofJoins);
+  }
+
+  @Test
   void composedQueriesAgree() {
     // Composing at random often goes past what is accepted.
     check("composed queries", 2_000, 0.16, Cases::ofComposed);

@@ -35,7 +35,7 @@ final class Contenders {
   private final List<Output.Order> order;
   private final List<Ordering.Direction> directions;
   private final boolean inDocument;
-  private final @Nullable Grouping grouping;
+  private final @Nullable RowSource grouping;
 
   /** Rows that tie are in the order of their nodes. */
   Contenders(Frame frame, List<Output.Order> order) {
@@ -44,7 +44,7 @@ final class Contenders {
 
   /** Unless {@code inDocument}, they are in their own. They may be a grouping's groups. */
   Contenders(
-      Frame frame, List<Output.Order> order, boolean inDocument, @Nullable Grouping grouping) {
+      Frame frame, List<Output.Order> order, boolean inDocument, @Nullable RowSource grouping) {
     this.grouping = grouping;
     this.frame = frame;
     this.scratch = frame.scratch();

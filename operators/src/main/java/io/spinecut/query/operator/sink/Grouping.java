@@ -6,7 +6,6 @@ import io.spinecut.query.exchange.ByPartition;
 import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.group.GroupTotals;
-import io.spinecut.query.group.KeyList;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.Datum;
@@ -16,7 +15,6 @@ import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
-import io.spinecut.query.physical.Sink;
 import io.spinecut.query.physical.Support;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
@@ -31,7 +29,7 @@ import java.util.function.IntFunction;
  * of their own, in the order of their keys, for the operators that this class hands out and
  * anything local that is built on them.
  */
-public final class Grouping extends Partitioned {
+public final class Grouping extends Partitioned implements RowSource {
   /** How the valid numbers of a group are totalled. */
   public record Aggregate(NumberCombiner kind, Operator<Numbers> numbers) {}
 
@@ -184,20 +182,11 @@ public final class Grouping extends Partitioned {
     }
   }
 
-  /** The grouping whose groups are the rows of an operator of that scope. */
-  public static Grouping under(Operator<?> operator) {
-    for (Operator<?> input : operator.inputs()) {
-      if (!(input instanceof Sink) && input.scope() == Scope.GROUPS) {
-        return under(input);
-      }
-    }
-    return (Grouping) operator.inputs().getFirst();
-  }
-
   /**
    * What orders a row among the groups of other partitions: its keys. There are none where the
    * frame has all the groups, whose rows are in that order.
    */
+  @Override
   public List<Datum> tieBreak(Frame frame, int row) {
     if (frame.firstGroup() == 0) {
       return List.of();
@@ -205,16 +194,7 @@ public final class Grouping extends Partitioned {
     GroupTable groups = frame.get(this);
     Datum[] data = new Datum[keys.size()];
     for (int key = 0; key < data.length; key++) {
-      int group = groups.sorted()[row];
-      if (groups.number(key, group) instanceof BigDecimal number) {
-        data[key] = new Datum.Decimal(number);
-      } else {
-        KeyList values = groups.values(key);
-        int id = groups.value(key, group);
-        Slice text = new Slice();
-        values.text(id, text);
-        data[key] = new Datum.Plain(values.type(id), text.toString());
-      }
+      data[key] = RowSource.key(groups, key, groups.sorted()[row]);
     }
     return List.of(data);
   }

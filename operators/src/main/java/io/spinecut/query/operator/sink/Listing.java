@@ -198,8 +198,8 @@ public final class Listing extends Sink<Shortlist> {
     return partial;
   }
 
-  private @Nullable Grouping grouping() {
-    return scope() == Scope.GROUPS ? Grouping.under(this) : null;
+  private @Nullable RowSource grouping() {
+    return scope() == Scope.GROUPS ? RowSource.under(this) : null;
   }
 
   /** A row, and its entry without values. */
@@ -209,7 +209,7 @@ public final class Listing extends Sink<Shortlist> {
     Scratch scratch = frame.scratch();
     boolean few = scratch.count(rows) <= MAX_LONE_POSITIONS;
     List<FieldReader> readers = FieldReader.all(frame, keys, rows);
-    Grouping grouping = grouping();
+    RowSource grouping = grouping();
     List<Candidate> candidates = new ArrayList<>();
     for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
       long position =

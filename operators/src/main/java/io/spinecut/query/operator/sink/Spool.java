@@ -80,7 +80,7 @@ public final class Spool extends Sink<Pile> {
     CellWriter[] keys = writers(frame, Listing.keys(part), rows);
     CellWriter[] values = writers(frame, part.fields(), rows);
     long[] positions = inDocument ? Nodes.positionsOf(frame) : null;
-    Grouping grouping = scope() == Scope.GROUPS ? Grouping.under(this) : null;
+    RowSource grouping = scope() == Scope.GROUPS ? RowSource.under(this) : null;
     Buffer cells = new Buffer(256);
     Cells reader = new Cells();
     for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {

@@ -86,6 +86,9 @@ public final class Gathers {
 
     @Override
     public Mask carried(Carrier carrier, Mask values) {
+      if (carrier instanceof Matching matching) {
+        return matching.any(values);
+      }
       // A window's sum costs the same at any width.
       return carrier instanceof Link.Span
           ? SUM.carried(carrier, values.indicator()).atLeast(1)
@@ -121,6 +124,9 @@ public final class Gathers {
     public Amounts carried(Carrier carrier, Amounts values) {
       if (values.valid().isNone()) {
         return values;
+      }
+      if (carrier instanceof Matching matching) {
+        return matching.total(combiner(), values);
       }
       var totals = carrier.carry(combiner(), Carrying.ofNumbers(values.operator()));
       return Amounts.of(Carrying.toNumbers(totals));

@@ -120,6 +120,9 @@ public sealed interface Link {
     }
   }
 
+  /** To other rows by value. Either end may be a join's pairs. */
+  record Joined(Matching matching) implements Link {}
+
   /** Along every branch. If they are disjoint, no two lead from one row to the same row. */
   record Fork(List<Route> branches, boolean disjoint) implements Link {}
 

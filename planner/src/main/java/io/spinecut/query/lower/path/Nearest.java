@@ -16,6 +16,7 @@ import io.spinecut.query.operator.scan.Scans;
 import io.spinecut.query.operator.scan.Totals;
 import io.spinecut.query.physical.Operator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Carries one node's string or number to other rows, by gathering nodes in document order. */
 public abstract class Nearest implements Gather<Operator<Picks>> {
@@ -27,6 +28,14 @@ public abstract class Nearest implements Gather<Operator<Picks>> {
 
   /** The string on the target of a route that has at most one. */
   public static Operator<Texts> text(Route route, Operator<Texts> text) {
+    for (int at = 0; route.hasJoin() && at < route.links().size(); at++) {
+      Route rest = route.from(at);
+      if (across(rest, text) instanceof Operator<Texts> found) {
+        return route.upTo(at).moves().isEmpty()
+            ? found
+            : text(route.upTo(at).keep(rest.exists()), found);
+      }
+    }
     if (route.links().stream().noneMatch(Link.Fork.class::isInstance)
         || !RouteCases.startsOutside(route)) {
       return carry(route, text);
@@ -36,6 +45,26 @@ public abstract class Nearest implements Gather<Operator<Picks>> {
     for (RouteCases.Case each : RouteCases.of(List.of(route))) {
       Route branch = each.entry().then(each.routes().getFirst());
       found = Strings.choose(each.entry().exists().operator(), carry(branch, text), found);
+    }
+    return found;
+  }
+
+  /** The same, or null unless the route starts with a join, or with branches that have one. */
+  private static @Nullable Operator<Texts> across(Route route, Operator<Texts> text) {
+    Route rest = route.from(1);
+    if (route.links().getFirst() instanceof Link.Joined(Matching matching)) {
+      return matching.text(rest.exists(), rest.moves().isEmpty() ? text : text(rest, text));
+    }
+    if (!(route.links().getFirst() instanceof Link.Fork) || !route.upTo(1).hasJoin()) {
+      return null;
+    }
+    Operator<Texts> found = Strings.EMPTY;
+    for (Route branch : route.branches()) {
+      found =
+          Strings.choose(
+              branch.exists().operator(),
+              branch.moves().isEmpty() ? text : text(branch, text),
+              found);
     }
     return found;
   }

@@ -52,6 +52,14 @@ public record Route(List<Link> links) {
     return then(new Keep(rows));
   }
 
+  /** The same moves from only some rows to only some, even if that leaves none. */
+  public Route between(Mask starts, Mask targets) {
+    List<Link> all = new ArrayList<>(starts.isAll() ? List.of() : List.of(new Keep(starts)));
+    all.addAll(links);
+    all.addAll(targets.isAll() ? List.of() : List.of(new Keep(targets)));
+    return new Route(List.copyOf(all));
+  }
+
   public Route then(Route next) {
     Route route = this;
     for (Link link : next.links) {
@@ -169,6 +177,7 @@ public record Route(List<Link> links) {
       case Move move -> move.single() || move.reach() == Reach.PARENT;
       case Jump jump -> jump.single();
       case Link.Walk walk -> walk.single();
+      case Link.Joined joined -> joined.matching().isFunctional();
       case Fork _, Descend _ -> false;
     };
   }
@@ -230,12 +239,52 @@ public record Route(List<Link> links) {
 
   private static boolean isFew(Link link) {
     return link instanceof Link.Span
+        || link instanceof Link.Joined
         || (link instanceof Link.Ranked ranked && ranked.ranks().isBounded())
         || (link instanceof Link.Walk walk && walk.course() instanceof Course.Preceding);
   }
 
   boolean hasPicks() {
     return anyLink(link -> link instanceof Pick || link instanceof Link.Ranked);
+  }
+
+  /** Whether any link, here or inside another, is a join's. */
+  public boolean hasJoin() {
+    for (Link link : links) {
+      boolean joins =
+          switch (link) {
+            case Link.Joined _ -> true;
+            case Pick pick -> pick.among().hasJoin();
+            case Link.Ranked ranked -> ranked.among().hasJoin();
+            case Fork fork -> fork.branches().stream().anyMatch(Route::hasJoin);
+            default -> false;
+          };
+      if (joins) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The targets of some rows and perhaps more, without learning which rows a join matches. */
+  public Mask candidates(Mask starts) {
+    Mask rows = starts;
+    for (Link link : links) {
+      Mask before = rows;
+      rows =
+          switch (link) {
+            case Link.Joined(Matching matching) when !matching.leadsBack() -> matching.candidates();
+            case Pick pick when pick.among().hasJoin() -> pick.among().candidates(before);
+            case Link.Ranked ranked when ranked.among().hasJoin() ->
+                ranked.among().candidates(before);
+            case Fork fork ->
+                fork.branches().stream()
+                    .map(it -> it.candidates(before))
+                    .reduce(Mask.NONE, Mask::or);
+            default -> forward(link, before);
+          };
+    }
+    return rows;
   }
 
   /** Whether every target is the start or lies below it. */
@@ -286,6 +335,7 @@ public record Route(List<Link> links) {
           switch (link) {
             case Keep keep -> before.and(keep.rows().labels());
             case Jump jump -> jump.rows().labels();
+            case Link.Joined joined -> joined.matching().candidates().labels();
             case Pick pick -> pick.among().labelsFrom(before);
             case Fork fork ->
                 fork.branches().stream()
@@ -353,6 +403,8 @@ public record Route(List<Link> links) {
       case Link.Walk walk -> gather.carried(walk.reversed(), values);
       case Link.Span span -> gather.carried(span.reversed(), values);
       case Link.Owner owner -> gather.carried(owner.toParts(), values);
+      case Link.Joined(Matching matching) ->
+          gather.keep(matching.candidates(), gather.carried(matching.reversed(), values));
       case Pick _, Link.Ranked _, Descend _ ->
           throw new IllegalStateException("can't spread over " + link);
     };
@@ -382,6 +434,7 @@ public record Route(List<Link> links) {
       case Link.Span span -> gather.carried(span, values);
       case Link.Ranked ranked -> gather.carried(ranked, values);
       case Link.Owner owner -> gather.carried(owner, values);
+      case Link.Joined joined -> gather.carried(joined.matching(), values);
       case Descend(Mask barriers, boolean orSelf) ->
           orSelf
               ? gather.join(values, gather.descend(barriers, gather.keep(barriers.not(), values)))

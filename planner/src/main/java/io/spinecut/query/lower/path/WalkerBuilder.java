@@ -57,7 +57,7 @@ final class WalkerBuilder {
   static boolean follows(Link link) {
     return switch (link) {
       case Keep _, Move _, Jump _ -> true;
-      case Descend _, Link.Ranked _, Link.Owner _ -> false;
+      case Descend _, Link.Ranked _, Link.Owner _, Link.Joined _ -> false;
       case Link.Span span -> span.window().high() <= Positions.MAX_HOPS;
       case Link.Walk walk -> !(walk.course() instanceof Course.Combined);
       case Fork fork ->
@@ -120,7 +120,7 @@ final class WalkerBuilder {
       case Link.Walk walk -> leg(walk.course());
       case Pick pick -> pick(pick);
       case Link.Span span -> hops(span.window(), span.counted());
-      case Descend _, Link.Ranked _, Link.Owner _ ->
+      case Descend _, Link.Ranked _, Link.Owner _, Link.Joined _ ->
           throw new IllegalStateException("can't follow " + link);
     };
   }

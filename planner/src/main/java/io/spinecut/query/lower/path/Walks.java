@@ -30,6 +30,9 @@ public final class Walks {
     if (left.absolute() != null && right.absolute() != null) {
       return SetOperations.combine(operator, left, right);
     }
+    if (left.hasJoin() || right.hasJoin()) {
+      return null;
+    }
     if (RouteCases.startsOutside(left) || RouteCases.startsOutside(right)) {
       return RouteCases.combine(
           List.of(left, right), both -> combine(operator, both.getFirst(), both.getLast()));
@@ -44,6 +47,9 @@ public final class Walks {
    * An automaton goes over the document's rows, so it can neither start on others nor test them.
    */
   private static @Nullable Route of(Route route, boolean single) {
+    if (route.hasJoin()) {
+      return null;
+    }
     if (RouteCases.startsOutside(route)) {
       return RouteCases.combine(List.of(route), only -> of(only.getFirst(), single));
     }

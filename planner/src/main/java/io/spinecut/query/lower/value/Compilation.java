@@ -53,6 +53,8 @@ public final class Compilation {
   private final List<Output.Check> checks = new ArrayList<>();
   private boolean lacksRows;
   private boolean gathersByKey;
+  private boolean hasHoped;
+  private int tables;
   private int position;
   private int expressions;
   private int depth;
@@ -125,6 +127,29 @@ public final class Compilation {
   public boolean choosesToGatherByKey() {
     gathersByKey |= sets == SetPlan.BY_KEY;
     return sets == SetPlan.BY_KEY;
+  }
+
+  /**
+   * Whether joins take a named member to have one value, and look for errors on rows without a
+   * match too. That saves exchanges, and if any check fails the query runs again without it.
+   */
+  public boolean hopes() {
+    return sets == SetPlan.IN_PLACE;
+  }
+
+  /** The same, for a join that is about to be made. */
+  boolean choosesToHope() {
+    hasHoped = !choosesToGatherByKey();
+    return hasHoped;
+  }
+
+  public boolean hasHoped() {
+    return hasHoped;
+  }
+
+  /** A number for a join's table that no other has. */
+  public int nextTable() {
+    return tables++;
   }
 
   /** Whether any sequence has been gathered by key. */

@@ -12,8 +12,10 @@ import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.tree.NodeKind;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +40,16 @@ public record Context(
     @Nullable Item item,
     Map<String, Binding> variables) {
 
-  /** A value and the focus whose rows it is for. */
-  public record Binding(Value value, Focus focus) {}
+  /** Among the names of variables, the context item. */
+  public static final String ITEM = ".";
+
+  /**
+   * A value and the focus whose rows it is for.
+   *
+   * @param ofRows whether it is made of those rows' values, though it may be constant on this
+   *     document
+   */
+  public record Binding(Value value, Focus focus, boolean ofRows) {}
 
   /** A context item. Given whether to count from the last, its place gives its position. */
   record Item(Binding binding, Function<Boolean, Amounts> place) {}
@@ -52,6 +62,13 @@ public record Context(
   /** The context for the rows of some nodes. The context item and variables stay what they were. */
   public Context enter(Nodes nodes) {
     Route route = nodes.route();
+    if (route.hasJoin()) {
+      return at(
+          focus.enter(wanted, route),
+          live.isNone() ? live : compilation.hopes() ? route.candidates(live) : route.forward(live),
+          route.candidates(wanted),
+          Crossing.ending(route) instanceof Crossing join ? join.targets().grouping : null);
+    }
     Mask targets = route.forward(live);
     Mask computed;
     if (jumpsAhead(route) && route.links().getLast() instanceof Link.Jump jump) {
@@ -65,7 +82,9 @@ public record Context(
   /** The same, wanting only the rows to which the wanted ones lead. */
   Context reach(Nodes nodes) {
     Context inner = enter(nodes);
-    return jumpsAhead(nodes.route()) ? inner.where(nodes.route().forward(wanted)) : inner;
+    return jumpsAhead(nodes.route()) || nodes.route().hasJoin()
+        ? inner.where(nodes.route().forward(wanted))
+        : inner;
   }
 
   /** Whether the route ends in rows that are known without those where it starts. */
@@ -129,9 +148,19 @@ public record Context(
     return at(focus.enter(parts), parts.ownedBy(live), parts.ownedBy(wanted), null);
   }
 
+  /** The context for some of a join's pairs. Only constants can be brought in from this one. */
+  Context enter(PairRows pairs, Mask rows) {
+    return at(focus.jump(pairs), rows, rows, null);
+  }
+
+  /** The same rows, of which only some can fail. */
+  public Context liveOnly(Mask rows) {
+    return at(focus, live.and(rows), wanted, grouping);
+  }
+
   /** Whether the rows in hand are the document's own. */
-  boolean isInDocument() {
-    return !focus.isSingle() && grouping == null && focus.parts() == null;
+  public boolean isInDocument() {
+    return !focus.isSingle() && grouping == null && focus.parts() == null && focus.pairs() == null;
   }
 
   public Context where(Mask rows) {
@@ -175,13 +204,36 @@ public record Context(
   }
 
   public Context withItem(Value value, Function<Boolean, Amounts> place) {
-    Item next = new Item(new Binding(value, focus), place);
+    Item next = new Item(new Binding(value, focus, false), place);
     return new Context(compilation, focus, live, wanted, grouping, next, variables);
   }
 
   public Context with(String name, Value value) {
+    return with(name, new Binding(value, focus, false));
+  }
+
+  /** The same for a value that depends on the row in hand on some document. */
+  public Context withOfRows(String name, Value value) {
+    return with(name, new Binding(value, focus, true));
+  }
+
+  /** The names of the variables that depend on the row in hand, and {@link #ITEM} if that does. */
+  public Set<String> variablesOfRows() {
+    Set<String> names = new HashSet<>();
+    variables.forEach((name, binding) -> {
+      if (binding.ofRows || !binding.value.isConstant()) {
+        names.add(name);
+      }
+    });
+    if (item != null && !item.binding.value.isConstant()) {
+      names.add(ITEM);
+    }
+    return names;
+  }
+
+  private Context with(String name, Binding binding) {
     Map<String, Binding> more = new HashMap<>(variables);
-    more.put(name, new Binding(value, focus));
+    more.put(name, binding);
     return new Context(compilation, focus, live, wanted, grouping, item, more);
   }
 
@@ -201,6 +253,9 @@ public record Context(
 
   /** The order of the rows in hand where nothing else decides it. */
   public List<SortKey> naturalOrder() {
+    if (focus.pairs() instanceof PairRows pairs) {
+      return pairs.order();
+    }
     if (focus.parts() instanceof PartRows parts) {
       return List.of(
           SortKey.ascending(SortKey.DOCUMENT_ORDER.value().via(parts.toOwner())), parts.order());
@@ -244,7 +299,8 @@ public record Context(
     boolean same =
         names.stream().allMatch(name -> variables.get(name) == groups.variables.get(name));
     boolean whole =
-        names.stream().anyMatch(name -> variables.get(name) instanceof Binding(Value.Members _, _));
+        names.stream()
+            .anyMatch(name -> variables.get(name) instanceof Binding(Value.Members _, _, _));
     return same && whole ? groups : null;
   }
 

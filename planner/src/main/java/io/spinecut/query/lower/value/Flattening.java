@@ -24,6 +24,9 @@ import java.util.List;
 public final class Flattening {
   private final List<Flat> parts = new ArrayList<>();
 
+  /** Whether it has met a list of several items for each row. A plan must not hope to list that. */
+  private boolean interleaves;
+
   private Flattening() {}
 
   /** The parts of a sequence in a context of one row: runs that follow one another. */
@@ -44,7 +47,11 @@ public final class Flattening {
     run.add(context, List.of(), value, backward);
     if (run.parts.stream()
             .filter(part -> !part.rows().wanted().isNone())
-            .map(part -> Arrays.asList(part.rows().grouping(), part.rows().focus().parts()))
+            .map(part ->
+                Arrays.asList(
+                    part.rows().grouping(),
+                    part.rows().focus().parts(),
+                    part.rows().focus().pairs()))
             .distinct()
             .count()
         > 1) {
@@ -73,6 +80,12 @@ public final class Flattening {
                   order,
                   nodes,
                   Borrowed.node(context, nodes)));
+      case Nodes nodes
+          when !interleaves && PairedNodes.hopedOne(context, nodes) instanceof Nodes one ->
+          add(context, order, one, backward);
+      case Each(Nodes over, Value body)
+          when !interleaves && PairedNodes.hopedOne(context, over) instanceof Nodes one ->
+          add(context, order, new Each(one, body), backward);
       case Nodes nodes -> add(context, order, new Each(nodes, nodes.each()), backward);
       case Each each when context.wanted().isNone() && !each.leadsNowhere() ->
           add(context, order, each.where(Mask.NONE), backward);
@@ -117,6 +130,7 @@ public final class Flattening {
       case Value one when Singles.isAtMostOne(one) && ItemTypes.isAtoms(one) ->
           parts.add(new Flat(context.where(Sequences.exists(context, one)), order, one));
       case Items(List<Value> items, _) -> {
+        interleaves = true;
         List<SortKey> byRow = SortKey.then(order, context.naturalOrder());
         for (int at = 0; at < items.size(); at++) {
           SortKey index = SortKey.ascending(Numeric.of(Amounts.of(backward ? -at : at)));
@@ -125,6 +139,12 @@ public final class Flattening {
       }
       case Members members when canList(members) -> addMembers(context, order, members, backward);
       case Each(Nodes over, Value body) when over.route().isFunctional() && body instanceof Nodes ->
+          add(context, order, body.via(over.route()), backward);
+      case Each(Nodes over, Value body)
+          when PairedNodes.of(context, over) instanceof PairedNodes pairs ->
+          add(context, order, pairs.each(body.via(pairs.node().route())), backward);
+      case Each(Nodes over, Value body)
+          when over.route().isFunctional() && over.route().hasJoin() ->
           add(context, order, body.via(over.route()), backward);
       case Each each when Borrowed.canList(context, each) ->
           addBorrowed(context, order, each, backward);

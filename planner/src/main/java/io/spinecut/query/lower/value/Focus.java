@@ -1,9 +1,11 @@
 package io.spinecut.query.lower.value;
 
 import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Link;
 import io.spinecut.query.lower.path.Link.Jump;
 import io.spinecut.query.lower.path.Link.Move;
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Matching;
 import io.spinecut.query.lower.path.Reach;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.physical.Operator;
@@ -17,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Focus {
   /** What is known of the rows. */
-  private record Rows(boolean single, boolean apart, @Nullable PartRows parts) {
-    static final Rows ONE = new Rows(true, false, null);
-    static final Rows ANY = new Rows(false, false, null);
+  private record Rows(
+      boolean single, boolean apart, @Nullable PartRows parts, @Nullable PairRows pairs) {
+    static final Rows ONE = new Rows(true, false, null, null);
+    static final Rows ANY = new Rows(false, false, null, null);
   }
 
   private final @Nullable Focus outer;
@@ -44,21 +47,41 @@ public final class Focus {
 
   /** The targets of some rows of this focus. */
   Focus enter(Mask starts, Route route) {
+
+    return new Focus(
+        this,
+        value -> route.moves().isEmpty() ? value : value.via(back(starts, route)),
+        targets(route),
+        null);
+  }
+
+  private Rows targets(Route route) {
+    for (int at = route.links().size() - 1; at >= 0; at--) {
+      if (route.links().get(at) instanceof Link.Joined(Crossing join)) {
+        return join.targets().focus().targets(route.from(at + 1));
+      }
+    }
     boolean apart =
         !route.links().isEmpty() && route.links().getLast() instanceof Jump jump
             ? jump.apart()
             : rows.apart && route.isDownByLevels();
-    return new Focus(
-        this,
-        value -> route.moves().isEmpty() ? value : value.via(back(starts, route)),
-        new Rows(false, apart, null),
-        null);
+    return new Rows(false, apart, null, route.moves().isEmpty() ? rows.pairs : null);
+  }
+
+  /** A join's pairs, into which only constants can be brought. */
+  Focus jump(PairRows pairs) {
+    return new Focus(this, Focus::refuse, new Rows(false, false, null, pairs), null);
+  }
+
+  /** Null unless the rows are a join's pairs. */
+  @Nullable PairRows pairs() {
+    return rows.pairs;
   }
 
   /** The parts of this focus's rows. */
   Focus enter(PartRows parts) {
     return new Focus(
-        this, value -> value.via(parts.toOwner()), new Rows(false, false, parts), null);
+        this, value -> value.via(parts.toOwner()), new Rows(false, false, parts, null), null);
   }
 
   /** A focus of rows that have nothing to do with this one's. */
@@ -81,7 +104,7 @@ public final class Focus {
   }
 
   private Rows several() {
-    return new Rows(false, rows.apart, rows.parts);
+    return new Rows(false, rows.apart, rows.parts, rows.pairs);
   }
 
   /** A focus of one row, into which only constants can be brought. */
@@ -121,7 +144,13 @@ public final class Focus {
    * Whether each target of a route from these rows has only one start, whose values it can so use.
    */
   public boolean leadsBack(Route route) {
-    return isFromOneLevel(route) || (rows.apart && route.staysInside());
+    return isFromOneLevel(route) || (rows.apart && route.staysInside()) || isToPairs(route);
+  }
+
+  private static boolean isToPairs(Route route) {
+    return route.hasJoin()
+        && route.moves().stream()
+            .allMatch(it -> it instanceof Link.Joined(Matching join) && join.leadsBack());
   }
 
   private static boolean isFromOneLevel(Route route) {
@@ -139,6 +168,15 @@ public final class Focus {
 
   /** The route from each target to its one start. */
   Route back(Mask starts, Route route) {
+    if (isToPairs(route)) {
+      return route.moves().reversed().stream()
+          .map(it -> ((Link.Joined) it).matching().reversed().route())
+          .reduce(Route.SELF, Route::then);
+    }
+    if (route.hasJoin()) {
+      throw Refusal.unsupported(
+          "a path from a join's matches can't use the item in hand here: go through the matches with 'for'");
+    }
     if (!leadsBack(route)) {
       throw route.anyLink(Jump.class::isInstance) ? joinByValue() : joinByPath(route);
     }
@@ -169,10 +207,9 @@ public final class Focus {
 
   private static Refusal joinByValue() {
     return Refusal.join(
-        "this goes through the document again for each item in hand, which is a join and can take"
-            + " quadratic time. Bring equal values together with 'group by', as in for $p in //a group"
-            + " by $k := $p/@k return [$k, count($p)]; over //a | //b, with the key ($p/@id, $p/@ref),"
-            + " it matches two kinds of node. To test for a match, write [@ref = //b/@id]");
+        "this goes through the document again for each item in hand, which can take quadratic time. A"
+            + " join needs an equality between its sides, as in for $a in //a, $b in //b where $b/@ref"
+            + " = $a/@id, or //b[@ref = $a/@id]. Other conditions may follow it, after 'and'");
   }
 
   private static Refusal joinByPath(Route route) {

@@ -158,9 +158,21 @@ public final class GroupMembers {
     }
     Nodes nodes = body instanceof Each each ? each.over() : body instanceof Nodes all ? all : null;
     Route route = nodes == null ? Route.NOWHERE : nodes.route();
+    if (nodes != null
+        && route.hasJoin()
+        && (rows.isInDocument() || rows.focus().pairs() != null)
+        && PairedNodes.withoutOverlap(rows, keys, nodes, body) instanceof Value own) {
+      return members.withoutOverlap(own);
+    }
     Route toShared = route.upTo(route.functionalPrefix());
     Route plain = Walks.unpicked(toShared);
-    if (nodes == null || plain == null || !route.from(route.functionalPrefix()).isDownByLevels()) {
+    if (route.isEmpty() && nodes != null && rows.focus().pairs() != null) {
+      return members.withoutOverlap(body);
+    }
+    if (nodes == null
+        || plain == null
+        || route.hasJoin()
+        || !route.from(route.functionalPrefix()).isDownByLevels()) {
       throw new Refusal(
           "AMBIGUOUS_PATH",
           "the members of a group may share the nodes of this path, as when one is inside another."
@@ -219,6 +231,14 @@ public final class GroupMembers {
       rows = outer.enter(over);
       keys = adopted(rows, keys, outer);
       body = inner;
+    }
+    if (body instanceof Each(Nodes over, Value inner)) {
+      if (PairedNodes.hopedOne(rows, over) instanceof Nodes one) {
+        return flatten(rows, keys, new Each(one, inner));
+      }
+      if (PairedNodes.of(rows, over) instanceof PairedNodes pairs) {
+        return flatten(rows, keys, pairs.each(inner.via(pairs.node().route())));
+      }
     }
     return Singles.isAtMostOne(body) ? new Flat(rows, keys, body) : null;
   }

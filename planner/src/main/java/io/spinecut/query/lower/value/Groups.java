@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * for.
  */
 public final class Groups implements Membership {
-  private static final int LIKENESS_DEPTH = 8;
+  static final int LIKENESS_DEPTH = 8;
 
   private final Context members;
   private final List<Atom> keys;

@@ -39,8 +39,11 @@ public final class Selection {
             Singles.isAtMostOne(body) ? body : select(context.enter(over), body, range, false);
         yield new Each((Nodes) select(context, giving, range, false), own);
       }
-      case Each(Nodes over, Arranged own)
-          when over.isConstant() && own.kind() == Arranged.Kind.SORTED -> {
+      case Each(Nodes over, Value body)
+          when over.isConstant()
+              && (body instanceof Arranged own
+                  ? own.kind() == Arranged.Kind.SORTED
+                  : PairedNodes.hasJoin(body)) -> {
         Tables.Flat flat = Tables.onePart(context, value, "a position");
         yield Tables.window(context, new Table(flat.rows(), flat.order(), flat.item()), range);
       }

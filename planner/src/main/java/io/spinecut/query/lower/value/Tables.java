@@ -26,7 +26,11 @@ public final class Tables {
   public record Flat(Context rows, List<SortKey> order, Value item, @Nullable Field reference) {
     /** Parts have no place in the document, so their order is always spelled out. */
     public Flat {
-      order = rows.focus().parts() == null ? order : SortKey.then(order, rows.naturalOrder());
+      order =
+          rows.focus().parts() == null
+                  && (!(rows.focus().pairs() instanceof PairRows pairs) || pairs.isInOrder())
+              ? order
+              : SortKey.then(order, rows.naturalOrder());
     }
 
     Flat(Context rows, List<SortKey> order, Value item) {

@@ -1,0 +1,304 @@
+package io.spinecut.query.operator.sink;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Texts;
+import io.spinecut.query.exchange.Partitioned;
+import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.group.KeyList;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.item.FieldReader;
+import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.physical.Field;
+import io.spinecut.query.physical.Filter;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Operator.Scope;
+import io.spinecut.query.physical.Support;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.memory.Heap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One side of a join, partitioned by the join's key. If some fields tell its rows apart, each row
+ * is a group and can carry strings, which are further keys. Otherwise a key's rows are totalled.
+ *
+ * <p>It takes on columns as they are asked for, and at the end {@linkplain #dropUnread drops} those
+ * that nothing reads.
+ */
+public final class JoinTable extends Partitioned {
+  private final int number;
+  private final Operator<long[]> mask;
+  private final JoinKey key;
+  private final List<Field> identity;
+  private final List<Grouping.Aggregate> totals = new ArrayList<>();
+  private final List<Field> texts = new ArrayList<>();
+  private final List<Object> slots = new ArrayList<>();
+
+  /** No other table of the query has its number. The identity's fields also order the rows. */
+  public JoinTable(int number, Operator<long[]> mask, JoinKey key, List<Field> identity) {
+    super("side of a join", List.of(number), inputs(mask, key, identity));
+    this.number = number;
+    this.mask = mask;
+    this.key = key;
+    this.identity = identity;
+  }
+
+  private static List<Operator<?>> inputs(Operator<long[]> mask, JoinKey key, List<Field> fields) {
+    List<Operator<?>> inputs = FieldReader.inputs(fields, mask);
+    inputs.addAll(key.inputs());
+    return inputs;
+  }
+
+  /** On each row of a mask, the group with the key that some fields give. It has no identity. */
+  public Operator<GroupTable.Found> lookUp(Operator<long[]> rows, List<Field> keys) {
+    return Operator.local(
+        "look up",
+        List.of("group", FieldReader.forms(keys)),
+        FieldReader.inputs(keys, rows, this),
+        Support.within(0),
+        frame -> {
+          RowKeys asked = new RowKeys(frame, keys, Carrying.rows(frame, rows));
+          GroupTable.Found found = frame.get(this).lookUp(asked.count(), asked);
+          int[] groups = frame.scratch().ints();
+          Arrays.fill(groups, 0, frame.scratch().rows(), GroupTable.ABSENT);
+          int[] listed = asked.rows();
+          for (int at = 0; at < asked.count(); at++) {
+            groups[listed[at]] = found.groups()[at];
+          }
+          return new GroupTable.Found(found.table(), groups);
+        });
+  }
+
+  /** The rows that have found a group. */
+  public static Operator<long[]> present(Operator<GroupTable.Found> found) {
+    return Filter.of(
+        "found",
+        List.of(),
+        List.of(found),
+        Support.within(0),
+        _ -> false,
+        (frame, rows) -> {
+          int[] groups = frame.get(found).groups();
+          frame.scratch().retain(rows, row -> groups[row] != GroupTable.ABSENT);
+        });
+  }
+
+  public List<Grouping.Aggregate> totals() {
+    return List.copyOf(totals);
+  }
+
+  public List<Field> texts() {
+    return List.copyOf(texts);
+  }
+
+  /** A total of the group that each row has found. Its numbers don't depend on this table. */
+  public Operator<Numbers> total(Grouping.Aggregate total, Operator<GroupTable.Found> found) {
+    if (!totals.contains(total)) {
+      totals.add(total);
+      take(total, List.of(total.numbers()));
+    }
+    return new Column<>(
+        total,
+        found,
+        (scratch, own) -> own.table().totals(totals.indexOf(total)).column(scratch, own.groups()));
+  }
+
+  /** The same for a field of strings, if every row has found one of the table's rows. */
+  public Operator<Texts> text(Field text, Operator<GroupTable.Found> found) {
+    if (!texts.contains(text)) {
+      texts.add(text);
+      take(text, text.operators());
+    }
+    return new Column<>(
+        text,
+        found,
+        (scratch, own) -> {
+          int at = key.width() + identity.size() + texts.indexOf(text);
+          KeyList values = own.table().values(at);
+          return Texts.of(
+              scratch,
+              (row, into) -> values.text(own.table().value(at, own.groups()[row]), into),
+              false);
+        });
+  }
+
+  private void take(Object column, List<Operator<?>> inputs) {
+    slots.add(column);
+    inputs.forEach(input -> alsoCollect(slots.size(), input));
+  }
+
+  /** A column of the table, on the rows that have found its groups. */
+  private final class Column<C> extends Operator<C> {
+    private final Object source;
+    private final Operator<GroupTable.Found> found;
+    private final BiFunction<Scratch, GroupTable.Found, C> body;
+
+    Column(
+        Object source,
+        Operator<GroupTable.Found> found,
+        BiFunction<Scratch, GroupTable.Found, C> body) {
+      super(Scope.CONSTANT, "match's", List.of(slots.indexOf(source)), List.of(found));
+      this.source = source;
+      this.found = found;
+      this.body = body;
+    }
+
+    @Override
+    public Support support() {
+      return source instanceof Field ? Support.ANYWHERE : Support.within(0);
+    }
+
+    @Override
+    public C evaluate(Frame frame) {
+      return body.apply(frame.scratch(), frame.get(found));
+    }
+
+    JoinTable table() {
+      return JoinTable.this;
+    }
+
+    List<Operator<?>> sources() {
+      return source instanceof Field text
+          ? text.operators()
+          : List.of(((Grouping.Aggregate) source).numbers());
+    }
+  }
+
+  /** Leaves the tables below some operators with only the columns that those read. */
+  public static void dropUnread(List<Operator<?>> roots) {
+    Map<JoinTable, Set<Object>> read = new HashMap<>();
+    Set<Operator<?>> seen = new HashSet<>();
+    Deque<Operator<?>> open = new ArrayDeque<>(roots);
+    while (open.poll() instanceof Operator<?> next) {
+      if (!seen.add(next)) {
+        continue;
+      }
+      if (next instanceof JoinTable table) {
+        read.putIfAbsent(table, new HashSet<>());
+        open.addAll(inputs(table.mask, table.key, table.identity));
+        continue;
+      }
+      if (next instanceof Column<?> column) {
+        read.computeIfAbsent(column.table(), _ -> new HashSet<>()).add(column.source);
+        open.addAll(column.sources());
+      }
+      open.addAll(next.inputs());
+    }
+    read.forEach(JoinTable::keepOnly);
+  }
+
+  private void keepOnly(Set<Object> columns) {
+    totals.removeIf(it -> !columns.contains(it));
+    texts.removeIf(it -> !columns.contains(it));
+    List<Operator<?>> inputs = inputs(mask, key, carried());
+    totals.forEach(total -> inputs.add(total.numbers()));
+    collectOnly(List.of(number), inputs);
+  }
+
+  private List<Field> carried() {
+    return Stream.concat(identity.stream(), texts.stream()).toList();
+  }
+
+  int width() {
+    return key.width();
+  }
+
+  boolean isTotalled() {
+    return identity.isEmpty();
+  }
+
+  /** The keys that put the rows in order. */
+  IntStream identityKeys() {
+    return IntStream.range(key.width(), key.width() + identity.size());
+  }
+
+  /** The keys that put the groups of one row in order, if it may have several, or none its own. */
+  IntStream otherKeys() {
+    return IntStream.range(0, isTotalled() || key instanceof JoinKey.Several ? key.width() : 0);
+  }
+
+  @Override
+  public int bucketKeys(GroupTable table) {
+    return key.width();
+  }
+
+  @Override
+  public Support support() {
+    return Support.within(0);
+  }
+
+  @Override
+  public GroupTable start() {
+    return new GroupTable(
+        key.width() + identity.size() + texts.size(),
+        totals.stream().mapToInt(it -> it.kind().sign()).toArray());
+  }
+
+  @Override
+  public GroupTable collect(GroupTable table, Frame frame) {
+    long[] rows = frame.among(frame.real(), mask);
+    if (frame.scratch().isEmpty(rows)) {
+      return table;
+    }
+    switch (key) {
+      case JoinKey.Single(List<Field> fields) -> {
+        RowKeys own =
+            new RowKeys(frame, Stream.concat(fields.stream(), carried().stream()).toList(), rows);
+        addTotals(table, frame, rows, own.rows(), table.add(own.count(), own), own.count());
+      }
+      case JoinKey.Several(var lists) -> collectEach(table, frame, rows, frame.get(lists));
+    }
+    return table;
+  }
+
+  private void collectEach(GroupTable table, Frame frame, long[] rows, Cells<List<String>> lists) {
+    RowKeys own = new RowKeys(frame, carried(), rows);
+    List<String> values = new ArrayList<>();
+    IntStream.Builder found = IntStream.builder();
+    for (int at = 0; at < own.count(); at++) {
+      for (String value : lists.values().apply(own.rows()[at])) {
+        Heap.expect(Datum.OVERHEAD_BYTES + value.length());
+        values.add(value);
+        found.add(at);
+      }
+    }
+    int[] owners = found.build().toArray();
+    int[] groups =
+        table.add(
+            owners.length,
+            (at, into) -> {
+              if (at == 0) {
+                values.forEach(value -> into.addString(Slice.of(value)));
+                return IntStream.range(0, owners.length).toArray();
+              }
+              return picked(own.read(at - 1, into), owners);
+            });
+    addTotals(table, frame, rows, picked(own.rows(), owners), groups, owners.length);
+  }
+
+  private static int[] picked(int[] values, int[] places) {
+    return IntStream.of(places).map(at -> values[at]).toArray();
+  }
+
+  private void addTotals(
+      GroupTable table, Frame frame, long[] mask, int[] rows, int[] groups, int count) {
+    for (int at = 0; at < totals.size(); at++) {
+      if (!frame.isRuledOut(totals.get(at).numbers())) {
+        table.totals(at).add(frame.get(totals.get(at).numbers()).where(mask), rows, groups, count);
+      }
+    }
+  }
+}

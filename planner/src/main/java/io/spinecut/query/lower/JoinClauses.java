@@ -1,0 +1,160 @@
+package io.spinecut.query.lower;
+
+import io.spinecut.query.logical.Clause;
+import io.spinecut.query.logical.Effort;
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
+import io.spinecut.query.lower.value.Context;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some clauses as a join. Up to the last equality between the two sides, each clause goes to the
+ * side that it is about. The context item counts as a variable named {@link #ITEM}.
+ *
+ * @param left filter the rows in hand, or bind values on them
+ * @param right give the tuples of the other side
+ * @param variables those that the other side binds
+ * @param keys each with the rows in hand on its left
+ * @param after are left for the pairs
+ */
+record JoinClauses(
+    List<Clause> left,
+    List<Clause> right,
+    Set<String> variables,
+    List<Expr.Comparison> keys,
+    List<Clause> after) {
+  static final String ITEM = Context.ITEM;
+
+  /**
+   * Null unless an equality links the sides.
+   *
+   * @param first binds the other side's first variable, unless that is the context item
+   * @param inHand the variables that depend on the rows in hand
+   */
+  static @Nullable JoinClauses of(
+      Clause.@Nullable For first, List<Clause> rest, Set<String> inHand) {
+    List<Clause> clauses = rest.stream().flatMap(JoinClauses::conjuncts).toList();
+    // In 'for $a, $b, $c' only $c may be linked to $a, and then $b and $c together are a side.
+    for (boolean takesLoops : List.of(false, true)) {
+      int keys = split(first, clauses, clauses.size(), inHand, takesLoops).keys.size();
+      for (int end = 1; keys > 0; end++) {
+        JoinClauses join = split(first, clauses, end, inHand, takesLoops);
+        if (join.keys.size() == keys
+            && !(takesLoops && end < clauses.size() && isEquality(clauses.get(end)))) {
+          return join;
+        }
+      }
+    }
+    return null;
+  }
+
+  private static Stream<Clause> conjuncts(Clause clause) {
+    return clause instanceof Clause.Where(_, Expr.And(_, Expr left, Expr right))
+        ? Stream.of(left, right).flatMap(it -> conjuncts(new Clause.Where(it.position(), it)))
+        : Stream.of(clause);
+  }
+
+  private static JoinClauses split(
+      Clause.@Nullable For first,
+      List<Clause> clauses,
+      int end,
+      Set<String> given,
+      boolean takesLoops) {
+    JoinClauses join =
+        new JoinClauses(
+            new ArrayList<>(),
+            new ArrayList<>(first == null ? List.of() : List.of(first)),
+            new LinkedHashSet<>(first == null ? List.of(ITEM) : bound(first)),
+            new ArrayList<>(),
+            new ArrayList<>());
+    Set<String> inHand = new HashSet<>(given);
+    inHand.removeAll(join.variables);
+    Set<String> late = new HashSet<>();
+    Set<String> seen = new HashSet<>(join.variables);
+    seen.addAll(first == null ? Set.of() : uses(first));
+    int at = 0;
+    // A clause that gives a name another meaning can't move.
+    for (; at < end && Collections.disjoint(bound(clauses.get(at)), seen); at++) {
+      Clause clause = clauses.get(at);
+      Effort.spend(1);
+      Set<String> uses = uses(clause);
+      boolean ofLeft = !Collections.disjoint(uses, inHand);
+      boolean ofRight = !Collections.disjoint(uses, join.variables);
+      boolean canMove = Collections.disjoint(uses, late);
+      bound(clause).forEach(inHand::remove);
+      if (canMove && key(clause, inHand, join.variables) instanceof Expr.Comparison key) {
+        join.keys.add(key);
+      } else if (canMove && !ofLeft && (ofRight || (takesLoops && clause instanceof Clause.For))) {
+        join.right.add(clause);
+        join.variables.addAll(bound(clause));
+      } else if (canMove && !ofRight && !(clause instanceof Clause.For)) {
+        join.left.add(clause);
+        inHand.addAll(ofLeft ? bound(clause) : List.of());
+      } else {
+        join.after.add(clause);
+        late.addAll(bound(clause));
+      }
+      seen.addAll(uses);
+      seen.addAll(bound(clause));
+    }
+    join.after.addAll(clauses.subList(at, clauses.size()));
+    return join;
+  }
+
+  private static Expr.@Nullable Comparison key(Clause clause, Set<String> left, Set<String> right) {
+    if (!isEquality(clause) || !(clause instanceof Clause.Where(_, Expr.Comparison test))) {
+      return null;
+    }
+    if (isOnlyOf(test.left(), left, right) && isOnlyOf(test.right(), right, left)) {
+      return test;
+    }
+    return isOnlyOf(test.right(), left, right) && isOnlyOf(test.left(), right, left)
+        ? new Expr.Comparison(
+            test.position(), test.relation(), test.general(), test.right(), test.left())
+        : null;
+  }
+
+  private static boolean isEquality(Clause clause) {
+    return clause instanceof Clause.Where(_, Expr.Comparison test)
+        && test.relation() == Expr.Relation.EQUAL;
+  }
+
+  private static boolean isOnlyOf(Expr expr, Set<String> own, Set<String> others) {
+    return !Collections.disjoint(uses(expr), own) && Collections.disjoint(uses(expr), others);
+  }
+
+  private static List<String> bound(Clause clause) {
+    return switch (clause) {
+      case Clause.For(_, String variable, var counter, _) ->
+          counter == null ? List.of(variable) : List.of(variable, counter);
+      case Clause.Let let -> List.of(let.variable());
+      default -> List.of();
+    };
+  }
+
+  /** The variables that a {@code for}, {@code let} or {@code where} mentions. */
+  static Set<String> uses(Clause clause) {
+    Set<String> names = new HashSet<>();
+    var _ =
+        clause.map(expr -> {
+          names.addAll(uses(expr));
+          return expr;
+        });
+    return names;
+  }
+
+  static Set<String> uses(Expr expr) {
+    Set<String> names = new HashSet<>(Exprs.variables(expr));
+    if (Exprs.usesContextItem(expr)) {
+      names.add(ITEM);
+    }
+    return names;
+  }
+}

@@ -1,0 +1,167 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.logical.Labels;
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Carried;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.operator.item.Ordering;
+import io.spinecut.query.operator.order.ItemSet;
+import io.spinecut.query.operator.order.KeyLists;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.tree.NodeKind;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Relates the rows of two contexts by some equalities. {@link ValueComparison} checks each side
+ * against the whole of the other, and reduces an equality to cases of one type each. With one case
+ * and one value, that is the key. Otherwise a row has a key for each value in each case.
+ */
+public final class Equijoin {
+  private static final ItemSet.Union CASES = new ItemSet.Union(Ordering.ASCENDING, 2, 0);
+  private static final Labels ITEMS = Labels.named(NodeKind.ELEMENT, "_");
+
+  /** The values of one side of an equality in each case, on that side's rows. */
+  private record Cases(List<Value> values) {}
+
+  private final Context left;
+  private final Context right;
+  private final List<Cases> lefts = new ArrayList<>();
+  private final List<Cases> rights = new ArrayList<>();
+
+  public Equijoin(Context left, Context right) {
+    this.left = left;
+    this.right = right;
+  }
+
+  /** Adds {@code own = other}, or unless it is {@code general}, {@code own eq other}. */
+  public void on(Value own, Value other, boolean general) {
+    Cases first = new Cases(new ArrayList<>());
+    Cases second = new Cases(new ArrayList<>());
+    var _ =
+        ValueComparison.of(
+            Context.outermost(left.compilation()),
+            Relation.EQUAL,
+            all(left, own, general),
+            all(right, other, general),
+            (a, b) -> {
+              addCases(a.sources().getFirst(), b.sources().getFirst(), first, second);
+              return Mask.NONE;
+            });
+    lefts.add(first);
+    rights.add(second);
+  }
+
+  private static Value all(Context rows, Value value, boolean general) {
+    Value atoms = Dates.comparable(rows, Sequences.atomize(rows, value));
+    if (!general) {
+      Singles.requireAtMostOne(rows, atoms);
+    }
+    return new Value.Table(rows, List.of(), atoms);
+  }
+
+  private static void addCases(Value own, Value other, Cases first, Cases second) {
+    for (Value one : ItemTypes.byType(own)) {
+      for (Value two : ItemTypes.byType(other)) {
+        // Nodes' values have been converted, so one that is still untyped is absent.
+        if (!ItemTypes.hasUntyped(one) && !ItemTypes.hasUntyped(two)) {
+          Comparisons.requireSameType(ItemTypes.sample(one), ItemTypes.sample(two));
+          first.values.add(one);
+          second.values.add(two);
+        }
+      }
+    }
+  }
+
+  /** The matches of each left row. Some keys may come before the right rows' natural order. */
+  public Value.Nodes matches(List<SortKey> order) {
+    if (order.stream().anyMatch(key -> key.descending() || key.emptyGreatest())) {
+      throw Refusal.unsupported(
+          "a join's second side can't be in descending order: sort the pairs");
+    }
+    boolean hopes = left.compilation().choosesToHope();
+    boolean single =
+        lefts.stream().allMatch(it -> isSingle(left, it, hopes))
+            && rights.stream().allMatch(it -> isSingle(right, it, hopes));
+    KeyedRows own = keyed(left, List.of(), lefts, single);
+    KeyedRows others = keyed(right, order, rights, single);
+    return new Value.Nodes(
+        (single ? new KeyLookup(own, others) : ThroughPairs.of(own, others)).route(), null);
+  }
+
+  private static boolean isSingle(Context rows, Cases cases, boolean hopes) {
+    return cases.values.size() <= 1
+        && cases.values.stream()
+            .allMatch(it -> Singles.isAtMostOne(it) || (hopes && isLikelyOne(rows, it)));
+  }
+
+  /** Whether it is a value of a named child or member, of which there are seldom two. */
+  private static boolean isLikelyOne(Context rows, Value value) {
+    return value instanceof Value.Each(Value.Nodes over, Value body)
+        && (over.attribute() != null || !rows.labelsOf(over).meets(ITEMS))
+        && areNamed(over.route())
+        && (Singles.isAtMostOne(body) || isLikelyOne(rows.enter(over), body));
+  }
+
+  /** Whether no step that may lead to several nodes takes an array's items. */
+  static boolean areNamed(Route route) {
+    return route.from(route.functionalPrefix()).labelsByLevel().stream()
+        .noneMatch(level -> level.labels().meets(ITEMS));
+  }
+
+  /** Has the query run again, without hoping, if a wanted row has several items. */
+  static void requireOne(Context rows, Value items) {
+    rows.compilation()
+        .check(
+            rows.wanted().and(Singles.several(rows, items)),
+            ItemSets.OVERFLOW,
+            "this join takes one item here: take it with [1]");
+  }
+
+  private static KeyedRows keyed(
+      Context rows, List<SortKey> order, List<Cases> keys, boolean single) {
+    return single
+        ? new KeyedRows(rows, order, keys.stream().map(it -> only(rows, it)).toList(), null)
+        : new KeyedRows(
+            rows, order, List.of(), KeyLists.of(keys.stream().map(it -> set(rows, it)).toList()));
+  }
+
+  private static Atom only(Context rows, Cases cases) {
+    if (cases.values.isEmpty()) {
+      return Atoms.ABSENT;
+    }
+    Value values = cases.values.getFirst();
+    requireOne(rows, values);
+    Atom atom = Singles.anyOne(rows, values).here();
+    var _ = Fields.key(rows, atom);
+    return atom;
+  }
+
+  private static Operator<Cells<ItemSet>> set(Context rows, Cases cases) {
+    Carried<ItemSet> union = new Carried<>(CASES);
+    Operator<Cells<ItemSet>> all = union.nothing();
+    for (int at = 0; at < cases.values.size(); at++) {
+      Atom number = Atom.Numeric.of(Amounts.of(at));
+      var own =
+          Sequences.total(
+              rows,
+              cases.values.get(at),
+              union,
+              (inner, item) -> {
+                Atom atom = ((Atom) item).here();
+                Mask present = inner.candidates(atom.isConstant()).and(KeyedRows.comparable(atom));
+                return CASES.singletons(
+                    present.operator(),
+                    List.of(Fields.key(inner, number), Fields.key(inner, atom)));
+              });
+      all = at == 0 ? own : union.join(all, own);
+    }
+    return new ItemSets(CASES, all)
+        .checked(rows, "a join's key", "go through its values with one more 'for'")
+        .cells();
+  }
+}

@@ -1,0 +1,119 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.column.Cells;
+import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Carried;
+import io.spinecut.query.lower.path.Gathers;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Operators;
+import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.operator.scan.AsBytes;
+import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.operator.sink.Grouping;
+import io.spinecut.query.operator.sink.JoinKey;
+import io.spinecut.query.operator.sink.JoinTable;
+import io.spinecut.query.physical.Field;
+import io.spinecut.query.physical.Operator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One side of a join: the wanted rows of a context, each of which has a key.
+ *
+ * @param order what comes before the rows' natural order, ascending
+ * @param atoms the key's parts, unless it has several values
+ * @param lists those values, if so
+ */
+record KeyedRows(
+    Context rows,
+    List<SortKey> order,
+    List<Atom> atoms,
+    @Nullable Operator<Cells<List<String>>> lists) {
+  KeyedRows {
+    Mask present = lists == null ? Mask.ALL : Mask.of(Carrying.valid(lists));
+    for (Atom atom : atoms) {
+      present = present.and(comparable(atom));
+    }
+    rows = rows.where(present);
+  }
+
+  /** The rows on which a value may equal another, which NaN doesn't. */
+  static Mask comparable(Atom atom) {
+    return atom instanceof Atom.Numeric number ? number.amounts().valid() : atom.present();
+  }
+
+  /** Each row with a key that no other has. */
+  static KeyedRows byIdentity(Context rows) {
+    return new KeyedRows(rows, List.of(), values(rows.naturalOrder()), null);
+  }
+
+  private static List<Atom> values(List<SortKey> keys) {
+    return keys.stream().map(key -> key.value().here()).toList();
+  }
+
+  KeyedRows where(Mask kept) {
+    return new KeyedRows(rows.where(kept), order, atoms, lists);
+  }
+
+  /** Other rows, each with the key of the one of these that a functional route leads to. */
+  KeyedRows from(Context others, Route route) {
+    return new KeyedRows(
+        others.where(route.backward(Gathers.ANY, rows.wanted())),
+        List.of(),
+        atoms.stream().map(atom -> atom.via(route)).toList(),
+        lists == null ? null : route.backward(new Carried<>(AsBytes.STRINGS), lists));
+  }
+
+  /** The targets of a route that leads back, each with its start's key. */
+  KeyedRows below(Route route) {
+    if (route.moves().isEmpty() || route.isEmpty()) {
+      return where(route.exists());
+    }
+    return from(rows.reach(new Value.Nodes(route, null)), rows.focus().back(rows.wanted(), route));
+  }
+
+  /** The order of the rows, in which no two tie. */
+  List<SortKey> wholeOrder() {
+    return SortKey.then(order, rows.naturalOrder());
+  }
+
+  List<Field> fields() {
+    return GroupMembers.fields(rows, atoms);
+  }
+
+  /** A table with a group for each key. The key has one value. */
+  JoinTable totalled() {
+    return table(List.of());
+  }
+
+  /** A table with a group for each row. */
+  JoinTable listed() {
+    return table(GroupMembers.fields(rows, values(wholeOrder())));
+  }
+
+  private JoinTable table(List<Field> identity) {
+    return new JoinTable(
+        rows.compilation().nextTable(),
+        rows.wanted().operator(),
+        lists == null ? new JoinKey.Single(fields()) : new JoinKey.Several(lists),
+        identity);
+  }
+
+  /** A total of one of their tables, or null if the numbers come only after that. */
+  static @Nullable Amounts total(
+      JoinTable table, Operator<GroupTable.Found> found, NumberCombiner kind, Amounts values) {
+    if (Operators.needs(values.operator(), table)) {
+      return null;
+    }
+    Grouping.Aggregate total =
+        table.totals().stream()
+            .filter(it ->
+                it.kind() == kind
+                    && Operators.alike(it.numbers(), values.operator(), Groups.LIKENESS_DEPTH))
+            .findFirst()
+            .orElse(new Grouping.Aggregate(kind, values.operator()));
+    return Amounts.of(table.total(total, found));
+  }
+}
