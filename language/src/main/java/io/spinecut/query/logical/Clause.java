@@ -8,6 +8,17 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Clause {
   int position();
 
+  /** The variables to which it gives one tuple's value. */
+  default List<String> binds() {
+    return switch (this) {
+      case For(_, String variable, var counter, _) ->
+          counter == null ? List.of(variable) : List.of(variable, counter);
+      case Let let -> List.of(let.variable);
+      case GroupBy group -> group.variables;
+      case Where _, OrderBy _ -> List.of();
+    };
+  }
+
   /** The same clause, with each of its expressions replaced. */
   default Clause map(UnaryOperator<Expr> change) {
     return switch (this) {

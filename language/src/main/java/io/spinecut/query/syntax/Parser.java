@@ -262,7 +262,7 @@ public final class Parser {
         throw tokens.expected("'return', 'for', 'let', 'where', 'group by' or 'order by'");
       }
     }
-    return new Expr.Flwor(start, List.copyOf(clauses), single());
+    return ArithmeticOnPairs.apply(new Expr.Flwor(start, List.copyOf(clauses), single()));
   }
 
   private Clause.For forBinding(boolean counts) {

@@ -21,9 +21,11 @@ import io.spinecut.query.lower.value.Tables;
 import io.spinecut.query.lower.value.Tables.Flat;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -244,6 +246,41 @@ final class Flwors {
     return collecting
         ? PairedNodes.bind(context, source, body)
         : each(context, source, usedAfter(rest), body);
+  }
+
+  /**
+   * The two sides of the join that the last {@code for} makes, in a context of one row. Null if it
+   * makes none, or a side's tuples have no rows of their own.
+   */
+  @Nullable Joiner lastJoin(Context context) {
+    List<Clause> loops = loops(flwor.clauses());
+    if (loops.size() < 2 || !loops.stream().allMatch(Clause.For.class::isInstance)) {
+      return null;
+    }
+    Clause.For last = (Clause.For) loops.getLast();
+    int at = flwor.clauses().lastIndexOf(last);
+    List<Clause> before = new ArrayList<>(flwor.clauses().subList(0, at));
+    Set<String> inHand = new HashSet<>();
+    for (Clause clause : before) {
+      if (clause instanceof Clause.For || !Collections.disjoint(JoinClauses.uses(clause), inHand)) {
+        inHand.addAll(clause.binds());
+      }
+    }
+    if (!Collections.disjoint(JoinClauses.uses(last), inHand)
+        || !(JoinClauses.of(last, flwor.clauses().subList(at + 1, flwor.clauses().size()), inHand)
+            instanceof JoinClauses join)) {
+      return null;
+    }
+    before.addAll(join.left());
+    try {
+      Context left = tuples(context, before);
+      Context right = new Flwors(translator, flwor).tuples(left.detach(), join.right());
+      return left.focus().isSingle() || right.focus().isSingle()
+          ? null
+          : new Joiner(translator, left, right, join);
+    } catch (Refusal | SpinecutException _) {
+      return null;
+    }
   }
 
   /** Whether going through a sequence for each row in hand takes a join. */

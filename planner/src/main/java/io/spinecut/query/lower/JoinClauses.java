@@ -44,7 +44,7 @@ record JoinClauses(
     // In 'for $a, $b, $c' only $c may be linked to $a, and then $b and $c together are a side.
     for (boolean takesLoops : List.of(false, true)) {
       int keys = split(first, clauses, clauses.size(), inHand, takesLoops).keys.size();
-      for (int end = 1; keys > 0; end++) {
+      for (int end = 1; keys > 0 && end <= clauses.size(); end++) {
         JoinClauses join = split(first, clauses, end, inHand, takesLoops);
         if (join.keys.size() == keys
             && !(takesLoops && end < clauses.size() && isEquality(clauses.get(end)))) {
@@ -71,7 +71,7 @@ record JoinClauses(
         new JoinClauses(
             new ArrayList<>(),
             new ArrayList<>(first == null ? List.of() : List.of(first)),
-            new LinkedHashSet<>(first == null ? List.of(ITEM) : bound(first)),
+            new LinkedHashSet<>(first == null ? List.of(ITEM) : first.binds()),
             new ArrayList<>(),
             new ArrayList<>());
     Set<String> inHand = new HashSet<>(given);
@@ -81,28 +81,28 @@ record JoinClauses(
     seen.addAll(first == null ? Set.of() : uses(first));
     int at = 0;
     // A clause that gives a name another meaning can't move.
-    for (; at < end && Collections.disjoint(bound(clauses.get(at)), seen); at++) {
+    for (; at < end && Collections.disjoint(clauses.get(at).binds(), seen); at++) {
       Clause clause = clauses.get(at);
       Effort.spend(1);
       Set<String> uses = uses(clause);
       boolean ofLeft = !Collections.disjoint(uses, inHand);
       boolean ofRight = !Collections.disjoint(uses, join.variables);
       boolean canMove = Collections.disjoint(uses, late);
-      bound(clause).forEach(inHand::remove);
+      clause.binds().forEach(inHand::remove);
       if (canMove && key(clause, inHand, join.variables) instanceof Expr.Comparison key) {
         join.keys.add(key);
       } else if (canMove && !ofLeft && (ofRight || (takesLoops && clause instanceof Clause.For))) {
         join.right.add(clause);
-        join.variables.addAll(bound(clause));
+        join.variables.addAll(clause.binds());
       } else if (canMove && !ofRight && !(clause instanceof Clause.For)) {
         join.left.add(clause);
-        inHand.addAll(ofLeft ? bound(clause) : List.of());
+        inHand.addAll(ofLeft ? clause.binds() : List.of());
       } else {
         join.after.add(clause);
-        late.addAll(bound(clause));
+        late.addAll(clause.binds());
       }
       seen.addAll(uses);
-      seen.addAll(bound(clause));
+      seen.addAll(clause.binds());
     }
     join.after.addAll(clauses.subList(at, clauses.size()));
     return join;
@@ -128,15 +128,6 @@ record JoinClauses(
 
   private static boolean isOnlyOf(Expr expr, Set<String> own, Set<String> others) {
     return !Collections.disjoint(uses(expr), own) && Collections.disjoint(uses(expr), others);
-  }
-
-  private static List<String> bound(Clause clause) {
-    return switch (clause) {
-      case Clause.For(_, String variable, var counter, _) ->
-          counter == null ? List.of(variable) : List.of(variable, counter);
-      case Clause.Let let -> List.of(let.variable());
-      default -> List.of();
-    };
   }
 
   /** The variables that a {@code for}, {@code let} or {@code where} mentions. */

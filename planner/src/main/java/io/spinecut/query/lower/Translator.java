@@ -309,6 +309,9 @@ final class Translator implements Translation {
         program.function(call.name(), call.arguments().size()).orElse(null);
     if (function == null) {
       Library.Body body = Library.find(program, call.name(), call.arguments().size());
+      if (JoinTotals.of(this, context, call) instanceof Value total) {
+        return total;
+      }
       if (Library.measuresChange(call) && context.grouping() != null) {
         return measureOfChange(context, call);
       }

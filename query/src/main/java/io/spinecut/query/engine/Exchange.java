@@ -17,6 +17,7 @@ import io.spinecut.query.exchange.Spread;
 import io.spinecut.query.exchange.Ticket;
 import io.spinecut.query.group.GroupRows;
 import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.group.KeyFilter;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.model.SuperstepExecutor.Receiver;
 import io.spinecut.query.rows.Buckets;
@@ -130,7 +131,8 @@ final class Exchange implements AutoCloseable {
 
   /** How many workers are to hold a sink's result for the others, given its written length. */
   int copiesOf(int sink, int length) {
-    return executor != null && graph.operator(sink) instanceof Partitioned
+    return executor != null
+            && (graph.operator(sink) instanceof Partitioned || returned(sink) instanceof KeyFilter)
         ? Broadcast.copies(length, executor.workers(), executor.settings())
         : 0;
   }

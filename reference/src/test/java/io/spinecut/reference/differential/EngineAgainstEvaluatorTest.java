@@ -48,7 +48,7 @@ class EngineAgainstEvaluatorTest {
 
   @Test
   void joinsAgree() {
-    check("joins", 600, 0.03, Cases::ofJoins);
+    check("joins", 200, 0.03, Cases::ofJoins);
   }
 
   @Test

@@ -8,7 +8,7 @@ import java.math.BigDecimal;
 import java.util.List;
 
 /** Numbers of which a tile's synopsis can tell that none compares in some way with a constant. */
-abstract class SummarizedNumbers extends Operator<Numbers> {
+public abstract class SummarizedNumbers extends Operator<Numbers> {
   SummarizedNumbers(String name, List<?> parameters, List<? extends Operator<?>> inputs) {
     super(Scope.CONSTANT, name, parameters, inputs);
   }
@@ -17,7 +17,7 @@ abstract class SummarizedNumbers extends Operator<Numbers> {
   abstract boolean mayCompare(Frame frame, Relation relation, BigDecimal mark);
 
   /** The same for any numbers. */
-  static boolean mayCompare(
+  public static boolean mayCompare(
       Frame frame, Operator<Numbers> numbers, Relation relation, BigDecimal mark) {
     if (numbers instanceof SummarizedNumbers summarized) {
       return summarized.mayCompare(frame, relation, mark);
@@ -27,7 +27,8 @@ abstract class SummarizedNumbers extends Operator<Numbers> {
   }
 
   /** Whether some number of a closed range stands in the relation to the mark. */
-  static boolean mayCompare(BigDecimal low, BigDecimal high, Relation relation, BigDecimal mark) {
+  public static boolean mayCompare(
+      BigDecimal low, BigDecimal high, Relation relation, BigDecimal mark) {
     int lowSign = low.compareTo(mark);
     int highSign = high.compareTo(mark);
     return relation.holds(lowSign)

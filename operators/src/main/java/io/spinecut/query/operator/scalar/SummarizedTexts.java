@@ -28,7 +28,7 @@ public abstract class SummarizedTexts extends Operator<Texts> {
   }
 
   /** False only if no row's string passes a test, which the empty string is known to fail. */
-  static boolean mayPass(Frame frame, Operator<Texts> texts, Predicate<Slice> test) {
+  public static boolean mayPass(Frame frame, Operator<Texts> texts, Predicate<Slice> test) {
     return mayHave(
         frame, texts, column -> !(test instanceof TextRange range) || column.mayHave(range));
   }

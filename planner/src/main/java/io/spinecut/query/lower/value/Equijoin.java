@@ -11,6 +11,7 @@ import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.order.KeyLists;
+import io.spinecut.query.operator.sink.SmallSide;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.tree.NodeKind;
 import java.util.ArrayList;
@@ -89,8 +90,30 @@ public final class Equijoin {
             && rights.stream().allMatch(it -> isSingle(right, it, hopes));
     KeyedRows own = keyed(left, List.of(), lefts, single);
     KeyedRows others = keyed(right, order, rights, single);
+    if (single && hopes && left.isInDocument() && right.isInDocument()) {
+      KeyedRows all = own;
+      own = narrowed(own, lefts.getFirst(), others);
+      others = narrowed(others, rights.getFirst(), all);
+    }
     return new Value.Nodes(
         (single ? new KeyLookup(own, others) : ThroughPairs.of(own, others)).route(), null);
+  }
+
+  /** Without most of the rows that have no match, if the other side turns out far smaller. */
+  private static KeyedRows narrowed(KeyedRows side, Cases first, KeyedRows other) {
+    Context rows = side.rows();
+    if (rows.wanted().isNone() || other.rows().wanted().isNone()) {
+      return side;
+    }
+    SmallSide small =
+        new SmallSide(other.rows().wanted().operator(), other.fields(), rows.wanted().operator());
+    Mask mayOccur =
+        Comparisons.any(
+            rows.liveOnly(Mask.NONE),
+            first.values.getFirst(),
+            (inner, atom) -> atom.present().and(Mask.of(small.mayOccur(Fields.key(inner, atom)))));
+    return side.where(
+        Mask.of(small.mayMatch(mayOccur.and(rows.wanted()).operator(), side.fields())));
   }
 
   private static boolean isSingle(Context rows, Cases cases, boolean hopes) {

@@ -1,0 +1,195 @@
+package io.spinecut.query.operator.sink;
+
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.group.KeyFilter;
+import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.operator.item.FieldReader;
+import io.spinecut.query.operator.scalar.Logic;
+import io.spinecut.query.operator.scalar.SummarizedNumbers;
+import io.spinecut.query.operator.scalar.SummarizedTexts;
+import io.spinecut.query.operator.scan.Totals;
+import io.spinecut.query.physical.Field;
+import io.spinecut.query.physical.Filter;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Sink;
+import io.spinecut.query.physical.Support;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Keeps most rows without a match out of a join's exchange. A pass over a sample of the tiles
+ * compares the sides. If one is far smaller, the next pass makes a {@link KeyFilter} of its keys
+ * for the other. Which rows pass may depend on the cut, but all that have a match do.
+ */
+public final class SmallSide {
+  /** The sample has one tile in so many. */
+  private static final int SPACING = 16;
+
+  /** A side is narrowed if it has so many times the rows of the other. */
+  private static final int RATIO = 3;
+
+  /** Exchanging fewer rows takes less time than a pass. */
+  private static final int FEWEST_ROWS = 20_000;
+
+  private final Finished filter;
+
+  /** The rows of one side, with their keys, if they are far fewer than the others. */
+  public SmallSide(Operator<long[]> rows, List<Field> keys, Operator<long[]> others) {
+    Operator<Numbers> own = Totals.count(sample(rows));
+    Operator<Numbers> other = Totals.count(sample(others));
+    Operator<long[]> isSmall =
+        Operator.cheap(
+            Operator.Scope.CONSTANT,
+            "far fewer",
+            List.of(),
+            List.of(own, other),
+            frame -> {
+              long few = SPACING * frame.get(own).get(0).longValueExact();
+              long many = SPACING * frame.get(other).get(0).longValueExact();
+              return few <= KeyFilter.MOST_KEYS && many >= Math.max(FEWEST_ROWS, RATIO * few)
+                  ? frame.scratch().all()
+                  : frame.scratch().none();
+            });
+    filter = new Finished(isSmall, new Hashes(Logic.and(isSmall, rows), keys));
+  }
+
+  private static Operator<long[]> sample(Operator<long[]> rows) {
+    Operator<long[]> drawn =
+        new Filter(Operator.Scope.DOCUMENT, "a sample of the tiles", List.of(), List.of()) {
+          @Override
+          public boolean isRuledOut(Frame frame) {
+            return new SplittableRandom(frame.origin().start()).nextInt(SPACING) != 0;
+          }
+
+          @Override
+          public void retain(Frame frame, long[] asked) {}
+        };
+    return Logic.and(drawn, rows);
+  }
+
+  /** Rows of the other side, among them all whose keys this side has. */
+  public Operator<long[]> mayMatch(Operator<long[]> others, List<Field> keys) {
+    return Filter.of(
+        "may match",
+        FieldReader.forms(keys),
+        FieldReader.inputs(keys, others, filter),
+        Support.within(0),
+        _ -> false,
+        (frame, rows) -> {
+          frame.retain(others, rows);
+          if (!frame.get(filter).passesAll() && !frame.scratch().isEmpty(rows)) {
+            RowKeys own =
+                new RowKeys(
+                    frame, keys, frame.scratch().copy(frame.scratch().and(rows, frame.real())));
+            frame.get(filter).retain(keys.size(), own.count(), own, own.rows(), rows);
+          }
+        });
+  }
+
+  /** All rows, unless a tile's index shows that it has no key's first part in a field. */
+  public Operator<long[]> mayOccur(Field first) {
+    return Filter.of(
+        "may have a key",
+        FieldReader.forms(List.of(first)),
+        FieldReader.inputs(List.of(first), filter),
+        Support.ANYWHERE,
+        frame -> !frame.get(filter).passesAll() && !mayOccur(frame, first.cases().getFirst()),
+        (_, _) -> {});
+  }
+
+  private boolean mayOccur(Frame frame, Field.Case first) {
+    return frame
+        .get(filter)
+        .firsts()
+        .mayPass(
+            number ->
+                !(first instanceof Field.NumberCase own)
+                    || SummarizedNumbers.mayCompare(frame, own.column(), Relation.EQUAL, number),
+            text ->
+                !(first instanceof Field.StringCase own)
+                    || text.low().length == 0
+                    || SummarizedTexts.mayPass(frame, own.column(), text));
+  }
+
+  private static final class Hashes extends Sink<KeyFilter.Builder> {
+    private final Operator<long[]> mask;
+    private final List<Field> keys;
+
+    Hashes(Operator<long[]> mask, List<Field> keys) {
+      super("hashes", FieldReader.forms(keys), FieldReader.inputs(keys, mask));
+      this.mask = mask;
+      this.keys = keys;
+    }
+
+    @Override
+    public Support support() {
+      return Support.within(0);
+    }
+
+    @Override
+    public KeyFilter.Builder start() {
+      return new KeyFilter.Builder();
+    }
+
+    @Override
+    public KeyFilter.Builder collect(KeyFilter.Builder hashes, Frame frame) {
+      if (!hashes.hasTooMany()) {
+        RowKeys own = new RowKeys(frame, keys, frame.among(frame.real(), mask));
+        hashes.add(keys.size(), own.count(), own);
+      }
+      return hashes;
+    }
+
+    @Override
+    public KeyFilter.Builder absorb(KeyFilter.Builder hashes, DataInput in) throws IOException {
+      hashes.addAll(in);
+      return hashes;
+    }
+
+    @Override
+    public void write(KeyFilter.Builder hashes, DataOutput out) throws IOException {
+      hashes.write(out);
+    }
+
+    @Override
+    public KeyFilter.Builder read(DataInput in) throws IOException {
+      return absorb(start(), in);
+    }
+  }
+
+  /** The driver makes it, and workers are sent it. */
+  private static final class Finished extends Sink<KeyFilter> {
+    private final Operator<long[]> isSmall;
+    private final Hashes hashes;
+
+    Finished(Operator<long[]> isSmall, Hashes hashes) {
+      super("filter of keys", List.of(), List.of(isSmall, hashes));
+      this.isSmall = isSmall;
+      this.hashes = hashes;
+    }
+
+    @Override
+    public KeyFilter start() {
+      return KeyFilter.passingAll();
+    }
+
+    @Override
+    public KeyFilter collect(KeyFilter all, Frame frame) {
+      return frame.scratch().isEmpty(frame.get(isSmall)) ? all : frame.get(hashes).build();
+    }
+
+    @Override
+    public void write(KeyFilter filter, DataOutput out) throws IOException {
+      filter.write(out);
+    }
+
+    @Override
+    public KeyFilter read(DataInput in) throws IOException {
+      return KeyFilter.read(in);
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package io.spinecut.query.lower;
+
+import static io.spinecut.query.logical.Expr.Operator.ADD;
+import static io.spinecut.query.logical.Expr.Operator.MULTIPLY;
+import static io.spinecut.query.logical.Expr.Operator.SUBTRACT;
+
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.lower.function.NumberFunctions;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom.Numeric;
+import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.KeyTotals;
+import io.spinecut.query.lower.value.Value;
+import io.spinecut.query.operator.scalar.Arithmetic;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code count}, {@code sum} and {@code avg} over a join, where the result is made of each side's
+ * own numbers by {@code +}, {@code -} and {@code *}. That is a sum of products, each of which
+ * {@link KeyTotals} can total. The plan {@linkplain Compilation#hopes hopes} that no operand is
+ * NaN.
+ */
+final class JoinTotals {
+  /** The most operands. Multiplying out may double the products with every second one. */
+  private static final int MAX_OPERANDS = 8;
+
+  private record Product(Amounts left, Amounts right) {}
+
+  private final Translator translator;
+  private final Joiner join;
+  private Mask leftPresent = Mask.ALL;
+  private Mask rightPresent = Mask.ALL;
+
+  private JoinTotals(Joiner join) {
+    this.translator = join.translator();
+    this.join = join;
+  }
+
+  /** Null unless the call is such a total. */
+  static @Nullable Value of(Translator translator, Context context, Expr.Call call) {
+    if (!List.of("count", "sum", "avg").contains(call.name())
+        || call.arguments().size() != 1
+        || !context.focus().isSingle()
+        || !context.compilation().hopes()
+        || !(call.arguments().getFirst() instanceof Expr.Flwor flwor)) {
+      return null;
+    }
+    int checks = context.compilation().checkCount();
+    Value total =
+        new Flwors(translator, flwor).lastJoin(context) instanceof Joiner join
+            ? new JoinTotals(join).total(call.name(), flwor.result())
+            : null;
+    if (total == null) {
+      var _ = context.compilation().withdrawChecks(checks);
+    }
+    return total;
+  }
+
+  private @Nullable Value total(String function, Expr result) {
+    boolean counts = function.equals("count");
+    if (operands(result) > MAX_OPERANDS) {
+      return null;
+    }
+    Joiner.Matched matched = join.match(List.of());
+    if (!matched.rest().isEmpty()) {
+      return null;
+    }
+    // One side alone may give any number of items.
+    boolean alone = isOfOneSide(result);
+    List<Product> items =
+        alone ? products(call("count", result)) : List.of(new Product(Amounts.ONE, Amounts.ONE));
+    List<Product> values =
+        alone && counts ? List.of() : products(alone ? call("sum", result) : result);
+    if (!(KeyTotals.of(matched.matches(), leftPresent, rightPresent) instanceof KeyTotals totals)) {
+      return null;
+    }
+    if (!function.equals("avg")) {
+      return Numeric.of(sum(totals, counts ? items : values));
+    }
+    return Numeric.of(
+        Amounts.of(
+            Arithmetic.divide(sum(totals, values).operator(), sum(totals, items).operator())));
+  }
+
+  private static Expr call(String function, Expr argument) {
+    return new Expr.Call(argument.position(), function, List.of(argument));
+  }
+
+  private static Amounts sum(KeyTotals totals, List<Product> products) {
+    return products.stream()
+        .map(it -> totals.sum(it.left, it.right))
+        .reduce(Amounts::plus)
+        .orElseThrow();
+  }
+
+  private boolean usesRight(Expr expr) {
+    return !Collections.disjoint(JoinClauses.uses(expr), join.clauses().variables());
+  }
+
+  private boolean isOfOneSide(Expr expr) {
+    return !usesRight(expr) || !join.usesLeft(JoinClauses.uses(expr));
+  }
+
+  /** How many operands of one side each it is made of, or too many if it is made otherwise. */
+  private int operands(Expr expr) {
+    return switch (expr) {
+      case Expr own when isOfOneSide(own) -> 1;
+      case Expr.Negation(_, Expr operand) -> operands(operand);
+      case Expr.Arithmetic(_, Expr.Operator operator, Expr left, Expr right)
+          when List.of(ADD, SUBTRACT, MULTIPLY).contains(operator) ->
+          operands(left) + operands(right);
+      default -> MAX_OPERANDS + 1;
+    };
+  }
+
+  private List<Product> products(Expr expr) {
+    if (isOfOneSide(expr)) {
+      return List.of(operand(expr));
+    }
+    if (!(expr instanceof Expr.Arithmetic(_, Expr.Operator operator, Expr left, Expr right))) {
+      return negated(products(((Expr.Negation) expr).operand()));
+    }
+    List<Product> first = products(left);
+    List<Product> second = products(right);
+    if (operator != MULTIPLY) {
+      return Stream.concat(first.stream(), (operator == ADD ? second : negated(second)).stream())
+          .toList();
+    }
+    return first.stream()
+        .flatMap(a ->
+            second.stream().map(b -> new Product(a.left.times(b.left), a.right.times(b.right))))
+        .toList();
+  }
+
+  private static List<Product> negated(List<Product> products) {
+    return products.stream().map(it -> new Product(Amounts.ZERO.minus(it.left), it.right)).toList();
+  }
+
+  /** A pair gives nothing if any operand is missing. */
+  private Product operand(Expr expr) {
+    Context side = usesRight(expr) ? join.right() : join.left();
+    Numeric number =
+        side.compilation()
+            .at(
+                expr.position(),
+                () -> {
+                  Value value = translator.translate(side, expr);
+                  var own =
+                      (Numeric)
+                          NumberFunctions.arithmetic(side, ADD, value, Numeric.of(Amounts.ZERO))
+                              .here();
+                  side.check(own.nan(), "NOT_A_NUMBER", "a total over a join can't take NaN here");
+                  return own;
+                });
+    if (usesRight(expr)) {
+      rightPresent = rightPresent.and(number.amounts().valid());
+      return new Product(Amounts.ONE, number.amounts());
+    }
+    leftPresent = leftPresent.and(number.amounts().valid());
+    return new Product(number.amounts(), Amounts.ONE);
+  }
+}

@@ -1,0 +1,84 @@
+package io.spinecut.query.lower;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Joins of enough rows to be exchanged and narrowed, against plain arithmetic. */
+class JoinsTest {
+  private static final int ROWS = 100_000;
+
+  /** Every tenth row replies to one that may not be there. Half of all are in one group. */
+  private static final LocalDocument POSTS =
+      LocalIngest.inMemory(
+          ids()
+              .mapToObj(id ->
+                  "{\"id\":%d,\"name\":\"post number %d\",\"group\":%d%s}\n"
+                      .formatted(id, id, group(id), id % 10 == 0 ? ",\"re\":" + parent(id) : ""))
+              .collect(Collectors.joining())
+              .getBytes(UTF_8),
+          IngestOptions.of(Format.parse("jsonl")).withChunkBytes(1 << 19).withTileRows(500));
+
+  private static LongStream ids() {
+    return LongStream.range(0, ROWS);
+  }
+
+  private static long parent(long id) {
+    return id * 7_919 % 130_003;
+  }
+
+  private static long group(long id) {
+    return id % 2 == 0 ? 0 : id;
+  }
+
+  private static LongStream replies() {
+    return ids().filter(id -> id % 10 == 0 && parent(id) < ROWS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "for $r in /json/_, $p in /json/_ where $r/re = $p/id",
+        "for $p in /json/_, $r in /json/_[re] where $p/name = concat('post number ', $r/re)",
+        "for $r in /json/_ let $p := /json/_[id = $r/re]",
+        "for $p in /json/_ let $r := /json/_[re = $p/id]"
+      })
+  void everyFormFindsAllPairs(String join) {
+    long[] delays = replies().map(id -> id - parent(id)).sorted().toArray();
+    String each = "(" + join + " return $r/id - $p/id";
+    assertThat(Answers.of("sum" + each + ")", POSTS)).isEqualTo("" + LongStream.of(delays).sum());
+    assertThat(Answers.of("count" + each + ")", POSTS)).isEqualTo("" + delays.length);
+    assertThat(Answers.of("quantile" + each + ", 0.5)", POSTS))
+        .isEqualTo("" + delays[(delays.length - 1) / 2]);
+  }
+
+  @Test
+  void aKeyWithHalfOfTheRowsIsTotalledButNotListed() {
+    String join = "for $a in /json/_, $b in /json/_ where $a/group = $b/group return ";
+    long half = ROWS / 2;
+    long sum = ids().map(id -> 3 * id * (group(id) == 0 ? half : 1)).sum();
+    assertThat(Answers.of("count(" + join + "$a)", POSTS)).isEqualTo("" + (half * half + half));
+    assertThat(Answers.of("sum(" + join + "$a/id + 2 * $b/id)", POSTS)).isEqualTo("" + sum);
+    assertThat(Answers.of("max(for $a in /json/_ return count(/json/_[group = $a/group]))", POSTS))
+        .isEqualTo("" + half);
+    assertThat(Answers.of(join + "[$a/id, $b/id]", POSTS)).isEqualTo("error TOO_MANY_PAIRS");
+  }
+
+  @Test
+  void theKeysOfASmallSideSkipTiles() {
+    String join =
+        "for $r in /json/_[id = (10, 20)], $p in /json/_ where $r/re = $p/id return [$r/id, $p/name]";
+    assertThat(Answers.of(join, POSTS)).isEqualTo("10, post number 79190; 20, post number 28377");
+    assertThat(Answers.run(join, POSTS).reading().bytes())
+        .isLessThan(Answers.run("max(/json/_/concat(id, name, re))", POSTS).reading().bytes() / 4);
+  }
+}
