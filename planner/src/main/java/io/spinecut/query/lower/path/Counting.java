@@ -80,6 +80,9 @@ public final class Counting {
     if (link instanceof Keep || (spread == Spread.ONE && Route.isFunctional(link))) {
       return spread;
     }
+    if (spread == Spread.ONE && link instanceof Link.Joined(Matching join) && join.liesApart()) {
+      return Spread.APART;
+    }
     if (link instanceof Descend) {
       return Spread.ANY;
     }

@@ -13,6 +13,9 @@ public interface Matching extends Membership {
   /** Whether no target has two starts. */
   boolean leadsBack();
 
+  /** Whether no target is above another. */
+  boolean liesApart();
+
   /** All targets and perhaps more, known without joining. */
   Mask candidates();
 

@@ -16,6 +16,11 @@ interface Crossing extends Matching {
     return targets().wanted();
   }
 
+  @Override
+  default boolean liesApart() {
+    return targets().focus().isApart();
+  }
+
   /** The one in which a route ends, if any. */
   static @Nullable Crossing ending(Route route) {
     return !route.moves().isEmpty() && route.moves().getLast() instanceof Link.Joined(Crossing last)
