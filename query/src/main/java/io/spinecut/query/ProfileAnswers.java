@@ -2,6 +2,7 @@ package io.spinecut.query;
 
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.StringForms;
 import io.spinecut.tree.bits.ByteReader;
@@ -23,21 +24,27 @@ final class ProfileAnswers implements Profile {
   /** Has a profile write its answer, or passes over that, and returns where to read it. */
   private final Function<BiConsumer<Profile, ByteWriter>, ByteReader> answerer;
 
-  private ProfileAnswers(Function<BiConsumer<Profile, ByteWriter>, ByteReader> answerer) {
+  private final long deepest;
+
+  private ProfileAnswers(
+      long deepest, Function<BiConsumer<Profile, ByteWriter>, ByteReader> answerer) {
+    this.deepest = deepest;
     this.answerer = answerer;
   }
 
-  static Profile recording(Profile profile, ByteWriter answers) {
-    return new ProfileAnswers(question -> {
-      int start = answers.size();
-      question.accept(profile, answers);
-      return new ByteReader(answers.array(), start);
-    });
+  static Profile recording(Profile profile, long deepest, ByteWriter answers) {
+    return new ProfileAnswers(
+        deepest,
+        question -> {
+          int start = answers.size();
+          question.accept(profile, answers);
+          return new ByteReader(answers.array(), start);
+        });
   }
 
   static Profile replaying(byte[] answers) {
     ByteReader in = new ByteReader(answers, 0);
-    return new ProfileAnswers(_ -> in);
+    return new ProfileAnswers(Long.MAX_VALUE, _ -> in);
   }
 
   @Override
@@ -58,6 +65,11 @@ final class ProfileAnswers implements Profile {
   @Override
   public boolean mayHaveType(LabelTest test, JsonType type) {
     return ask(type, test, profile -> profile.mayHaveType(test, type));
+  }
+
+  @Override
+  public boolean mayBeDeeperThan(int depth) {
+    return ask(depth, LabelTest.of(NodeKind.ELEMENT), _ -> deepest > depth);
   }
 
   @Override

@@ -47,7 +47,7 @@ record Recipe(Plan plan, byte[] shared) {
       WantedRows rows,
       Arguments arguments) {
     ByteWriter answers = new ByteWriter();
-    Profile asked = ProfileAnswers.recording(profile, answers);
+    Profile asked = ProfileAnswers.recording(profile, layout.depth(), answers);
     Plan plan = new Plan(request.lower(asked, arguments).withColumns(columns), rows, asked, layout);
     return new Recipe(
         plan,

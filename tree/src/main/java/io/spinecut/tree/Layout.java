@@ -15,6 +15,11 @@ public interface Layout {
 
   Profile profile();
 
+  /** No element lies deeper. The root element is at depth 1. */
+  default long depth() {
+    return Long.MAX_VALUE;
+  }
+
   /** Where the pieces touch each other. */
   Rim rim();
 

@@ -19,6 +19,11 @@ public interface Profile {
   /** Whether a node that passes may have this JSON type. */
   boolean mayHaveType(LabelTest test, JsonType type);
 
+  /** Whether an element may lie deeper than this. The root element is at depth 1. */
+  default boolean mayBeDeeperThan(int depth) {
+    return true;
+  }
+
   /** The forms that the JSON strings which pass may have. */
   default StringForms stringForms(LabelTest test) {
     return StringForms.ANY;

@@ -89,6 +89,11 @@ public final class Driver implements AutoCloseable {
       } else {
         send(index, errands, tasks, solving);
       }
+      if (plan.early() instanceof EarlyPage early
+          && early.pass() == index
+          && plan.isListedEarly(constants)) {
+        return;
+      }
     }
   }
 

@@ -52,6 +52,9 @@ public final class Explanation {
       line("solve the skeleton for", pass.summarized());
       line("combine", pass.collected());
       line("solve the skeleton and combine", guessed);
+      if (plan.early() instanceof EarlyPage early && superstep / 2 == early.pass() + 1) {
+        line("stop here if the rows are few, and all in", new int[] {early.sink()});
+      }
     }
     if (IntStream.range(0, plan.graph().size())
         .anyMatch(id -> plan.graph().operator(id) instanceof Partitioned)) {

@@ -235,4 +235,14 @@ final class Graph {
     }
     return needed;
   }
+
+  /** Some operators, and all that they are computed from, through sinks too. */
+  BitSet neededFor(List<? extends Operator<?>> roots) {
+    BitSet needed = new BitSet();
+    roots.forEach(root -> needed.set(id(root)));
+    for (int id = needed.length() - 1; id >= 0; id = needed.previousSetBit(id - 1)) {
+      inputs(id).forEach(needed::set);
+    }
+    return needed;
+  }
 }

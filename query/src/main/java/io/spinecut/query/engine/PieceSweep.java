@@ -1,5 +1,7 @@
 package io.spinecut.query.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.model.Reading;
@@ -16,6 +18,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +49,7 @@ final class PieceSweep {
   private final Origin[] origins;
   private final Relevance.RimClasses rim;
   private final TileFrame frame;
-  private final TileWork work;
+  private TileWork work;
   private final Map<Integer, Summaries> kept;
   private final Footprint footprint;
 
@@ -283,6 +286,24 @@ final class PieceSweep {
           close(tile);
         },
         out);
+  }
+
+  /** Once it has run, adds the piece's rows to an early page's partial result, if they are few. */
+  Object listEarly(EarlyPage early, Object partial) {
+    BitSet tiles = early.tilesToList(graph, requireNonNull(kept.get(early.ranks())).byPart());
+    if (tiles.isEmpty()) {
+      return partial;
+    }
+    int sink = early.sink();
+    work = new TileWork(graph, pass, skeleton, origins, new byte[pass.targets().length]);
+    work.collect(sink, tiles);
+    unsettled.replaceAll(
+        (id, scan) -> new Unsettled(kept.getOrDefault(id, scan.had), scan.boundary));
+    findWork(/* mayAsk= */ false);
+    unsettled.forEach((id, scan) -> settle(id, scan.had, scan.boundary));
+    Object[] listed = {partial};
+    forEachTile(new int[] {sink}, _ -> listed[0] = frame.collect(sink, listed[0]));
+    return listed[0];
   }
 
   private void guess(Object[][][] outcomes, int part) {

@@ -29,6 +29,7 @@ import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -36,12 +37,21 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled query and a page of its answer, as sinks and the passes that fill them. Immutable. */
 public final class Plan {
-  /** A run's first rows, how many it has in all, and how many before the first were left out. */
-  private record Listed(Operator<Shortlist> listing, Operator<Numbers> total, long omitted) {}
+  /**
+   * A run's first rows, how many it has in all, and how many before the first were left out.
+   *
+   * @param unranked the same rows for an {@link EarlyPage}
+   */
+  private record Listed(
+      Operator<Shortlist> listing,
+      Operator<Numbers> total,
+      long omitted,
+      @Nullable Listing unranked) {}
 
   private final Output output;
   private final WantedRows page;
@@ -51,6 +61,7 @@ public final class Plan {
   private final Graph graph;
   private final Shortcuts shortcuts;
   private final List<Pass> passes;
+  private final @Nullable EarlyPage early;
   private final Map<Integer, List<@Nullable Boundary<Object>>> byLineage;
 
   /** The plan for a document of any layout. */
@@ -96,9 +107,24 @@ public final class Plan {
       roots.add(part.total);
     }
     spools.forEach(roots::addAll);
-    graph = new Graph(roots, mayOccur);
+    Listing unranked = parts.isEmpty() ? null : parts.getFirst().unranked;
+    graph =
+        new Graph(Stream.concat(roots.stream(), Stream.ofNullable(unranked)).toList(), mayOccur);
     shortcuts = findShortcuts.apply(graph);
-    passes = Schedule.of(graph, shortcuts);
+    BitSet needed = graph.neededFor(roots);
+    List<Pass> ranked = Schedule.without(graph, id -> shortcuts.covers(id) || !needed.get(id));
+    early =
+        unranked == null
+            ? null
+            : EarlyPage.of(
+                graph,
+                shortcuts,
+                roots,
+                parts.getFirst().listing,
+                unranked,
+                ranked.size(),
+                page.limit());
+    passes = early == null ? ranked : early.passes();
   }
 
   private Plan(Plan shared, Arguments arguments) {
@@ -109,6 +135,7 @@ public final class Plan {
     spools = shared.spools;
     shortcuts = shared.shortcuts;
     passes = shared.passes;
+    early = shared.early;
     byLineage = shared.byLineage;
     graph = new Graph(shared.graph, arguments);
   }
@@ -132,7 +159,12 @@ public final class Plan {
     } else if (scope.isSpread() && alone && part.order().isEmpty()) {
       Operator<long[]> window = Scans.window(part.rows(), page.offset(), end);
       Listing listing = new Listing(onlyOn(window, part), page.limit());
-      parts.add(new Listed(listing, Totals.count(part.rows()), page.offset()));
+      parts.add(
+          new Listed(
+              listing,
+              Totals.count(part.rows()),
+              page.offset(),
+              page.offset() == 0 ? new Listing(part, page.limit()) : null));
     } else if (end <= Listing.MAX_ROWS) {
       list(run, (int) end);
     } else {
@@ -162,7 +194,8 @@ public final class Plan {
         new Listed(
             isNarrowed ? new Listing(narrowed.getFirst(), keep) : FirstRows.of(narrowed, keep),
             total,
-            0));
+            0,
+            null));
   }
 
   private static Output.Part onlyOn(Operator<long[]> rows, Output.Part part) {
@@ -202,6 +235,17 @@ public final class Plan {
   /** Whether an error may be none in a plan that gathers by key. */
   public boolean isHopeful() {
     return output.hopeful();
+  }
+
+  @Nullable EarlyPage early() {
+    return early;
+  }
+
+  /** Once the pass of an {@link EarlyPage} has run, whether that has every row of the result. */
+  boolean isListedEarly(Frame frame) {
+    return early != null
+        && frame.get(requireNonNull(parts.getFirst().unranked)).entries().size()
+            == frame.get(parts.getFirst().total).get(0).longValueExact();
   }
 
   public boolean isExpanded() {
@@ -249,7 +293,8 @@ public final class Plan {
     long total = 0;
     for (Listed part : parts) {
       long index = total + part.omitted;
-      Shortlist listed = frame.get(part.listing);
+      Shortlist listed =
+          frame.get(isListedEarly(frame) ? requireNonNull(part.unranked) : part.listing);
       // A page may end early if its rows are large, but it can't have a gap or fail to start.
       boolean reachesPage = index + listed.entries().size() > page.offset();
       for (Shortlist.Entry entry : reachesPage ? listed.entries() : listed.whole()) {

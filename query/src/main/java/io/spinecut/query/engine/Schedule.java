@@ -14,15 +14,17 @@ final class Schedule {
   static final int MAX_PASSES = 96;
 
   private final Graph graph;
-  private final Shortcuts shortcuts;
+
+  /** The scans and sinks that no pass has to work on. */
+  private final IntPredicate spared;
 
   /** The first pass in which all of an operator's inputs can be evaluated. */
   private final int[] earliest;
 
   /** The postponed scans and sinks are kept out of the first pass. */
-  private Schedule(Graph graph, Shortcuts shortcuts, IntPredicate postponed) {
+  private Schedule(Graph graph, IntPredicate spared, IntPredicate postponed) {
     this.graph = graph;
-    this.shortcuts = shortcuts;
+    this.spared = spared;
     this.earliest = new int[graph.size()];
     for (int id = 0; id < earliest.length; id++) {
       earliest[id] = takesPass(id) && postponed.test(id) ? 1 : 0;
@@ -33,7 +35,11 @@ final class Schedule {
   }
 
   static List<Pass> of(Graph graph, Shortcuts shortcuts) {
-    List<Pass> passes = new Schedule(graph, shortcuts, _ -> false).passes();
+    return without(graph, shortcuts::covers);
+  }
+
+  static List<Pass> without(Graph graph, IntPredicate spared) {
+    List<Pass> passes = new Schedule(graph, spared, _ -> false).passes();
     if (passes.size() < 2
         || passes.size() == MAX_PASSES
         || passes.getFirst().looksOnlyAtRoots(graph)) {
@@ -41,8 +47,7 @@ final class Schedule {
     }
     // A first pass that looks only at roots skips most tiles, so other work had better wait.
     List<Pass> later =
-        new Schedule(
-                graph, shortcuts, id -> !graph.isScan(id) || !graph.scan(id).looksOnlyAtRoots())
+        new Schedule(graph, spared, id -> !graph.isScan(id) || !graph.scan(id).looksOnlyAtRoots())
             .passes();
     return later.size() == passes.size() && later.getFirst().summarized().length > 0
         ? later
@@ -50,7 +55,7 @@ final class Schedule {
   }
 
   private boolean takesPass(int id) {
-    return graph.isScan(id) && !shortcuts.covers(id) || graph.isDocumentSink(id);
+    return (graph.isScan(id) || graph.isDocumentSink(id)) && !spared.test(id);
   }
 
   private List<Pass> passes() {

@@ -20,10 +20,15 @@ import java.util.stream.Stream;
  * @param crowned those that follow from the labels of a piece's ancestors
  * @param lineages the lists of those labels, if any scan needs them
  * @param spines the classes of {@link Relevance} that lie above the pieces' holes
+ * @param fewRows a piece with at most so many rows of a result takes part in an {@link EarlyPage}
  */
-public record Shortcuts(BitSet confined, BitSet crowned, List<Lineage> lineages, long spines) {
+public record Shortcuts(
+    BitSet confined, BitSet crowned, List<Lineage> lineages, long spines, int fewRows) {
+  /** About how many rows all pieces together may list in vain. */
+  private static final int EARLY_ROWS = 1024;
+
   static Shortcuts none() {
-    return new Shortcuts(new BitSet(), new BitSet(), List.of(), Relevance.ROWS);
+    return new Shortcuts(new BitSet(), new BitSet(), List.of(), Relevance.ROWS, 0);
   }
 
   static Shortcuts of(Graph graph, Layout layout) {
@@ -42,7 +47,11 @@ public record Shortcuts(BitSet confined, BitSet crowned, List<Lineage> lineages,
       }
     }
     return new Shortcuts(
-        confined, crowned, crowned.isEmpty() ? List.of() : layout.crown().lineages(), rim.spines());
+        confined,
+        crowned,
+        crowned.isEmpty() ? List.of() : layout.crown().lineages(),
+        rim.spines(),
+        Math.clamp(Integer.highestOneBit(EARLY_ROWS / Math.max(1, layout.chunkCount())), 2, 64));
   }
 
   boolean covers(int scan) {
@@ -57,6 +66,7 @@ public record Shortcuts(BitSet confined, BitSet crowned, List<Lineage> lineages,
     lineages.forEach(lineage -> lineage.write(listed));
     Wire.writeBytes(out, listed.toArray());
     Wire.writeLong(out, spines);
+    Wire.writeLong(out, fewRows);
   }
 
   public static Shortcuts read(DataInput in) throws IOException {
@@ -68,6 +78,7 @@ public record Shortcuts(BitSet confined, BitSet crowned, List<Lineage> lineages,
         confined,
         crowned,
         Stream.generate(() -> Lineage.read(listed)).limit(count).toList(),
-        Wire.readLong(in));
+        Wire.readLong(in),
+        Wire.readInt(in));
   }
 }

@@ -170,6 +170,10 @@ public final class Sweep {
             settling.finishPiece(
                 graph, number, piece, (GroupTable) partials[at], frame.scratch(), claims);
       }
+      if (early() instanceof EarlyPage early && !isRepeat()) {
+        int at = Arrays.binarySearch(pass.collected(), early.sink());
+        partials[at] = early.unlessLarge(graph, sweep.listEarly(early, partials[at]));
+      }
       reading = reading.plus(sweep.reading());
     }
     for (int at = 0; at < partials.length; at++) {
@@ -226,12 +230,20 @@ public final class Sweep {
     return settling != null && settling.isRepeat();
   }
 
+  private @Nullable EarlyPage early() {
+    return plan.early() instanceof EarlyPage early && early.pass() == index ? early : null;
+  }
+
   private Claims newClaims() {
     return settling == null ? new Claims(graph, List.of(), 0) : settling.newClaims(graph);
   }
 
   private byte[] readErrands(DataInput in) throws IOException {
     byte[] errands = sameErrands != null ? sameErrands : Errands.read(pass, in);
+    if (early() instanceof EarlyPage early) {
+      errands = errands.clone();
+      errands[Arrays.binarySearch(pass.targets(), early.sink())] = 0;
+    }
     return settling != null && isRepeat()
         ? Errands.only(settling.source(), pass, errands)
         : errands;

@@ -86,6 +86,11 @@ final class TileWork {
     return seen(scan, demand.all(), 0);
   }
 
+  /** Has a sink collected on just these tiles. */
+  void collect(int sink, BitSet parts) {
+    tiles[sink] = parts;
+  }
+
   /** Takes the sinks off the tiles that pass a test, for as long as many do. */
   void spare(int[] sinks, IntPredicate isIdle) {
     BitSet busy = new BitSet();

@@ -282,6 +282,7 @@ public final class Manifest implements Layout {
   }
 
   /** The depth of the deepest element. The root element is at depth 1. */
+  @Override
   public long depth() {
     return depths.deepest();
   }

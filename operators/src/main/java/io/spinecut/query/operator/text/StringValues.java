@@ -158,6 +158,11 @@ public final class StringValues {
     return Logic.and(Nodes.parents(test), guard);
   }
 
+  /** False if no rows can be {@link #overlapping}. The document and a long text have rows too. */
+  public static boolean mayOverlap(Profile profile) {
+    return profile.mayBeDeeperThan(MAX_READS - 2);
+  }
+
   /**
    * The rows with child rows, if their string values overlap too much to read each whole, and
    * otherwise none. The limit is on totals over the document, so it doesn't depend on the cut.

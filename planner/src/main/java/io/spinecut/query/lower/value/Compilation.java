@@ -98,6 +98,11 @@ public final class Compilation {
     }
 
     @Override
+    public boolean mayBeDeeperThan(int depth) {
+      return stored.mayBeDeeperThan(depth);
+    }
+
+    @Override
     public StringForms stringForms(LabelTest test) {
       return stored.stringForms(test);
     }

@@ -290,7 +290,7 @@ public sealed interface Text {
 
     @Override
     public Column column() {
-      return isStored() || apart
+      return isStored() || apart || !StringValues.mayOverlap(profile)
           ? forShowing()
           : within(StringValues.overlapping(test(wanted), wanted.operator()));
     }
