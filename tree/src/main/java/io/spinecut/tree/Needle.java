@@ -1,5 +1,6 @@
 package io.spinecut.tree;
 
+import java.util.ArrayList;
 import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 import java.util.List;
@@ -34,6 +35,35 @@ public final class Needle implements WordTest {
     for (int at = 0; at < this.part.length; at++) {
       this.part[at] |= ignored;
     }
+  }
+
+  /** A test of the byte at an offset of a word. */
+  public interface ByteTest {
+    boolean passes(byte[] word, int at);
+  }
+
+  /**
+   * Of each word, the longest stretch of bytes that pass, or no words if one has no such byte.
+   *
+   * @param anyCase whether to ignore case even for the words that don't
+   */
+  public static List<Needle> stretches(List<Needle> words, boolean anyCase, ByteTest test) {
+    List<Needle> stretches = new ArrayList<>();
+    for (Needle each : words) {
+      Slice longest = new Slice();
+      for (int at = 0, start = 0; at < each.word.length; at++) {
+        if (!test.passes(each.word, at)) {
+          start = at + 1;
+        } else if (at + 1 - start > longest.length()) {
+          longest.set(each.word, start, at + 1);
+        }
+      }
+      if (longest.length() == 0) {
+        return List.of();
+      }
+      stretches.add(new Needle(longest, anyCase || each.isAnyCase()));
+    }
+    return stretches;
   }
 
   /** What is looked for. The bytes must not be changed. */

@@ -21,6 +21,13 @@ public interface WordTest extends Predicate<Slice> {
     return test instanceof WordTest sought ? sought.words() : List.of();
   }
 
+  /** The test for having one of some words. */
+  static WordTest anyOf(List<Needle> words) {
+    return words.size() == 1
+        ? words.getFirst()
+        : of(words, text -> words.stream().anyMatch(word -> word.test(text)));
+  }
+
   /** A test with words that every value has which passes it. */
   static WordTest of(List<Needle> words, Predicate<Slice> test) {
     return new WordTest() {

@@ -1,5 +1,7 @@
 package io.spinecut.query.column;
 
+import java.util.function.BiFunction;
+import java.util.function.ToIntFunction;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
@@ -103,7 +105,21 @@ public final class ChosenTexts extends Texts {
 
   @Override
   public Numbers numbers(long[] rows) {
+    return measureEach(Texts::numbers, rows);
+  }
+
+  @Override
+  public Numbers lengths(long[] rows) {
+    return measureEach(Texts::lengths, rows);
+  }
+
+  @Override
+  public Numbers count(ToIntFunction<Slice> counter, long[] rows) {
+    return measureEach((source, own) -> source.count(counter, own), rows);
+  }
+
+  private Numbers measureEach(BiFunction<Texts, long[], Numbers> measure, long[] rows) {
     return NumberMath.choose(
-        mask, chosen.numbers(scratch.and(rows, mask)), others.numbers(scratch.andNot(rows, mask)));
+        mask, measure.apply(chosen, scratch.and(rows, mask)), measure.apply(others, scratch.andNot(rows, mask)));
   }
 }

@@ -278,7 +278,7 @@ public abstract class Texts {
   }
 
   /** A pure count of something in the string of each of the rows. */
-  public final Numbers count(ToIntFunction<Slice> counter, long[] rows) {
+  public Numbers count(ToIntFunction<Slice> counter, long[] rows) {
     Slice slice = new Slice();
     IntUnaryOperator ofRow =
         row -> {
@@ -286,8 +286,11 @@ public abstract class Texts {
           Cancellation.pollIfLong(slice.length());
           return counter.applyAsInt(slice);
         };
-    return isConstant()
-        ? Numbers.constant(scratch, BigDecimal.valueOf(ofRow.applyAsInt(0))).where(rows)
+    if (isConstant()) {
+      return Numbers.constant(scratch, BigDecimal.valueOf(ofRow.applyAsInt(0))).where(rows);
+    }
+    return representatives(rows) instanceof Representatives few
+        ? few.spread(NumberMath.counts(scratch, few.mask(), ofRow))
         : NumberMath.counts(scratch, rows, ofRow);
   }
 

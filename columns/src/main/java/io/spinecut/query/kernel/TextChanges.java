@@ -1,5 +1,7 @@
 package io.spinecut.query.kernel;
 
+import io.spinecut.tree.bits.Processor;
+import java.util.BitSet;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bytes;
@@ -20,46 +22,20 @@ import jdk.incubator.vector.VectorSpecies;
 
 /** The string functions, on UTF-8. Most have a way for ASCII that never makes a Java string. */
 public final class TextChanges {
-  public static final TextChange LOWER_CASE =
-      new TextChange() {
-        @Override
-        public void apply(Slice text) {
-          Slice copy = new Slice().set(text.bytes(), text.start(), text.end());
-          if (!CAPITAL_SIGMA.test(text)) {
-            var _ = detach(copy);
-            if (applyInPlace(copy)) {
-              text.set(copy.bytes(), copy.start(), copy.end());
-              return;
-            }
-          }
-          viaString(text, 3, LetterCase::lower);
-        }
-
-        @Override
-        public boolean applyInPlace(Slice text) {
-          changeAsciiCase(text, 'A');
-          return text.codePoints() == text.length() || lowerBeyondAscii(text);
-        }
-
-        @Override
-        public List<Needle> wordsBefore(List<Needle> words) {
-          List<Needle> before = words.stream().map(TextChanges::beforeLowerCase).toList();
-          return before.stream().anyMatch(word -> word.bytes().length == 0) ? List.of() : before;
-        }
-      };
-  public static final TextChange UPPER_CASE = TextChanges::upperCase;
-  public static final TextChange NORMALIZE_SPACE = TextChanges::normalizeSpace;
+  public static final TextChange LOWER_CASE = CaseChange.LOWER;
+  public static final TextChange UPPER_CASE = CaseChange.UPPER;
+  public static final TextChange NORMALIZE_SPACE =
+      keeping(TextChanges::normalizeSpace, false, (word, at) -> !Characters.isSpace(word[at]));
 
   /** What making a string may take for each character: a builder, its copies, and the UTF-8. */
   public static final long BYTES_PER_CHARACTER = 12;
 
   private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
-  private static final int LETTERS = 26;
+  
   private static final byte CASE_BIT = 0x20;
   private static final int DELETED = -1;
 
-  /** Its lower case depends on its neighbours. */
-  private static final Needle CAPITAL_SIGMA = new Needle(Slice.of("Σ"));
+  private static final int ASCII = 128;
 
   private TextChanges() {}
 
@@ -71,7 +47,7 @@ public final class TextChanges {
   }
 
   /** Moves the text to a new array, which has room for the last vector. */
-  private static byte[] detach(Slice text) {
+  static byte[] detach(Slice text) {
     Heap.expect(text.length());
     byte[] copy = new byte[text.length() + 2 * BYTES.length()];
     System.arraycopy(text.bytes(), text.start(), copy, 0, text.length());
@@ -79,62 +55,19 @@ public final class TextChanges {
     return copy;
   }
 
-  private static void upperCase(Slice text) {
-    if (text.codePoints() < text.length()) {
-      viaString(text, 3, LetterCase::upper);
-      return;
-    }
-    var _ = detach(text);
-    changeAsciiCase(text, 'a');
-  }
-
-  /**
-   * The longest part of a word that only ASCII can become in lower case. The Kelvin sign becomes a
-   * k, and a dotted capital I an i and a combining dot.
-   */
-  private static Needle beforeLowerCase(Needle word) {
-    byte[] bytes = word.bytes();
-    Slice longest = new Slice();
-    for (int at = 0, start = 0; at < bytes.length; at++) {
-      int letter = bytes[at] | CASE_BIT;
-      if (letter < 0
-          || letter == 'k'
-          || (letter == 'i' && (at + 1 == bytes.length || bytes[at + 1] < 0))) {
-        start = at + 1;
-      } else if (at + 1 - start > longest.length()) {
-        longest.set(bytes, start, at + 1);
+  /** A change whose result has a stretch of bytes that pass a test only if the string had it. */
+  private static TextChange keeping(TextChange change, boolean anyCase, Needle.ByteTest isKept) {
+    return new TextChange() {
+      @Override
+      public void apply(Slice text) {
+        change.apply(text);
       }
-    }
-    return new Needle(longest, true);
-  }
 
-  /** False if some character becomes a longer or a shorter one, or two. */
-  private static boolean lowerBeyondAscii(Slice text) {
-    byte[] bytes = text.bytes();
-    for (int at = Bytes.pastAscii(bytes, text.start(), text.end());
-        at < text.end();
-        at = Bytes.pastAscii(bytes, at + Utf8.width(bytes[at]), text.end())) {
-      int character = Utf8.characterAt(bytes, at);
-      if (Character.toLowerCase(character) != character) {
-        byte[] lower =
-            Character.toString(character).toLowerCase(Locale.ROOT).getBytes(StandardCharsets.UTF_8);
-        if (lower.length != Utf8.width(bytes[at])) {
-          return false;
-        }
-        System.arraycopy(lower, 0, bytes, at, lower.length);
+      @Override
+      public List<Needle> wordsBefore(List<Needle> words) {
+        return Needle.stretches(words, anyCase, isKept);
       }
-    }
-    return true;
-  }
-
-  private static void changeAsciiCase(Slice text, char firstLetter) {
-    byte[] bytes = text.bytes();
-    for (int at = text.start(); at < text.end(); at += BYTES.length()) {
-      ByteVector some = ByteVector.fromArray(BYTES, bytes, at);
-      VectorMask<Byte> letters =
-          some.sub((byte) firstLetter).compare(VectorOperators.ULT, (byte) LETTERS);
-      some.blend(some.lanewise(VectorOperators.XOR, CASE_BIT), letters).intoArray(bytes, at);
-    }
+    };
   }
 
   private static void normalizeSpace(Slice text) {
@@ -228,23 +161,62 @@ public final class TextChanges {
     for (int at = 0; at < sources.length; at++) {
       changes.putIfAbsent(sources[at], at < targets.length ? targets[at] : DELETED);
     }
-    if (!(from + to).chars().allMatch(character -> character < 128)) {
+    if (!(from + to).chars().allMatch(character -> character < ASCII)) {
       IntUnaryOperator change = character -> changes.getOrDefault(character, character);
       return text -> viaString(text, 4, string -> translate(string, change));
     }
-    int[] byByte = new int[256];
-    Arrays.setAll(byByte, value -> value);
-    changes.forEach((source, target) -> byByte[source] = target);
-    return text -> {
-      byte[] bytes = detach(text);
-      int length = 0;
-      for (int at = 0, end = text.length(); at < end; at++) {
-        int changed = byByte[bytes[at] & 0xff];
-        bytes[length] = (byte) changed;
-        length += ~changed >>> 31;
+    byte[] table = new byte[ASCII];
+    for (int character = 0; character < ASCII; character++) {
+      table[character] = changes.getOrDefault(character, character).byteValue();
+    }
+    if (changes.containsValue(DELETED)) {
+      return text -> {
+        lookUp(text, table);
+        dropDeleted(text);
+      };
+    }
+    BitSet made = new BitSet();
+    changes.forEach((source, target) -> {
+      if ((source | CASE_BIT) != (target | CASE_BIT) || !Character.isLetter(source)) {
+        made.set(target | CASE_BIT);
       }
-      text.set(bytes, 0, length);
-    };
+    });
+    return keeping(
+        text -> lookUp(text, table), true, (word, at) -> word[at] >= 0 && !made.get(word[at] | CASE_BIT));
+  }
+
+  /** Moves the text to a new array, with each byte of ASCII replaced by its entry. */
+  private static void lookUp(Slice text, byte[] table) {
+    byte[] bytes = detach(text);
+    for (int at = 0; at < text.end(); at += BYTES.length()) {
+      ByteVector some = ByteVector.fromArray(BYTES, bytes, at);
+      for (int first = 0; first < ASCII; first += BYTES.length()) {
+        ByteVector.fromArray(BYTES, bytes, at)
+            .blend(
+                some.selectFrom(ByteVector.fromArray(BYTES, table, first)),
+                some.and((byte) -BYTES.length()).eq((byte) first))
+            .intoArray(bytes, at);
+      }
+    }
+  }
+
+  /** No UTF-8 has the byte that stands for a deleted character. */
+  private static void dropDeleted(Slice text) {
+    byte[] bytes = text.bytes();
+    int length = 0;
+    int at = 0;
+    for (; Processor.COMPRESSES_SHORTS && at + BYTES.length() <= text.end(); at += BYTES.length()) {
+      ByteVector some = ByteVector.fromArray(BYTES, bytes, at);
+      VectorMask<Byte> kept = some.compare(VectorOperators.NE, (byte) DELETED);
+      some.compress(kept).intoArray(bytes, length);
+      length += kept.trueCount();
+    }
+    for (int end = text.end(); at < end; at++) {
+      byte next = bytes[at];
+      bytes[length] = next;
+      length += (next & 0xff) - 0xff >>> 31;
+    }
+    text.set(bytes, 0, length);
   }
 
   private static String translate(String text, IntUnaryOperator change) {

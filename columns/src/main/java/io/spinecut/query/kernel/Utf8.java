@@ -43,25 +43,6 @@ public final class Utf8 {
     return at;
   }
 
-  public static byte[] join(List<Slice> parts, Slice separator) {
-    long length = (long) Math.max(parts.size() - 1, 0) * separator.length();
-    for (Slice part : parts) {
-      length += part.length();
-    }
-    Heap.expect(length);
-    byte[] joined = new byte[Math.toIntExact(length)];
-    for (int index = 0, at = 0; index < parts.size(); index++) {
-      at = index == 0 ? at : put(separator, joined, at);
-      at = put(parts.get(index), joined, at);
-    }
-    return joined;
-  }
-
-  private static int put(Slice text, byte[] into, int at) {
-    System.arraycopy(text.bytes(), text.start(), into, at, text.length());
-    return at + text.length();
-  }
-
   public static Slice view(byte[] bytes) {
     return new Slice().set(bytes, 0, bytes.length);
   }

@@ -1,5 +1,7 @@
 package io.spinecut.query.physical;
 
+import java.util.function.IntFunction;
+import java.util.function.Function;
 import io.spinecut.query.column.Cells;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
@@ -17,29 +19,28 @@ public final class Parts<V> extends Operator<Parts.Split<V>> {
   /** What each part takes once more, as the list of them grows and as their owners are noted. */
   private static final int BYTES_TO_COPY = 12;
 
-  private final Operator<Cells<List<V>>> lists;
+  private final Function<Frame, Split<V>> splitter;
+
+  /** Gives a part's value. */
+  @FunctionalInterface
+  public interface Values<V> {
+    V of(int owner, int part);
+  }
 
   /** The parts of one tile, in the order of the rows that own them. */
   public static final class Split<V> {
     private final Frame owners;
-    private final List<V> values = new ArrayList<>();
+    private final Values<V> values;
     private final int[] starts;
     private final int[] ownerOf;
 
-    private Split(Frame owners, Cells<List<V>> lists) {
+    /** {@code starts} says how many parts come before each row, and before the one after the last. */
+    public Split(Frame owners, int[] starts, Values<V> values) {
       this.owners = owners;
+      this.starts = starts;
+      this.values = values;
       int rows = owners.scratch().rows();
-      starts = new int[rows + 1];
-      for (int row = 0; row < rows; row++) {
-        if (Bits.get(owners.real(), row) && lists.get(row) instanceof List<V> list) {
-          Heap.expect(
-              (long) BYTES_PER_PART * list.size(),
-              (long) BYTES_TO_COPY * (values.size() + list.size()));
-          values.addAll(list);
-        }
-        starts[row + 1] = values.size();
-      }
-      ownerOf = new int[values.size()];
+      ownerOf = new int[starts[rows]];
       for (int row = 0; row < rows; row++) {
         Arrays.fill(ownerOf, starts[row], starts[row + 1], row);
       }
@@ -50,11 +51,12 @@ public final class Parts<V> extends Operator<Parts.Split<V>> {
     }
 
     public int size() {
-      return values.size();
+      return ownerOf.length;
     }
 
-    public V value(int part) {
-      return values.get(part);
+    public V value(int part) { return values.of(ownerOf[part], part); }
+
+ public Values<V> values() { return values;
     }
 
     public int owner(int part) {
@@ -68,8 +70,28 @@ public final class Parts<V> extends Operator<Parts.Split<V>> {
   }
 
   public Parts(Operator<Cells<List<V>>> lists) {
-    super(Scope.PARTS, "parts", List.of(), List.of(lists));
-    this.lists = lists;
+    this("parts", List.of(lists), frame -> split(frame, frame.get(lists)));
+  }
+
+  /** Only the rows where the first input is present have parts. The name tells splitters apart. */
+  public Parts(String name, List<? extends Operator<?>> inputs, Function<Frame, Split<V>> splitter) {
+    super(Scope.PARTS, name, List.of(), inputs);
+    this.splitter = splitter;
+  }
+
+  private static <V> Split<V> split(Frame owners, Cells<List<V>> lists) {
+    List<V> values = new ArrayList<>();
+    int[] starts = new int[owners.scratch().rows() + 1];
+    for (int row = 0; row < starts.length - 1; row++) {
+      if (Bits.get(owners.real(), row) && lists.get(row) instanceof List<V> list) {
+        Heap.expect(
+            (long) BYTES_PER_PART * list.size(),
+            (long) BYTES_TO_COPY * (values.size() + list.size()));
+        values.addAll(list);
+      }
+      starts[row + 1] = values.size();
+    }
+    return new Split<>(owners, starts, (_, part) -> values.get(part));
   }
 
   /** The parts on whose rows an operator of that scope works. */
@@ -86,6 +108,6 @@ public final class Parts<V> extends Operator<Parts.Split<V>> {
   /** The frame is that of the owners. */
   @Override
   public Split<V> evaluate(Frame frame) {
-    return new Split<>(frame, frame.get(lists));
+    return splitter.apply(frame);
   }
 }

@@ -1,5 +1,6 @@
 package io.spinecut.query.regex;
 
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.tree.Slice;
@@ -31,7 +32,10 @@ final class Prospects {
   private static final int LEAST_BLOCK = 256;
   private static final int LARGEST_BLOCK = 1 << 14;
 
-  private static final class State {
+  /** In a program of at most so many instructions, a state remembers the ways through it. */
+  private static final int SMALL_PROGRAM = 64;
+
+  static final class State {
     private static final State[] UNKNOWN = {};
 
     final BitSet live;
@@ -42,7 +46,13 @@ final class Prospects {
 
     boolean isRemembered;
 
-    State(BitSet live, boolean startsMatch) {
+    /** The characters of ASCII that are known to lead back to it, where {@code ^} doesn't hold. */
+    final long[] loops = new long[2];
+
+    /** By instruction, for the {@link Tracer}. It may be empty. */
+    final Tracer.@Nullable Way[] ways;
+
+    State(BitSet live, boolean startsMatch, int ways) { this.ways = new Tracer.Way[ways];
       this.live = live;
       this.startsMatch = startsMatch;
     }
@@ -59,7 +69,7 @@ final class Prospects {
   private final int[] stack;
   private final int blockBytes;
   private final Map<BitSet, State> known = new HashMap<>();
-  private final State afterEnd = new State(new BitSet(), false);
+  private final State afterEnd = new State(new BitSet(), false, 0);
   private int rememberedSteps;
 
   private final Slice text = new Slice();
@@ -67,8 +77,11 @@ final class Prospects {
   /** The ends of the blocks after this one, the nearest first. */
   private final Deque<Checkpoint> later = new ArrayDeque<>();
 
-  /** By the distance from the block's end. */
-  private State[] block = {};
+  /** The block's states, each with the offset from which on it holds. The nearest is at the top. */
+  private State[] states = {};
+
+  private int[] starts = {};
+  private int top;
 
   private int blockEnd;
 
@@ -103,9 +116,10 @@ final class Prospects {
     text.set(whole.bytes(), whole.start(), whole.end());
     later.clear();
     int room = Math.min(blockBytes, text.length()) + Integer.BYTES;
-    if (block.length < room) {
-      Heap.expect(2L * Integer.BYTES * room);
-      block = new State[2 * room];
+    if (states.length < room) {
+      Heap.expect(4L * Integer.BYTES * room);
+      states = new State[2 * room];
+      starts = new int[2 * room];
     }
     boolean isEmpty = text.length() == 0;
     var end = new Checkpoint(text.end(), before(afterEnd, Alphabet.END, isEmpty));
@@ -121,37 +135,49 @@ final class Prospects {
     byte[] bytes = text.bytes();
     blockEnd = end.offset;
     State state = end.state;
-    block[0] = state;
+    top = 0;
+states[0] = state;
+starts[0] = blockEnd;
     int at = blockEnd;
     for (int stop = Math.max(text.start(), at - blockBytes); at > stop; ) {
       at = Utf8.startBefore(bytes, at);
       boolean atStart = at == text.start() || (program.multiline && bytes[at - 1] == '\n');
-      state = before(state, alphabet.symbol(Utf8.characterAt(bytes, at)), atStart);
-      block[blockEnd - at] = state;
+      State earlier = before(state, alphabet.symbol(Utf8.characterAt(bytes, at)), atStart);
+      if (!earlier.equals(state)) {
+        state = earlier;
+        states[++top] = state;
+      } else if (bytes[at] >= 0 && !atStart && !program.multiline) {
+        Bits.set(state.loops, bytes[at]);
+      }
+      long[] loops = state.loops;
+      while (at - 1 > stop && bytes[at - 1] >= 0 && Bits.get(loops, bytes[at - 1])) {
+        at--;
+      }
+      starts[top] = at;
     }
     return new Checkpoint(at, state);
   }
 
-  /** The instructions that lead to a match from the start of a character, or from the end. */
-  BitSet liveAt(int offset) {
-    return stateAt(offset).live;
-  }
+  
 
   /** The first offset from this one on at which a match of some characters starts, or -1. */
   int nextStart(int from) {
-    for (int at = from; at < text.end(); at += Utf8.width(text.bytes()[at])) {
-      if (stateAt(at).startsMatch) {
-        return at;
-      }
+    int at = from;
+    while (at < text.end() && !stateAt(at).startsMatch) {
+      at = top > 0 ? starts[top - 1] : Math.max(blockEnd, at + Utf8.width(text.bytes()[at]));
     }
-    return -1;
+    return at < text.end() ? at : -1;
   }
 
-  private State stateAt(int offset) {
+  /** At the start of a character, or at the end. */
+  State stateAt(int offset) {
     while (offset > blockEnd) {
       var _ = fill(later.pop());
     }
-    return block[blockEnd - offset];
+    while (top > 0 && starts[top - 1] <= offset) {
+      top--;
+    }
+    return states[top];
   }
 
   private State before(State state, int symbol, boolean atStart) {
@@ -182,8 +208,8 @@ final class Prospects {
           || rememberedSteps > MAX_REMEMBERED_STEPS) {
         forget();
       }
-      Heap.expect(150 + live.size() / Byte.SIZE);
-      state = new State(live, live.get(program.start));
+      Heap.expect(500 + live.size() / Byte.SIZE);
+      state = new State(live, live.get(program.start), program.size() <= SMALL_PROGRAM ? program.size() : 0);
       state.isRemembered = true;
       known.put(live, state);
     }
@@ -204,17 +230,17 @@ final class Prospects {
   private BitSet retreat(BitSet after, int symbol, boolean atStart) {
     Cancellation.poll();
     BitSet live = new BitSet(program.size());
-    int top = 0;
+    int height = 0;
     for (int at = 0; at < program.size(); at++) {
       Program.Instruction instruction = program.get(at);
       if (instruction.action() == Program.Action.MATCH
           || (after.get(instruction.next()) && instruction.takes(symbol, alphabet))) {
         live.set(at);
-        stack[top++] = at;
+        stack[height++] = at;
       }
     }
-    while (top > 0) {
-      for (int source : sources[stack[--top]]) {
+    while (height > 0) {
+      for (int source : sources[stack[--height]]) {
         boolean passes =
             switch (program.get(source).action()) {
               case FORK, MARK -> true;
@@ -224,7 +250,7 @@ final class Prospects {
             };
         if (passes && !live.get(source)) {
           live.set(source);
-          stack[top++] = source;
+          stack[height++] = source;
         }
       }
     }

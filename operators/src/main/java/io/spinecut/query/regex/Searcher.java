@@ -12,25 +12,14 @@ public final class Searcher {
   private @Nullable Tracer plain;
   private @Nullable Tracer capturing;
 
-  /** If the pattern is one character or a run of them, 1 for each of ASCII that is such. */
-  private final byte @Nullable [] members;
-
-  private final boolean takesRuns;
+  private final @Nullable SetSearch bySet;
   private int matchStart;
   private int matchEnd;
 
   Searcher(Regex regex) {
     this.regex = regex;
     alphabet = new Alphabet(regex.sets);
-    takesRuns =
-        regex.term instanceof Term.Repeat(Term.One _, int least, int most, boolean greedy)
-            && least == 1
-            && most == Term.Repeat.UNBOUNDED
-            && greedy;
-    members = takesRuns || regex.term instanceof Term.One ? new byte[128] : null;
-    for (int character = 0; members != null && character < members.length; character++) {
-      members[character] = member(character);
-    }
+    bySet = SetSearch.of(regex.term, alphabet);
   }
 
   boolean hasMatch(Slice text) {
@@ -57,11 +46,10 @@ public final class Searcher {
    * start, and then from the end of each match.
    */
   public boolean find(Slice text, int from) {
-    if (members != null) {
-      matchStart = skip(members, text, from, 0);
+    if (bySet != null) {
+      matchStart = bySet.start(text, from);
       if (matchStart < text.end()) {
-        int next = matchStart + Utf8.width(text.bytes()[matchStart]);
-        matchEnd = takesRuns ? skip(members, text, next, 1) : next;
+        matchEnd = bySet.end(text, matchStart);
       }
       return matchStart < text.end();
     }
@@ -107,45 +95,26 @@ public final class Searcher {
 
   /** How many times {@link #find} succeeds, each time from the end of the last match. */
   public int count(Slice text) {
-    int count = 0;
-    if (members == null) {
-      for (int from = text.start(); find(text, from); from = matchEnd) {
-        count++;
-      }
-      return count;
+    if (bySet != null) {
+      return bySet.count(text);
     }
-    // Where words end can't be predicted, so this loop doesn't branch on it.
-    byte[] bytes = text.bytes();
-    int continues = takesRuns ? 1 : 0;
-    for (int at = text.start(), previous = 0; at < text.end(); at++) {
-      int member;
-      if (bytes[at] >= 0) {
-        member = members[bytes[at]];
-      } else {
-        member = member(Utf8.characterAt(bytes, at));
-        at += Utf8.width(bytes[at]) - 1;
-      }
-      count += member & ~previous;
-      previous = member & continues;
+    int count = 0;
+    for (int from = text.start(); find(text, from); from = matchEnd) {
+      count++;
     }
     return count;
   }
 
-  private byte member(int character) {
-    return (byte) (alphabet.isIn(alphabet.symbol(character), 0) ? 1 : 0);
-  }
-
-  /** The offset after the members (1) or the other characters (0) that start here. */
-  private int skip(byte[] ascii, Slice text, int from, int skipped) {
-    byte[] bytes = text.bytes();
-    int at = from;
-    while (at < text.end()) {
-      if ((bytes[at] >= 0 ? ascii[bytes[at]] : member(Utf8.characterAt(bytes, at))) != skipped) {
-        break;
-      }
-      at += Utf8.width(bytes[at]);
+  /** Writes the start and the end of each of those matches, from an index on. */
+  public void list(Slice text, int[] into, int first) {
+    if (bySet != null && bySet.takesRuns()) {
+      bySet.listRuns(text, into, first);
+      return;
     }
-    return at;
+    for (int from = text.start(), at = first; find(text, from); from = matchEnd) {
+      into[at++] = matchStart;
+      into[at++] = matchEnd;
+    }
   }
 
   private boolean trace(Tracer tracer, Slice text, int from) {

@@ -1,5 +1,6 @@
 package io.spinecut.query.regex;
 
+import java.util.stream.IntStream;
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.tree.Slice;
@@ -26,6 +27,10 @@ final class Tracer {
   private final long[] visited;
   private long visit;
   private int steps;
+
+  /** The instruction that {@link #follow} reaches in one state, and the bounds that it sets. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Way(Program.Instruction reached, int[] marks) {}
 
   /** With {@code groups} 0, the term has none. */
   Tracer(Term term, int groups, boolean multiline, Alphabet alphabet) {
@@ -71,7 +76,29 @@ final class Tracer {
    * a repeat of nothing is a dead end. Under a mark's place in the stack is the bound to restore.
    */
   private Program.Instruction follow(int first, int offset) {
-    BitSet live = prospects.liveAt(offset);
+    Prospects.State state = prospects.stateAt(offset);
+    if (first < state.ways.length && state.ways[first] instanceof Way known) {
+      for (int mark : known.marks) {
+        bounds[mark] = offset;
+      }
+      return known.reached;
+    }
+    return search(state, first, offset);
+  }
+
+  /** The bounds that are set on the way to what was last taken from a stack of this height. */
+  private int[] marksBelow(int height) {
+    IntStream.Builder marks = IntStream.builder();
+    for (int at = height - 1; at >= 0; at -= stack[at] < 0 ? 2 : 1) {
+      if (stack[at] < 0) {
+        marks.add(~stack[at]);
+      }
+    }
+    return marks.build().toArray();
+  }
+
+  private Program.Instruction search(Prospects.State state, int first, int offset) {
+    BitSet live = state.live;
     visit++;
     stack[0] = first;
     for (int top = 1; ; ) {
@@ -86,6 +113,9 @@ final class Tracer {
         Program.Instruction instruction = program.get(at);
         switch (instruction.action()) {
           case TAKE, TAKE_ANY, MATCH -> {
+            if (first < state.ways.length) {
+              state.ways[first] = new Way(instruction, marksBelow(top));
+            }
             return instruction;
           }
           case FORK -> stack[top++] = instruction.other();

@@ -1,5 +1,8 @@
 package io.spinecut.query.operator.scalar;
 
+import java.util.ArrayList;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.column.ConcatenatedTexts;
 import io.spinecut.query.column.ChosenTexts;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
@@ -139,6 +142,41 @@ public final class Strings {
 
   public static Operator<Texts> normalizeSpace(Operator<Texts> text) {
     return map("normalize-space", text, TextChanges.NORMALIZE_SPACE);
+  }
+
+  /** On each row, those of some strings that are present, with a separator between them. */
+  public static Operator<Texts> join(List<Operator<Texts>> parts, List<Operator<long[]>> present, Operator<Texts> separator) {
+    List<Operator<?>> inputs = new ArrayList<>(List.of(separator));
+    for (int at = 0; at < parts.size(); at++) {
+      inputs.addAll(List.of(present.get(at), parts.get(at)));
+    }
+    return Operator.local(
+            "concat",
+            List.of("text"),
+            inputs,
+            frame -> {
+              Scratch scratch = frame.scratch();
+              List<Texts> columns = new ArrayList<>();
+              long[] begun = scratch.none();
+              for (int at = 0; at < parts.size(); at++) {
+                long[] rows = frame.get(present.get(at));
+                columns.add(within(frame, scratch.and(begun, rows), separator));
+                columns.add(within(frame, rows, parts.get(at)));
+                begun = scratch.or(begun, rows);
+              }
+              Texts whole = new ConcatenatedTexts(scratch, columns);
+              return whole.isConstant() ? Texts.constant(frame.scratch(), Slice.of(whole.get(0)).bytes()) : whole;
+            })
+        .costly();
+  }
+
+  private static Texts within(Frame frame, long[] rows, Operator<Texts> text) {
+    Scratch scratch = frame.scratch();
+    Texts empty = Texts.constant(scratch, new byte[0]);
+    if (scratch.isEmpty(rows)) {
+      return empty;
+    }
+    return scratch.isSame(rows, scratch.all()) ? frame.get(text) : new ChosenTexts(scratch, rows, frame.get(text), empty);
   }
 
   /** The characters between two offsets. */

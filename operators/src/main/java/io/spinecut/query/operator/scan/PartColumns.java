@@ -1,5 +1,9 @@
 package io.spinecut.query.operator.scan;
 
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.column.Narrow;
+import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.operator.item.NumberCells;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
@@ -31,25 +35,6 @@ public final class PartColumns {
         values -> values.stream().filter(value -> !value.equals(Datum.Plain.EMPTY)).toList());
   }
 
-  /** On each row of the mask, what a pure function that the name tells apart makes of its text. */
-  public static Operator<Cells<List<Datum>>> listOf(
-      String name, Operator<long[]> mask, Operator<Texts> text, Function<Slice, List<Datum>> body) {
-    return Operator.local(
-        name,
-        List.of("list"),
-        List.of(mask, text),
-        frame -> {
-          Slice value = new Slice();
-          return new Cells<>(
-              frame.among(frame.real(), mask),
-              row -> {
-                frame.get(text).read(row, value);
-                Cancellation.pollIfLong(value.length());
-                return body.apply(value);
-              });
-        });
-  }
-
   /** Each part's own value. */
   public static <V> Operator<Cells<V>> values(Parts<V> parts) {
     return Operator.local(
@@ -68,8 +53,21 @@ public final class PartColumns {
         frame -> {
           Parts.Split<?> split = frame.get(parts);
           Cells<V> cells = split.owners().get(input);
-          long[] rows = frame.scratch().copy(frame.real());
-          frame.scratch().retain(rows, part -> Bits.get(cells.valid(), split.owner(part)));
+          long[] rows = frame.scratch().emptyMask();
+          Scratch owners = split.owners().scratch();
+          for (int row = owners.next(cells.valid(), 0); row >= 0; row = owners.next(cells.valid(), row + 1)) {
+            if (split.start(row) < split.start(row + 1)) {
+              Bits.setRange(rows, split.start(row), split.start(row + 1));
+            }
+          }
+          if (cells.values() instanceof NumberCells(Narrow numbers) && !frame.scratch().isEmpty(rows)) {
+            long[] own = numbers.values();
+            long[] values = frame.scratch().longs();
+            for (int part = 0; part < split.size(); part++) {
+              values[part] = own[split.owner(part)];
+            }
+            return ofNumbers(Narrow.of(frame.scratch(), rows, values, numbers.scale(), numbers.bound()));
+          }
           return new Cells<>(rows, part -> cells.values().apply(split.owner(part)));
         });
   }
@@ -85,6 +83,11 @@ public final class PartColumns {
         frame -> {
           Parts.Split<?> split = frame.get(parts);
           Cells<V> cells = frame.rowsOf(parts).get(input);
+          if (combiner instanceof NumberCombiner total
+              && cells.values() instanceof NumberCells(Narrow numbers)
+              && numbers.hasRoomFor(split.size() + 1L)) {
+            return ofNumbers(totals(split, total.sign(), numbers, cells.valid()));
+          }
           return Cells.<V>compute(
               frame.scratch(),
               frame.real(),
@@ -98,6 +101,39 @@ public final class PartColumns {
         });
   }
 
+  /** For a caller that has seen its own cells to be numbers. */
+  @SuppressWarnings("unchecked")
+  private static <V> Cells<V> ofNumbers(Numbers numbers) {
+    return (Cells<V>) NumberCells.of(numbers);
+  }
+
+  /** Each owner's least (-1), sum (0) or greatest (1) over those of its parts that are valid. */
+  private static Numbers totals(Parts.Split<?> split, int sign, Narrow numbers, long[] valid) {
+    Scratch scratch = split.owners().scratch();
+    if (Bits.isEmpty(valid, split.size())) {
+      return Numbers.none(scratch);
+    }
+    long[] owners = scratch.emptyMask();
+    long[] totals = scratch.longs();
+    long[] values = numbers.values();
+    for (int part = Bits.next(valid, 0, split.size()); part >= 0; ) {
+      int row = split.owner(part);
+      long total = values[part];
+      for (int end = split.start(row + 1); ++part < end; ) {
+        if (sign == 0) {
+          total += values[part] & -(valid[part >>> 6] >>> part & 1);
+        } else if (Bits.get(valid, part)) {
+          total = sign * Math.max(sign * total, sign * values[part]);
+        }
+      }
+      totals[row] = total;
+      Bits.set(owners, row);
+      part = Bits.next(valid, part, split.size());
+    }
+    long bound = numbers.bound() * (sign == 0 ? split.size() : 1);
+    return Narrow.of(scratch, owners, totals, numbers.scale(), bound);
+  }
+
   /** Each part's sum over the parts of its owner that come before it, or after it. */
   public static Operator<Numbers> sumOfOthers(
       Parts<?> parts, Operator<Numbers> input, boolean after) {
@@ -108,6 +144,17 @@ public final class PartColumns {
         frame -> {
           Parts.Split<?> split = frame.get(parts);
           Numbers numbers = frame.get(input);
+          if (numbers instanceof Narrow same
+              && same.isConstant()
+              && same.hasRoomFor(split.size() + 1L)
+              && frame.scratch().isSame(same.valid(), frame.real())) {
+            return NumberMath.multiply(
+                same,
+                NumberMath.counts(
+                    frame.scratch(),
+                    frame.real(),
+                    part -> after ? split.start(split.owner(part) + 1) - 1 - part : part - split.start(split.owner(part))));
+          }
           Heap.expect(Datum.OVERHEAD_BYTES * split.size());
           BigDecimal[] sums = new BigDecimal[split.size()];
           BigDecimal sum = BigDecimal.ZERO;

@@ -1,5 +1,6 @@
 package io.spinecut.query.lower.value;
 
+import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.TextChanges;
 import io.spinecut.query.kernel.Utf8;
@@ -41,28 +42,19 @@ public final class DerivedTexts {
   }
 
   public static Text join(Context context, List<Atom> atoms, Text separator) {
-    List<Operator<?>> arguments = new ArrayList<>(List.of(separator.whole(context)));
+    Operator<Texts> between = separator.whole(context);
+ List<Operator<Texts>> parts = new ArrayList<>(); List<Operator<long[]>> present = new ArrayList<>();
     // A literal between the parts adds no more than one in each of them would.
     long growth =
         separator.constant() != null ? 0 : (atoms.size() - 1) * separator.column().growth();
     for (Atom atom : atoms) {
       Textual string = Atoms.string(atom);
-      arguments.add(string.present().operator());
-      arguments.add(string.text().whole(context.where(string.present())));
+      present.add(string.present().operator());
+      parts.add(string.text().whole(context.where(string.present())));
       growth += string.text().column().growth();
     }
-    var joined = RowFunctions.utf8("concat", arguments, row -> join(row, atoms.size()));
-    return new Text.Column(joined, Mask.NONE, Math.max(growth, 1), null);
+    return new Text.Column(Strings.join(parts, present, between), Mask.NONE, Math.max(growth, 1), null);
   }
 
-  /** The arguments are the separator, and then whether each part is present and the part. */
-  private static byte[] join(RowFunctions.Row row, int count) {
-    List<Slice> parts = new ArrayList<>(count);
-    for (int at = 0; at < count; at++) {
-      if (row.holds(2 * at + 1)) {
-        parts.add(row.bytes(2 * at + 2));
-      }
-    }
-    return Utf8.join(parts, row.bytes(0));
-  }
+  
 }

@@ -28,12 +28,16 @@ import java.util.List;
 public record PartRows(Parts<Datum> parts, Mask owners) implements Carrier {
   /** The parts of the lists on the wanted rows of a context. */
   static PartRows of(Context context, Operator<Cells<List<Datum>>> lists) {
+    return ofParts(context, new Parts<>(lists));
+  }
+
+  static PartRows ofParts(Context context, Parts<Datum> parts) {
     if (!context.isInDocument()) {
       throw Refusal.unsupported(
           "a group or a word can't have a sequence of its own to go through: count it, join it"
               + " with string-join, or take one item by position");
     }
-    return new PartRows(new Parts<>(lists), context.wanted());
+    return new PartRows(parts, context.wanted());
   }
 
   /** One part for each of some values that a wanted row has. */

@@ -1,5 +1,7 @@
 package io.spinecut.query.lower.value;
 
+import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.operator.text.WordParts;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Utf8;
@@ -39,23 +41,9 @@ public record Words(Textual source, Regex separator) implements Value {
       return new Each(root, onRows(context.enter(root)));
     }
     var text = Atoms.text(source).whole(context);
-    PartRows rows =
-        PartRows.of(
-            context, PartColumns.listOf(name("all"), context.wanted().operator(), text, this::all));
-    return new Parted(rows, Mask.ALL, rows.value(source));
-  }
-
-  private List<Datum> all(Slice text) {
-    List<Datum> all = new ArrayList<>();
-    var _ =
-        findPart(
-            text,
-            new Slice(),
-            (index, part) -> {
-              Heap.expect(Datum.OVERHEAD_BYTES, (long) Long.BYTES * index);
-              return !all.add(new Datum.Plain(Answer.Type.STRING, part.toString()));
-            });
-    return all;
+    PartRows rows = PartRows.ofParts(context, WordParts.of(context.wanted().operator(), text, separator));
+    Text word = source.text().derived(WordParts.texts(rows.parts()));
+    return new Parted(rows, Mask.ALL, new Textual(word, Mask.of(Carrying.valid(rows.values())), false));
   }
 
   @Override

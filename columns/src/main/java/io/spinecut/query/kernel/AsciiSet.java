@@ -1,0 +1,67 @@
+package io.spinecut.query.kernel;
+
+import java.util.function.IntPredicate;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/** Some characters of ASCII, which it finds in up to 64 bytes of a text at once. */
+public final class AsciiSet {
+  private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
+  private static final int NIBBLES = 16;
+
+  /** A byte is a member if the entries for its two halves have a bit in common. */
+  private final byte[] byLow = new byte[Long.SIZE];
+
+  private final byte[] byHigh = new byte[Long.SIZE];
+
+  public AsciiSet(IntPredicate isMember) {
+    for (int lane = 0; lane < Long.SIZE; lane++) {
+      byHigh[lane] = (byte) (1 << lane % NIBBLES);
+      for (int high = 0; high < Byte.SIZE; high++) {
+        byLow[lane] |= (byte) (isMember.test(high * NIBBLES + lane % NIBBLES) ? 1 << high : 0);
+      }
+    }
+  }
+
+  /** A bit for each member among the bytes from an offset on. There is at least one byte. */
+  public long find(byte[] bytes, int from, int end) {
+    int count = Math.min(Long.SIZE, end - from);
+    long found = 0;
+    int done = 0;
+    for (; done < count && hasVector(bytes, from + done); done += BYTES.length()) {
+      ByteVector some = ByteVector.fromArray(BYTES, bytes, from + done);
+      ByteVector high =
+          some.reinterpretAsLongs().lanewise(VectorOperators.LSHR, 4).reinterpretAsBytes();
+      found |=
+          some.selectFrom(ByteVector.fromArray(BYTES, byLow, 0))
+                  .and(high.selectFrom(ByteVector.fromArray(BYTES, byHigh, 0)))
+                  .compare(VectorOperators.NE, (byte) 0)
+                  .toLong()
+              << done;
+    }
+    for (; done < count; done++) {
+      byte next = bytes[from + done];
+      found |= (byLow[next & 0xf] & byHigh[next >> 4 & 0xf]) == 0 ? 0 : 1L << done;
+    }
+    return found & (-1L >>> -count);
+  }
+
+  /** The same for the bytes that are no part of ASCII. */
+  public static long findOthers(byte[] bytes, int from, int end) {
+    int count = Math.min(Long.SIZE, end - from);
+    long found = 0;
+    int done = 0;
+    for (; done < count && hasVector(bytes, from + done); done += BYTES.length()) {
+      found |= ByteVector.fromArray(BYTES, bytes, from + done).lt((byte) 0).toLong() << done;
+    }
+    for (; done < count; done++) {
+      found |= bytes[from + done] < 0 ? 1L << done : 0;
+    }
+    return found & (-1L >>> -count);
+  }
+
+  private static boolean hasVector(byte[] bytes, int at) {
+    return BYTES.length() >= NIBBLES && at + BYTES.length() <= bytes.length;
+  }
+}
