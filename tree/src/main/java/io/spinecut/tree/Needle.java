@@ -1,7 +1,7 @@
 package io.spinecut.tree;
 
-import java.util.ArrayList;
 import io.spinecut.tree.memory.Heap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;

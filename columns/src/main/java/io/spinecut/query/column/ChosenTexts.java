@@ -1,13 +1,13 @@
 package io.spinecut.query.column;
 
-import java.util.function.BiFunction;
-import java.util.function.ToIntFunction;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
 import io.spinecut.tree.bits.Bits;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One column's strings on the rows of a mask, and another's elsewhere. */
@@ -120,6 +120,8 @@ public final class ChosenTexts extends Texts {
 
   private Numbers measureEach(BiFunction<Texts, long[], Numbers> measure, long[] rows) {
     return NumberMath.choose(
-        mask, measure.apply(chosen, scratch.and(rows, mask)), measure.apply(others, scratch.andNot(rows, mask)));
+        mask,
+        measure.apply(chosen, scratch.and(rows, mask)),
+        measure.apply(others, scratch.andNot(rows, mask)));
   }
 }

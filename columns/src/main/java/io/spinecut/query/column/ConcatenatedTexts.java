@@ -46,14 +46,14 @@ public final class ConcatenatedTexts extends Texts {
   @Override
   public void read(int row, Slice into) {
     if (row != lastRow) {
-      last = join( row, into).toArray();
+      last = join(row, into).toArray();
       lastRow = row;
     }
     into.set(last, 0, last.length);
   }
 
   /** The bytes are good until the next call. */
-  private Slice join( int row, Slice into) {
+  private Slice join(int row, Slice into) {
     int size = 0;
     for (Texts column : parts) {
       column.read(row, part);
@@ -69,14 +69,12 @@ public final class ConcatenatedTexts extends Texts {
     return into.set(buffer, 0, size);
   }
 
-  
-
   @Override
   public void list(long[] rows, StringSink into) {
-    
+
     Slice whole = new Slice();
     for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
-      into.add(join( row, whole));
+      into.add(join(row, whole));
     }
   }
 
@@ -89,10 +87,10 @@ public final class ConcatenatedTexts extends Texts {
     retainHaving(WordTest.wordsOf(test), rows);
     Slice whole = new Slice();
     if (representatives(rows) instanceof Representatives few) {
-      few.retain(row -> test.test(join( row, whole)));
+      few.retain(row -> test.test(join(row, whole)));
     } else {
-      
-      scratch.retain(rows, row -> test.test(join( row, whole)));
+
+      scratch.retain(rows, row -> test.test(join(row, whole)));
     }
   }
 

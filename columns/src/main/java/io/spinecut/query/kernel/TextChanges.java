@@ -1,17 +1,14 @@
 package io.spinecut.query.kernel;
 
-import io.spinecut.tree.bits.Processor;
-import java.util.BitSet;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
-import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Characters;
+import io.spinecut.tree.bits.Processor;
 import io.spinecut.tree.memory.Heap;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -31,7 +28,7 @@ public final class TextChanges {
   public static final long BYTES_PER_CHARACTER = 12;
 
   private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
-  
+
   private static final byte CASE_BIT = 0x20;
   private static final int DELETED = -1;
 
@@ -182,7 +179,9 @@ public final class TextChanges {
       }
     });
     return keeping(
-        text -> lookUp(text, table), true, (word, at) -> word[at] >= 0 && !made.get(word[at] | CASE_BIT));
+        text -> lookUp(text, table),
+        true,
+        (word, at) -> word[at] >= 0 && !made.get(word[at] | CASE_BIT));
   }
 
   /** Moves the text to a new array, with each byte of ASCII replaced by its entry. */

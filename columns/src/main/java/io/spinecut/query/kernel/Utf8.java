@@ -2,9 +2,7 @@ package io.spinecut.query.kernel;
 
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Characters;
-import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
-import java.util.List;
 
 /** Small operations on slices of UTF-8. */
 public final class Utf8 {

@@ -3,6 +3,7 @@ package io.spinecut.query.kernel;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +29,30 @@ class TextChangesTest {
       String text = random.ints(1_000, 0, letters.size()).mapToObj(letters::get).collect(joining());
       check(TextChanges.LOWER_CASE, text, text.toLowerCase(Locale.ROOT));
       check(TextChanges.UPPER_CASE, text, text.toUpperCase(Locale.ROOT));
+    }
+  }
+
+  @Test
+  void aSearchAfterAChangeOfCaseMissesNoCharacter() {
+    for (int character = 0x80; character < 0x20000; character++) {
+      String own = Character.toString(character);
+      for (boolean upper :
+          Character.isDefined(character) && Character.getType(character) != Character.SURROGATE
+              ? List.of(false, true)
+              : List.<Boolean>of()) {
+        TextChange change = upper ? TextChanges.UPPER_CASE : TextChanges.LOWER_CASE;
+        String changed = upper ? own.toUpperCase(Locale.ROOT) : own.toLowerCase(Locale.ROOT);
+        assertThat(change.apply(own)).isEqualTo(changed);
+        String around = "-" + changed + "-";
+        for (int from = 0; from < around.length() && !changed.equals(own); from++) {
+          for (int to = from + 1; to <= around.length(); to++) {
+            var sought = List.of(new Needle(Slice.of(around.substring(from, to))));
+            assertThat(change.wordsBefore(sought))
+                .as(own)
+                .allMatch(word -> word.test(Slice.of("-" + own + "-")));
+          }
+        }
+      }
     }
   }
 

@@ -1,13 +1,12 @@
 package io.spinecut.query.physical;
 
-import java.util.function.IntFunction;
-import java.util.function.Function;
 import io.spinecut.query.column.Cells;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Gives a row of its own to each member of a list that rows of the document have, such as the words
@@ -34,7 +33,9 @@ public final class Parts<V> extends Operator<Parts.Split<V>> {
     private final int[] starts;
     private final int[] ownerOf;
 
-    /** {@code starts} says how many parts come before each row, and before the one after the last. */
+    /**
+     * {@code starts} says how many parts come before each row, and before the one after the last.
+     */
     public Split(Frame owners, int[] starts, Values<V> values) {
       this.owners = owners;
       this.starts = starts;
@@ -54,9 +55,12 @@ public final class Parts<V> extends Operator<Parts.Split<V>> {
       return ownerOf.length;
     }
 
-    public V value(int part) { return values.of(ownerOf[part], part); }
+    public V value(int part) {
+      return values.of(ownerOf[part], part);
+    }
 
- public Values<V> values() { return values;
+    public Values<V> values() {
+      return values;
     }
 
     public int owner(int part) {
@@ -74,7 +78,8 @@ public final class Parts<V> extends Operator<Parts.Split<V>> {
   }
 
   /** Only the rows where the first input is present have parts. The name tells splitters apart. */
-  public Parts(String name, List<? extends Operator<?>> inputs, Function<Frame, Split<V>> splitter) {
+  public Parts(
+      String name, List<? extends Operator<?>> inputs, Function<Frame, Split<V>> splitter) {
     super(Scope.PARTS, name, List.of(), inputs);
     this.splitter = splitter;
   }

@@ -1,9 +1,9 @@
 package io.spinecut.query.regex;
 
-import io.spinecut.tree.bits.Bits;
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,7 +52,8 @@ final class Prospects {
     /** By instruction, for the {@link Tracer}. It may be empty. */
     final Tracer.@Nullable Way[] ways;
 
-    State(BitSet live, boolean startsMatch, int ways) { this.ways = new Tracer.Way[ways];
+    State(BitSet live, boolean startsMatch, int ways) {
+      this.ways = new Tracer.Way[ways];
       this.live = live;
       this.startsMatch = startsMatch;
     }
@@ -136,8 +137,8 @@ final class Prospects {
     blockEnd = end.offset;
     State state = end.state;
     top = 0;
-states[0] = state;
-starts[0] = blockEnd;
+    states[0] = state;
+    starts[0] = blockEnd;
     int at = blockEnd;
     for (int stop = Math.max(text.start(), at - blockBytes); at > stop; ) {
       at = Utf8.startBefore(bytes, at);
@@ -157,8 +158,6 @@ starts[0] = blockEnd;
     }
     return new Checkpoint(at, state);
   }
-
-  
 
   /** The first offset from this one on at which a match of some characters starts, or -1. */
   int nextStart(int from) {
@@ -209,7 +208,9 @@ starts[0] = blockEnd;
         forget();
       }
       Heap.expect(500 + live.size() / Byte.SIZE);
-      state = new State(live, live.get(program.start), program.size() <= SMALL_PROGRAM ? program.size() : 0);
+      state =
+          new State(
+              live, live.get(program.start), program.size() <= SMALL_PROGRAM ? program.size() : 0);
       state.isRemembered = true;
       known.put(live, state);
     }

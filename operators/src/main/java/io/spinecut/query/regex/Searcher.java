@@ -1,6 +1,5 @@
 package io.spinecut.query.regex;
 
-import io.spinecut.query.kernel.Utf8;
 import io.spinecut.tree.Slice;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package io.spinecut.query.regex;
 
-import java.util.stream.IntStream;
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * Finds a text's matches one after another, with their groups. It takes the preferred way through

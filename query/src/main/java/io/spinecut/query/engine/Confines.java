@@ -23,7 +23,8 @@ final class Confines {
   private final int[] served;
   private final boolean[] followsSink;
 
-  Confines(Graph graph) {
+  /** Only the first so many operators count for whom a scan serves. */
+  Confines(Graph graph, int users) {
     this.graph = graph;
     deepest = new int[graph.size()];
     range = new int[graph.size()];
@@ -36,7 +37,7 @@ final class Confines {
           graph.inputs(id).stream().anyMatch(input -> graph.isSink(input) || followsSink[input]);
     }
     Arrays.fill(served, UNUSED);
-    for (int id = graph.size() - 1; id >= 0; id--) {
+    for (int id = users - 1; id >= 0; id--) {
       passOnServed(id);
     }
   }

@@ -53,6 +53,14 @@ final class Graph {
 
   /** {@code mayOccur} tells whether the document may have a node that passes a test. */
   Graph(List<? extends Operator<?>> roots, Predicate<LabelTest> mayOccur) {
+    this(roots, null, mayOccur);
+  }
+
+  /** The same with the sink of an {@link EarlyPage}, for which no pass summarizes anything. */
+  Graph(
+      List<? extends Operator<?>> roots,
+      @Nullable Operator<?> early,
+      Predicate<LabelTest> mayOccur) {
     ids = new IdentityHashMap<>();
     idsByKey = new HashMap<>();
     operators = new ArrayList<>();
@@ -61,6 +69,10 @@ final class Graph {
     alone = new ArrayList<>();
     arguments = Arguments.NONE;
     roots.forEach(root -> add(root, 0));
+    int scheduled = operators.size();
+    if (early != null) {
+      add(early, 0);
+    }
     byId = operators.toArray(Operator<?>[]::new);
     Scopes.check(this);
     for (int id = 0; id < size(); id++) {
@@ -69,7 +81,7 @@ final class Graph {
     farSighted = new AtomicReferenceArray<>(size());
     index = new OperatorIds(ids);
     relevance = new Relevance(this, mayOccur);
-    confines = new Confines(this);
+    confines = new Confines(this, scheduled);
     guards = new Guards(this);
     prerequisites = new Prerequisites(this);
   }

@@ -37,7 +37,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled query and a page of its answer, as sinks and the passes that fill them. Immutable. */
@@ -108,8 +107,7 @@ public final class Plan {
     }
     spools.forEach(roots::addAll);
     Listing unranked = parts.isEmpty() ? null : parts.getFirst().unranked;
-    graph =
-        new Graph(Stream.concat(roots.stream(), Stream.ofNullable(unranked)).toList(), mayOccur);
+    graph = new Graph(roots, unranked, mayOccur);
     shortcuts = findShortcuts.apply(graph);
     BitSet needed = graph.neededFor(roots);
     List<Pass> ranked = Schedule.without(graph, id -> shortcuts.covers(id) || !needed.get(id));

@@ -10,6 +10,7 @@ import io.spinecut.query.Query;
 import io.spinecut.query.SerialExecutor;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -67,6 +68,16 @@ class FewNodesTest {
     long everyValue = run("sum(//a/sum(@w mod 7))", Page.FIRST).reading().bytes() - counting;
     long listing = run("//a/" + value, new Page(0, 2)).reading().bytes();
     assertThat(listing - counting).isLessThan(everyValue / 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"@w = 12345, 1, 2", "@w mod 5000 = 7, 4, 2", "@w < 0, 0, 2", "@w < 900, 900, 4"})
+  void fewRowsComeWithTheirCount(String test, int rows, int supersteps) {
+    Query.Result result = run("//a[" + test + "]/string(@w)", Page.FIRST);
+    assertThat(texts(result))
+        .hasSize(rows)
+        .isSortedAccordingTo(Comparator.comparing(Integer::valueOf));
+    assertThat(result.supersteps()).isEqualTo(supersteps);
   }
 
   @Test

@@ -1,12 +1,11 @@
 package io.spinecut.query.operator.scalar;
 
-import java.util.ArrayList;
-import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.column.ConcatenatedTexts;
 import io.spinecut.query.column.ChosenTexts;
+import io.spinecut.query.column.ConcatenatedTexts;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.TextChanges;
 import io.spinecut.query.kernel.Utf8;
@@ -20,6 +19,7 @@ import io.spinecut.tree.Slice;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.WordTest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
@@ -145,7 +145,8 @@ public final class Strings {
   }
 
   /** On each row, those of some strings that are present, with a separator between them. */
-  public static Operator<Texts> join(List<Operator<Texts>> parts, List<Operator<long[]>> present, Operator<Texts> separator) {
+  public static Operator<Texts> join(
+      List<Operator<Texts>> parts, List<Operator<long[]>> present, Operator<Texts> separator) {
     List<Operator<?>> inputs = new ArrayList<>(List.of(separator));
     for (int at = 0; at < parts.size(); at++) {
       inputs.addAll(List.of(present.get(at), parts.get(at)));
@@ -165,7 +166,9 @@ public final class Strings {
                 begun = scratch.or(begun, rows);
               }
               Texts whole = new ConcatenatedTexts(scratch, columns);
-              return whole.isConstant() ? Texts.constant(frame.scratch(), Slice.of(whole.get(0)).bytes()) : whole;
+              return whole.isConstant()
+                  ? Texts.constant(frame.scratch(), Slice.of(whole.get(0)).bytes())
+                  : whole;
             })
         .costly();
   }
@@ -176,7 +179,9 @@ public final class Strings {
     if (scratch.isEmpty(rows)) {
       return empty;
     }
-    return scratch.isSame(rows, scratch.all()) ? frame.get(text) : new ChosenTexts(scratch, rows, frame.get(text), empty);
+    return scratch.isSame(rows, scratch.all())
+        ? frame.get(text)
+        : new ChosenTexts(scratch, rows, frame.get(text), empty);
   }
 
   /** The characters between two offsets. */

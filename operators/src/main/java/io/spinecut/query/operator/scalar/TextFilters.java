@@ -1,6 +1,5 @@
 package io.spinecut.query.operator.scalar;
 
-
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Relation;
@@ -94,13 +93,14 @@ public final class TextFilters {
                 retain(frame, first, against.apply(b), opposite, rows);
                 return;
               }
-              
-frame
+
+              frame
                   .scratch()
                   .retain(
                       rows,
                       row -> {
-                        first.read(row, a); second.read(row, b);
+                        first.read(row, a);
+                        second.read(row, b);
                         Cancellation.pollIfLong(Math.max(a.length(), b.length()));
                         return test.test(a, b);
                       });

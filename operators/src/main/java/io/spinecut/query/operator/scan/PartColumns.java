@@ -1,25 +1,21 @@
 package io.spinecut.query.operator.scan;
 
-import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.column.Narrow;
-import io.spinecut.query.operator.item.NumberCombiner;
-import io.spinecut.query.operator.item.NumberCells;
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
-import io.spinecut.query.column.Texts;
-import io.spinecut.query.kernel.Cancellation;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.item.NumberCells;
+import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Parts;
-import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.function.Function;
 
 /** Columns on the rows of some {@link Parts}, and the ways between those rows and their owners. */
 public final class PartColumns {
@@ -55,18 +51,22 @@ public final class PartColumns {
           Cells<V> cells = split.owners().get(input);
           long[] rows = frame.scratch().emptyMask();
           Scratch owners = split.owners().scratch();
-          for (int row = owners.next(cells.valid(), 0); row >= 0; row = owners.next(cells.valid(), row + 1)) {
+          for (int row = owners.next(cells.valid(), 0);
+              row >= 0;
+              row = owners.next(cells.valid(), row + 1)) {
             if (split.start(row) < split.start(row + 1)) {
               Bits.setRange(rows, split.start(row), split.start(row + 1));
             }
           }
-          if (cells.values() instanceof NumberCells(Narrow numbers) && !frame.scratch().isEmpty(rows)) {
+          if (cells.values() instanceof NumberCells(Narrow numbers)
+              && !frame.scratch().isEmpty(rows)) {
             long[] own = numbers.values();
             long[] values = frame.scratch().longs();
             for (int part = 0; part < split.size(); part++) {
               values[part] = own[split.owner(part)];
             }
-            return ofNumbers(Narrow.of(frame.scratch(), rows, values, numbers.scale(), numbers.bound()));
+            return ofNumbers(
+                Narrow.of(frame.scratch(), rows, values, numbers.scale(), numbers.bound()));
           }
           return new Cells<>(rows, part -> cells.values().apply(split.owner(part)));
         });
@@ -153,7 +153,10 @@ public final class PartColumns {
                 NumberMath.counts(
                     frame.scratch(),
                     frame.real(),
-                    part -> after ? split.start(split.owner(part) + 1) - 1 - part : part - split.start(split.owner(part))));
+                    part ->
+                        after
+                            ? split.start(split.owner(part) + 1) - 1 - part
+                            : part - split.start(split.owner(part))));
           }
           Heap.expect(Datum.OVERHEAD_BYTES * split.size());
           BigDecimal[] sums = new BigDecimal[split.size()];

@@ -18,6 +18,8 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** For each wanted row, the values of its descendants joined. A summary abridges them. */
 final class Concatenation extends TextScan<byte[], Texts> {
@@ -63,14 +65,24 @@ final class Concatenation extends TextScan<byte[], Texts> {
 
   /** Blanks that aren't squeezed as they are joined would be scanned for each row above them. */
   @Override
-  boolean readsFoldedText() {
-    return source.isPlain() && !(abridgement() instanceof Abridgement.Squeezed);
+  boolean readsFoldedText(Frame frame) {
+    return source.isWhole()
+        && !(abridgement() instanceof Abridgement.Squeezed)
+        && (source.change().body() == null || areApart(frame));
+  }
+
+  @Override
+  @Nullable Function<Slice, byte[]> ofJoinedText() {
+    return abridgement() instanceof Abridgement.Around around ? around::abridge : null;
   }
 
   @Override
   Texts onWanted(Frame frame) {
-    if (readsFoldedText() && (frame.tile().fields() > 0 || frame.tile().hasFoldedText())) {
-      return ofSubtrees(frame);
+    if (isFolded(frame) && readsFoldedText(frame)) {
+      long[] wanted = frame.among(frame.real(), source.wanted());
+      return source
+          .change()
+          .apply(new SubtreeValues(frame, wanted, frame.boundary(this).inside().before()));
     }
     Shape shape = frame.shape();
     long[] rows = textRows(frame);
@@ -82,26 +94,6 @@ final class Concatenation extends TextScan<byte[], Texts> {
     }
     Joined joined = join(frame, rows, frame.boundary(this).inside().before(), Long.MAX_VALUE);
     return Texts.of(frame.scratch(), (row, into) -> joined.slice(row, shape.end(row), into), false);
-  }
-
-  /** On a tile that stays folded, only the wanted rows' subtrees are read. */
-  private Texts ofSubtrees(Frame frame) {
-    Scratch scratch = frame.scratch();
-    long[] wanted = frame.among(frame.real(), source.wanted());
-    if (scratch.isEmpty(wanted)) {
-      return nowhere(scratch);
-    }
-    int[] starts = scratch.ints();
-    int[] ends = scratch.ints();
-    byte[] text =
-        frame.tile().joinText(wanted, frame.boundary(this).inside().before(), starts, ends);
-    return Texts.of(
-        scratch,
-        (row, into) -> {
-          boolean isWanted = Bits.get(wanted, row);
-          into.set(text, isWanted ? starts[row] : 0, isWanted ? ends[row] : 0);
-        },
-        false);
   }
 
   /** It may stop reading once it has {@code enough} bytes. */

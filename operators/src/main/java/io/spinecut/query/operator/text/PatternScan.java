@@ -15,6 +15,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** The wanted rows in whose joined text a pattern has a match. No text is joined across tiles. */
 final class PatternScan extends TextScan<Effect, long[]> {
@@ -35,6 +36,16 @@ final class PatternScan extends TextScan<Effect, long[]> {
   }
 
   @Override
+  Function<Slice, Effect> ofJoinedText() {
+    return text -> regex.searcher().runs().effectOf(text);
+  }
+
+  @Override
+  boolean readsFoldedText(Frame frame) {
+    return source.isWhole() && areApart(frame);
+  }
+
+  @Override
   long[] nowhere(Scratch scratch) {
     return scratch.none();
   }
@@ -46,6 +57,13 @@ final class PatternScan extends TextScan<Effect, long[]> {
     long[] wanted = frame.among(frame.real(), source.wanted());
     if (scratch.isEmpty(wanted)) {
       return matching;
+    }
+    if (isFolded(frame) && readsFoldedText(frame)) {
+      source
+          .change()
+          .apply(new SubtreeValues(frame, scratch.copy(wanted), new byte[0]))
+          .retain(regex, wanted);
+      return wanted;
     }
     long[] holders = textRows(frame);
     Runs runs = regex.searcher().runs();

@@ -49,9 +49,10 @@ public final class Serialization extends TextScan<byte[], Texts> {
         new Source(
             Nodes.labelled(ROWS),
             Strings.EMPTY,
+            StringValues.Change.NONE,
             wanted,
             Scans.any(Axis.ANCESTOR, wanted),
-            /* isPlain= */ false),
+            /* isWhole= */ false),
         NOTHING);
     this.mostBytes = mostBytes;
     this.mostRecorded = Recording.GROWTH * mostBytes;

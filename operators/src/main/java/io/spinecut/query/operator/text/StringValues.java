@@ -4,6 +4,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.operator.scalar.Nodes;
@@ -15,10 +16,11 @@ import io.spinecut.query.regex.Regex;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
+import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The string values of nodes, which for an element may span any number of pieces. */
 public final class StringValues {
@@ -30,7 +32,7 @@ public final class StringValues {
 
   private static final int FREE_CHARACTERS_EACH = 64;
 
-  private static final LabelTest TEXT_HOLDERS =
+  static final LabelTest TEXT_HOLDERS =
       LabelTest.of(NodeKind.ELEMENT, NodeKind.TEXT, NodeKind.TEXT_FRAGMENT);
   private static final LabelTest NOTE_HOLDERS = LabelTest.of(NodeKind.NOTE_FRAGMENT);
   private static final LabelTest NOTES =
@@ -39,21 +41,40 @@ public final class StringValues {
   private StringValues() {}
 
   /**
+   * A function that may as well be applied to each stored value as to their joined text. The name
+   * tells functions apart.
+   */
+  public record Change(String name, @Nullable TextChange body) {
+    public static final Change NONE = new Change("", null);
+
+    public Operator<Texts> apply(Operator<Texts> text) {
+      return body == null ? text : Strings.map(name, text, body);
+    }
+
+    Texts apply(Texts texts) {
+      return body == null ? texts : texts.map(body);
+    }
+
+    Slice apply(Slice text) {
+      if (body != null) {
+        body.apply(text);
+      }
+      return text;
+    }
+  }
+
+  /**
    * A use of the string value of the rows that pass the test and the guard; other rows hold
    * anything. If the profile says that these rows have no child rows, it reads the stored column
    * and costs no pass.
    */
   public static <R> R use(LabelTest test, Operator<long[]> guard, TextUse<R> use, Profile profile) {
-    return use(test, guard, UnaryOperator.identity(), use, profile);
+    return use(test, guard, Change.NONE, use, profile);
   }
 
   /** The same, as if each stored value had first gone through a function. */
   public static <R> R use(
-      LabelTest test,
-      Operator<long[]> guard,
-      UnaryOperator<Operator<Texts>> change,
-      TextUse<R> use,
-      Profile profile) {
+      LabelTest test, Operator<long[]> guard, Change change, TextUse<R> use, Profile profile) {
     return new Gathering(test, guard, change, Nesting.of(test, profile), (_, _) -> Logic.TRUE)
         .use(use);
   }
@@ -72,7 +93,7 @@ public final class StringValues {
         new Gathering(
                 test,
                 Logic.and(few, guard),
-                UnaryOperator.identity(),
+                Change.NONE,
                 nesting,
                 (wanted, valued) -> Scans.shortlyAfter(wanted, valued, bytes))
             .use(TextUse.head(bytes));
@@ -80,11 +101,7 @@ public final class StringValues {
 
   /** Of those rows, the ones whose string value, of any length, has a match. */
   public static Operator<long[]> matching(
-      LabelTest test,
-      Operator<long[]> guard,
-      UnaryOperator<Operator<Texts>> change,
-      Regex regex,
-      Profile profile) {
+      LabelTest test, Operator<long[]> guard, Change change, Regex regex, Profile profile) {
     return new Gathering(test, guard, change, Nesting.of(test, profile), (_, _) -> Logic.TRUE)
         .of(
             own -> Strings.test("matches " + regex, own, regex),
@@ -112,7 +129,7 @@ public final class StringValues {
   private record Gathering(
       LabelTest test,
       Operator<long[]> guard,
-      UnaryOperator<Operator<Texts>> change,
+      Change change,
       Nesting nesting,
       BinaryOperator<Operator<long[]>> worthReading) {
     <R> R use(TextUse<R> use) {
@@ -144,13 +161,14 @@ public final class StringValues {
       Operator<long[]> covered = Scans.any(Axis.ANCESTOR, wanted);
       Operator<long[]> valued = Logic.and(Nodes.labelled(holders), Nodes.present(stored));
       Operator<long[]> worthwhile = worthReading.apply(wanted, Logic.and(covered, valued));
-      Operator<Texts> values = change.apply(stored);
+
       return new TextScan.Source(
           Logic.and(worthwhile, valued),
-          values,
+          change.apply(stored),
+          change,
           wanted,
           covered,
-          worthwhile == Logic.TRUE && values == stored && holders == TEXT_HOLDERS);
+          worthwhile == Logic.TRUE && holders == TEXT_HOLDERS);
     }
   }
 

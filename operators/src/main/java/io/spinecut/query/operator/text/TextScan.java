@@ -1,16 +1,24 @@
 package io.spinecut.query.operator.text;
 
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.PathFrame;
+import io.spinecut.query.kernel.Shape;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Homomorphism;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,16 +33,17 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> imple
    * Where the text is.
    *
    * @param holders the rows that have own values, of which it is made
-   * @param values those values, or a function of each
+   * @param values those values after the change
    * @param covered the rows below a wanted one
-   * @param isPlain whether the text is that of string values, whole and as it is stored
+   * @param isWhole whether the text is all that of string values
    */
   record Source(
       Operator<long[]> holders,
       Operator<Texts> values,
+      StringValues.Change change,
       Operator<long[]> wanted,
       Operator<long[]> covered,
-      boolean isPlain) {}
+      boolean isWhole) {}
 
   final Source source;
   private final T nothing;
@@ -71,7 +80,7 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> imple
 
   @Override
   public final boolean evaluatesFolded(Frame frame) {
-    if (frame.isRuledOut(source.wanted) || readsFoldedText()) {
+    if (frame.isRuledOut(source.wanted) || readsFoldedText(frame)) {
       return true;
     }
     long[] holders = frame.scratch().mask();
@@ -91,13 +100,31 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> imple
   }
 
   /** Whether {@link #onWanted} includes the text of folded nodes. */
-  boolean readsFoldedText() {
+  boolean readsFoldedText(Frame frame) {
     return false;
+  }
+
+  static boolean isFolded(Frame frame) {
+    return frame.tile().fields() > 0 || frame.tile().hasFoldedText();
+  }
+
+  /** Whether each wanted row has its whole text here, and shares it with no other. */
+  final boolean areApart(Frame frame) {
+    Shape shape = frame.shape();
+    long[] wanted = frame.among(frame.real(), source.wanted);
+    return frame.scratch().isEmpty(wanted)
+        || !(frame.scratch().overlap(wanted, shape.seeingBeyond(Axis.DESCENDANT, false, true))
+            || frame.scratch().overlap(wanted, shape.seeing(Axis.ANCESTOR, wanted)));
+  }
+
+  /** If a summary takes all of a tile's text anyway, makes one of that text. */
+  @Nullable Function<Slice, T> ofJoinedText() {
+    return null;
   }
 
   @Override
   public final boolean summarizesFolded(Frame frame) {
-    return !isBelowWanted(frame);
+    return (source.isWhole && ofJoinedText() != null) || !isBelowWanted(frame);
   }
 
   /** The first real row is a root, so it is covered exactly when a wanted row lies above it. */
@@ -132,12 +159,31 @@ abstract class TextScan<T, C> extends Homomorphism<TextScan.Summary<T>, C> imple
     if (isBlank(frame) || !isBelowWanted(frame)) {
       return hole < 0 ? empty() : hole();
     }
+    if (isFolded(frame) && source.isWhole && ofJoinedText() instanceof Function<Slice, T> summary) {
+      return summarizeFolded(frame, summary);
+    }
     long[] rows = textRows(frame);
     long[] before = hole < 0 ? rows : scratch.and(rows, scratch.range(0, hole));
     return new Summary<>(
         hole >= 0,
         summarizeText(frame, before),
         hole < 0 ? nothing : summarizeAfterHole(frame, scratch.andNot(rows, before)));
+  }
+
+  private Summary<T> summarizeFolded(Frame frame, Function<Slice, T> summary) {
+    Scratch scratch = frame.scratch();
+    int hole = frame.tile().hole();
+    long[] roots = scratch.mask();
+    frame.tile().roots(roots);
+    int[] starts = scratch.ints();
+    int[] ends = scratch.ints();
+    byte[] text = frame.tile().joinText(roots, new byte[0], starts, ends);
+    int end = ends[Bits.last(roots, scratch.rows())];
+    int cut = hole < 0 ? end : starts[hole];
+    return new Summary<>(
+        hole >= 0,
+        cut == 0 ? nothing : summary.apply(source.change.apply(new Slice().set(text, 0, cut))),
+        cut == end ? nothing : summary.apply(source.change.apply(new Slice().set(text, cut, end))));
   }
 
   @Override

@@ -1,12 +1,10 @@
 package io.spinecut.query.operator.text;
 
-import java.util.function.Predicate;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.Datum;
-import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Parts;
 import io.spinecut.query.regex.Regex;
@@ -14,10 +12,8 @@ import io.spinecut.query.regex.Searcher;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /** The words of one tile's strings, as offsets into those. */
 public final class WordParts implements Parts.Values<Datum> {
@@ -71,7 +67,8 @@ public final class WordParts implements Parts.Values<Datum> {
         frame -> {
           Scratch scratch = frame.scratch();
           long[] rows = frame.among(frame.real(), mask);
-          Texts texts = scratch.isEmpty(rows) ? Texts.constant(scratch, new byte[0]) : frame.get(text);
+          Texts texts =
+              scratch.isEmpty(rows) ? Texts.constant(scratch, new byte[0]) : frame.get(text);
           WordParts words = new WordParts(scratch, rows, texts, separator.searcher());
           return new Parts.Split<>(frame, words.firsts, words);
         });
@@ -80,10 +77,7 @@ public final class WordParts implements Parts.Values<Datum> {
   /** The strings of such parts. */
   public static Operator<Texts> texts(Parts<Datum> parts) {
     return Operator.local(
-        "word",
-        List.of(),
-        List.of(parts),
-        frame -> new Column(frame.scratch(), frame.get(parts)));
+        "word", List.of(), List.of(parts), frame -> new Column(frame.scratch(), frame.get(parts)));
   }
 
   private Slice read(int row, int word, Slice into) {

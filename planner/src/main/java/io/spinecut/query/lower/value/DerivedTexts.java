@@ -3,14 +3,11 @@ package io.spinecut.query.lower.value;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.TextChanges;
-import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Textual;
-import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Operator;
-import io.spinecut.tree.Slice;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,7 +40,8 @@ public final class DerivedTexts {
 
   public static Text join(Context context, List<Atom> atoms, Text separator) {
     Operator<Texts> between = separator.whole(context);
- List<Operator<Texts>> parts = new ArrayList<>(); List<Operator<long[]>> present = new ArrayList<>();
+    List<Operator<Texts>> parts = new ArrayList<>();
+    List<Operator<long[]>> present = new ArrayList<>();
     // A literal between the parts adds no more than one in each of them would.
     long growth =
         separator.constant() != null ? 0 : (atoms.size() - 1) * separator.column().growth();
@@ -53,8 +51,7 @@ public final class DerivedTexts {
       parts.add(string.text().whole(context.where(string.present())));
       growth += string.text().column().growth();
     }
-    return new Text.Column(Strings.join(parts, present, between), Mask.NONE, Math.max(growth, 1), null);
+    return new Text.Column(
+        Strings.join(parts, present, between), Mask.NONE, Math.max(growth, 1), null);
   }
-
-  
 }

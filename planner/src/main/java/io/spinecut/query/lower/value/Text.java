@@ -26,7 +26,6 @@ import io.spinecut.tree.Profile;
 import io.spinecut.tree.TileLimits;
 import java.util.Locale;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -317,11 +316,11 @@ public sealed interface Text {
     @Override
     public Mask matches(Context context, Regex regex) {
       return regex.hasSmallEffects()
-          ? matches(UnaryOperator.identity(), regex)
+          ? matches(StringValues.Change.NONE, regex)
           : Text.super.matches(context, regex);
     }
 
-    private Mask matches(UnaryOperator<Operator<Texts>> change, Regex regex) {
+    private Mask matches(StringValues.Change change, Regex regex) {
       return Mask.of(
           StringValues.matching(test(searched), searched.operator(), change, regex, profile));
     }
@@ -354,15 +353,15 @@ public sealed interface Text {
     private static final char SIGMA = 'σ';
     private static final char FINAL_SIGMA = 'ς';
 
-    private Operator<Texts> change(Operator<Texts> text) {
-      return Strings.map(name, text, body);
+    private StringValues.Change change() {
+      return new StringValues.Change(name, body);
     }
 
     @Override
     public <R> R use(Context context, TextUse<R> use) {
       Mask rows = source.searched;
       return use.isBlindTo(SIGMA) && use.isBlindTo(FINAL_SIGMA)
-          ? StringValues.use(source.test(rows), rows.operator(), this::change, use, source.profile)
+          ? StringValues.use(source.test(rows), rows.operator(), change(), use, source.profile)
           : Text.super.use(context, use);
     }
 
@@ -370,13 +369,13 @@ public sealed interface Text {
     public Mask matches(Context context, Regex regex) {
       return !regex.hasSmallEffects() || regex.tellsApart(SIGMA, FINAL_SIGMA)
           ? Text.super.matches(context, regex)
-          : source.matches(this::change, regex);
+          : source.matches(change(), regex);
     }
 
     @Override
     public Column column() {
       Column whole = source.column();
-      return new Column(change(whole.operator), whole.tooLong, 1, null);
+      return new Column(change().apply(whole.operator), whole.tooLong, 1, null);
     }
   }
 

@@ -1,7 +1,5 @@
 package io.spinecut.query.lower.value;
 
-import io.spinecut.query.operator.scan.Carrying;
-import io.spinecut.query.operator.text.WordParts;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Utf8;
@@ -10,19 +8,16 @@ import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.PositionRange;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Atom.Textual;
-import io.spinecut.query.model.Answer;
-import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.scalar.Strings;
-import io.spinecut.query.operator.scan.PartColumns;
+import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.operator.text.WordParts;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.query.regex.Searcher;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.WordTest;
-import io.spinecut.tree.memory.Heap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -41,9 +36,11 @@ public record Words(Textual source, Regex separator) implements Value {
       return new Each(root, onRows(context.enter(root)));
     }
     var text = Atoms.text(source).whole(context);
-    PartRows rows = PartRows.ofParts(context, WordParts.of(context.wanted().operator(), text, separator));
+    PartRows rows =
+        PartRows.ofParts(context, WordParts.of(context.wanted().operator(), text, separator));
     Text word = source.text().derived(WordParts.texts(rows.parts()));
-    return new Parted(rows, Mask.ALL, new Textual(word, Mask.of(Carrying.valid(rows.values())), false));
+    return new Parted(
+        rows, Mask.ALL, new Textual(word, Mask.of(Carrying.valid(rows.values())), false));
   }
 
   @Override

@@ -1,0 +1,106 @@
+package io.spinecut.query.operator.text;
+
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.tree.Needle;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.WordTest;
+import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.bits.Characters;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the stored values that may hold the middle byte of one of some words, where markup may cut
+ * a word anywhere. Such a value has all of the word up to that byte, or all of it from there on,
+ * which a column can search for as it is stored. Or else it is shorter than the word.
+ */
+final class WordTraces {
+  private static final int LONGEST_WORD = 64;
+  private static final int CASE_BIT = 0x20;
+
+  private final List<Needle> words;
+  private final WordTest byHalves;
+  private final WordTest byMiddles;
+  private int longest;
+  private int @Nullable [] lengths;
+
+  private WordTraces(List<Needle> words) {
+    this.words = words;
+    List<Needle> halves = new ArrayList<>();
+    List<Needle> middles = new ArrayList<>();
+    for (Needle word : words) {
+      int length = word.bytes().length;
+      halves.add(part(word, 0, length / 2 + 1));
+      halves.add(part(word, length / 2, length));
+      middles.add(part(word, length / 2, length / 2 + 1));
+      longest = Math.max(longest, length);
+    }
+    byHalves = WordTest.of(halves, this::isTrace);
+    byMiddles = WordTest.of(middles, this::isTrace);
+  }
+
+  /** Null if nothing is left to look for. White space may be in no column, so it is left out. */
+  static @Nullable WordTraces of(List<Needle> words) {
+    List<Needle> solid =
+        Needle.stretches(
+            words, false, (word, at) -> at < LONGEST_WORD && !Characters.isSpace(word[at]));
+    return solid.isEmpty() ? null : new WordTraces(solid);
+  }
+
+  private static Needle part(Needle word, int from, int to) {
+    return new Needle(new Slice().set(word.bytes(), from, to), word.isAnyCase());
+  }
+
+  /** Adds to a mask those of some rows whose value is a trace. */
+  void mark(Scratch scratch, ValueColumn column, long[] among, long[] found) {
+    long[] rows = scratch.mask();
+    column.present(rows);
+    Bits.and(among, rows, scratch.rows());
+    if (scratch.isEmpty(rows)) {
+      return;
+    }
+    // Numbers, times and a dictionary's entries cost less to test than to measure.
+    if (column.dictionary() == null && !column.mayHaveNumbers() && column.timestamps() == null) {
+      long[] having = scratch.copy(rows);
+      column.retain(byHalves, having);
+      Bits.or(having, found, scratch.rows());
+      int[] bytes = lengths == null ? scratch.ints() : lengths;
+      lengths = bytes;
+      column.lengths(rows, bytes);
+      scratch.retain(rows, row -> bytes[row] < longest - 1);
+    }
+    if (!scratch.isEmpty(rows)) {
+      column.retain(byMiddles, rows);
+      Bits.or(rows, found, scratch.rows());
+    }
+  }
+
+  private boolean isTrace(Slice value) {
+    for (Needle word : words) {
+      int length = word.bytes().length;
+      for (int distance = 0; distance <= length / 2 && distance < value.length(); distance++) {
+        if (agrees(value, value.start() + distance, word.bytes())
+            || agrees(value, value.end() - 1 - distance, word.bytes())) {
+          return true;
+        }
+      }
+      if (word.test(value)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether they are alike as far as they overlap, with the word's middle at an offset. */
+  private static boolean agrees(Slice value, int middle, byte[] word) {
+    int start = middle - word.length / 2;
+    int end = Math.min(value.end(), start + word.length);
+    int at = Math.max(value.start(), start);
+    while (at < end && (value.bytes()[at] | CASE_BIT) == (word[at - start] | CASE_BIT)) {
+      at++;
+    }
+    return at == end;
+  }
+}
