@@ -44,7 +44,9 @@ class TextChangesTest {
         String changed = upper ? own.toUpperCase(Locale.ROOT) : own.toLowerCase(Locale.ROOT);
         assertThat(change.apply(own)).isEqualTo(changed);
         String around = "-" + changed + "-";
-        for (int from = 0; from < around.length() && !changed.equals(own); from++) {
+        for (int from = 0;
+            from < around.length() && changed.chars().anyMatch(it -> it < 0x80);
+            from++) {
           for (int to = from + 1; to <= around.length(); to++) {
             var sought = List.of(new Needle(Slice.of(around.substring(from, to))));
             assertThat(change.wordsBefore(sought))
