@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Boolean recursion over children: a tree automaton. Each total says whether some child's term is
@@ -25,12 +26,10 @@ import java.util.stream.IntStream;
  * long. A forest without a hole has the same entry for every state.
  */
 public final class StateFold extends Homomorphism<Long, StateFold.States> {
-  /** Each selected row's state. The other rows are leaves, and so in state 0. */
-  @SuppressWarnings("ArrayRecordComponent")
-  record States(Selection rows, byte[] states) {
-    long[] having(int total, Scratch scratch) {
-      return rows.unpack(Lanes.havingBit(states, total, scratch.mask(), rows.count()));
-    }
+  /** Gives the rows whose state has a total. */
+  @FunctionalInterface
+  interface States {
+    long[] having(int total);
   }
 
   public static final int MAX_TOTALS = 4;
@@ -61,7 +60,7 @@ public final class StateFold extends Homomorphism<Long, StateFold.States> {
                 "automaton total",
                 List.of(total),
                 List.of(fold),
-                frame -> frame.get(fold).having(total, frame.scratch())))
+                frame -> frame.get(fold).having(total)))
         .toList();
   }
 
@@ -191,21 +190,62 @@ public final class StateFold extends Homomorphism<Long, StateFold.States> {
   @Override
   public States evaluate(Frame frame) {
     if (frame.owner() != null) {
-      Scratch scratch = frame.scratch();
-      return new States(scratch.exactly(scratch.none()), scratch.bytes());
+      return _ -> frame.scratch().none();
+    }
+    if (guess(frame, (frame.boundary(this).inside() & 1) != 0) instanceof Guess right) {
+      return _ -> right.holding;
     }
     Run run = new Run(frame, frame.boundary(this).inside());
     run.fold(0, run.forest.rows());
-    return new States(run.rows, run.found);
+    // The rows that aren't selected are leaves, and so in state 0.
+    return total ->
+        run.rows.unpack(
+            Lanes.havingBit(run.found, total, frame.scratch().mask(), run.rows.count()));
   }
 
   @Override
   public Long summarize(Frame frame) {
+    if (guess(frame, false) instanceof Guess without
+        && (frame.tile().hole() < 0 ? without : guess(frame, true)) instanceof Guess with) {
+      return (without.atTop ? 0x01L : 0) | (with.atTop ? 0x10L : 0);
+    }
     Run run = new Run(frame, 0);
     int hole = run.forest.hole();
     run.fold(hole + 1, run.forest.rows());
     long spine = hole < 0 ? 0 : run.climb();
     return spine | everywhere(run.stack[0]);
+  }
+
+  /** The rows on which the only total holds, and whether it does for the parent of the roots. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Guess(long[] holding, boolean atTop) {}
+
+  /**
+   * A lone total mostly says whether a number is present, or NaN, and holds just above the rows
+   * that start it. Masks can check that at little cost, and the recursion has only one solution.
+   * Null if it is another.
+   */
+  private @Nullable Guess guess(Frame frame, boolean inHole) {
+    if (totals > 1) {
+      return null;
+    }
+    Scratch scratch = frame.scratch();
+    Shape shape = frame.shape();
+    long[] starting = scratch.and(frame.get(terms.getFirst()), shape.real());
+    long[] holding =
+        scratch.or(
+            shape.seeing(Axis.DESCENDANT, starting),
+            shape.seeingBeyond(Axis.DESCENDANT, false, inHole));
+    long[] giving =
+        scratch.or(
+            scratch.and(holding, frame.get(terms.getLast())), scratch.andNot(starting, holding));
+    return scratch.isSame(
+            holding,
+            scratch.or(
+                shape.seeing(Axis.CHILD, giving), shape.seeingBeyond(Axis.CHILD, false, inHole)))
+        ? new Guess(
+            holding, scratch.overlap(giving, shape.roots()) || (inHole && shape.holeIsRoot()))
+        : null;
   }
 
   /** The set of the states that occur in a table. */
