@@ -14,8 +14,22 @@ import org.jspecify.annotations.Nullable;
  * An object on each valid row.
  *
  * @param values asked only about valid rows
+ * @param members null unless they are known
  */
-public record Cells<V>(long[] valid, IntFunction<V> values) {
+public record Cells<V>(long[] valid, IntFunction<V> values, @Nullable Members members) {
+  public Cells(long[] valid, IntFunction<V> values) {
+    this(valid, values, null);
+  }
+
+  /** The same on only some of the valid rows. */
+  public Cells<V> on(long[] rows) {
+    return new Cells<>(rows, values, members);
+  }
+
+  public Cells<V> with(@Nullable Members known) {
+    return new Cells<>(valid, values, known);
+  }
+
   /** The cells that are computed on the rows of a mask, and valid where they aren't null. */
   public static <V> Cells<V> compute(Scratch scratch, long[] rows, IntFunction<@Nullable V> body) {
     Builder<V> cells = new Builder<>(scratch);

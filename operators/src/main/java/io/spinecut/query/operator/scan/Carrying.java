@@ -10,6 +10,7 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.CodedCells;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.item.FieldMembers;
 import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.operator.item.NumberCells;
 import io.spinecut.query.operator.scalar.Logic;
@@ -64,7 +65,7 @@ public final class Carrying {
             Support.within(0, 1),
             frame -> {
               Cells<V> cells = frame.get(input);
-              return new Cells<>(frame.among(cells.valid(), mask), cells.values());
+              return cells.on(frame.among(cells.valid(), mask));
             });
   }
 
@@ -250,8 +251,12 @@ public final class Carrying {
           long[] rows = rows(frame, mask);
           List<FieldReader> readers = FieldReader.all(frame, fields, rows);
           IntFunction<V> ofRow = row -> body.apply(FieldReader.readAll(readers, row));
-          return new Cells<>(
-              rows, readers.size() == 1 ? readers.getFirst().onceEach(rows, ofRow) : ofRow);
+          return readers.size() == 1
+              ? new Cells<>(
+                  rows,
+                  readers.getFirst().onceEach(rows, ofRow),
+                  new FieldMembers(frame, fields.getFirst()))
+              : new Cells<>(rows, ofRow);
         });
   }
 

@@ -1,6 +1,7 @@
 package io.spinecut.query.operator.scan;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Members;
 import io.spinecut.query.column.Representatives;
 import io.spinecut.query.column.Transfer;
 import io.spinecut.query.kernel.Axis;
@@ -61,11 +62,12 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
       return none(frame.scratch());
     }
     Shape shape = frame.shape();
+    Members members = Members.over(shape, axis, cells);
     if (axis == Axis.CHILD
         && cells.values() instanceof CodedCells<V> coded
         && frame.scratch().and(cells.valid(), shape.real()) instanceof long[] fields
         && SoleFields.byParent(shape, fields) instanceof int[] children) {
-      return ofSoleChildren(shape, coded, fields, children, inside.orElse(null));
+      return ofSoleChildren(shape, coded, fields, children, inside.orElse(null)).with(members);
     }
     Scratch scratch = frame.scratch();
     long[] given = scratch.and(cells.valid(), shape.real());
@@ -88,7 +90,8 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
                   : Bits.get(seeingInside, row) ? inside.orElseThrow() : null;
           return Objects.requireNonNull(
               combiner.merge(combiner.total(scratch, cells, seen), beyond));
-        });
+        },
+        members);
   }
 
   private Cells<V> sweep(
@@ -159,7 +162,7 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
   @Override
   public Cells<V> moved(Frame from, Operator<Cells<V>> input) {
     Cells<V> cells = from.get(input);
-    return new Cells<>(from.scratch().and(cells.valid(), from.real()), cells.values());
+    return cells.on(from.scratch().and(cells.valid(), from.real()));
   }
 
   @Override
@@ -205,7 +208,8 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
     }
     return new Cells<>(
         scratch.or(left.valid(), right.valid()),
-        row -> Objects.requireNonNull(combiner.merge(left.get(row), right.get(row))));
+        row -> Objects.requireNonNull(combiner.merge(left.get(row), right.get(row))),
+        Members.ofBoth(scratch, left, right));
   }
 
   @Override

@@ -115,7 +115,15 @@ public final class DistinctValues {
     }
     Amounts grouped =
         countByKeys(flat, List.of(Fields.key(owners, key.getFirst().where(large))), null);
-    return grouped.orElse(countBySets(context.where(large.not()), atoms));
+    Context small = context.where(large.not());
+    if (KeyedValues.of(small, atoms) instanceof KeyedValues values) {
+      return grouped.orElse(values.countDistinct());
+    }
+    ValueSets sets = ValueSets.ofWanted(small, Dates.comparable(small, atoms));
+    Amounts known = grouped.orElse(sets.sizeWithinTile());
+    // This makes the check wait for the pass that counts, so that no set is made twice.
+    return known.orElse(
+        sets.where(known.valid().not()).checked(small, "distinct-values", ADVICE).size());
   }
 
   private static Amounts countBySets(Context context, Value atoms) {

@@ -45,14 +45,25 @@ public record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
       Value atoms,
       Combiner<V> union,
       BiFunction<Operator<long[]>, Field, Operator<Cells<V>>> singletons) {
+    // Unlike the wanted rows, those with the right labels take no pass to find.
+    return gather(
+        context, atoms, union, (inner, atom) -> inner.candidates(atom.isConstant()), singletons);
+  }
+
+  /** The same, given the rows of an item's context on which it is worth making its set. */
+  static <V> Operator<Cells<V>> gather(
+      Context context,
+      Value atoms,
+      Combiner<V> union,
+      BiFunction<Context, Atom, Mask> worthwhile,
+      BiFunction<Operator<long[]>, Field, Operator<Cells<V>>> singletons) {
     return Sequences.total(
         context,
         atoms,
         new Carried<>(union),
         (inner, item) -> {
           Atom atom = ((Atom) item).here();
-          // Unlike the wanted rows, those with the right labels take no pass to find.
-          Mask rows = inner.candidates(atom.isConstant()).and(atom.present());
+          Mask rows = worthwhile.apply(inner, atom).and(atom.present());
           return singletons.apply(rows.operator(), Fields.key(inner, atom));
         });
   }

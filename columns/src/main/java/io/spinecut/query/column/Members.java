@@ -1,0 +1,68 @@
+package io.spinecut.query.column;
+
+import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Shape;
+import io.spinecut.tree.bits.Bits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows whose values some {@link Cells} are totals of. With those, a question about the totals
+ * can be answered from columns, and no object has to be made.
+ */
+@FunctionalInterface
+public interface Members {
+  /** Some rows of the cells that totals started from, and by row the total that each went into. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Found(Members source, long[] rows, int[] owners) {}
+
+  /**
+   * Adds the members of some valid rows, each with the owner given for its row. False if some
+   * aren't in this tile, or belong to two of the rows.
+   */
+  boolean find(long[] rows, int[] owners, List<Found> into);
+
+  /** Those of the totals of two cells on each row. */
+  static @Nullable Members ofBoth(Scratch scratch, Cells<?> left, Cells<?> right) {
+    return left.members() instanceof Members first && right.members() instanceof Members second
+        ? (rows, owners, into) ->
+            first.find(scratch.and(rows, left.valid()), owners, into)
+                && second.find(scratch.and(rows, right.valid()), owners, into)
+        : null;
+  }
+
+  /** Those of the totals of some cells over an axis. */
+  static @Nullable Members over(Shape shape, Axis axis, Cells<?> cells) {
+    if (axis.looksOutside() || !(cells.members() instanceof Members below)) {
+      return null;
+    }
+    Scratch scratch = shape.scratch();
+    return (rows, owners, into) -> {
+      long[] seen = shape.seeing(axis.inverse(), rows);
+      if (scratch.overlap(rows, shape.seeingBeyond(axis, false, true))
+          || (axis == Axis.DESCENDANT && scratch.overlap(rows, seen))) {
+        return false;
+      }
+      long[] given = scratch.and(seen, cells.valid());
+      return below.find(given, handDown(shape, axis, rows, owners, given), into);
+    };
+  }
+
+  private static int[] handDown(Shape shape, Axis axis, long[] tops, int[] owners, long[] given) {
+    Scratch scratch = shape.scratch();
+    int[] listed = scratch.ints();
+    int count = Bits.list(scratch.or(tops, given), scratch.rows(), listed);
+    char[] depths = axis == Axis.CHILD ? shape.depths() : null;
+    int[] byDepth = scratch.ints();
+    int[] handed = scratch.ints();
+    for (int at = 0; at < count; at++) {
+      int row = listed[at];
+      handed[row] = byDepth[depths == null ? 0 : depths[row]];
+      if (Bits.get(tops, row)) {
+        byDepth[depths == null ? 0 : depths[row] + 1] = owners[row];
+      }
+    }
+    return handed;
+  }
+}
