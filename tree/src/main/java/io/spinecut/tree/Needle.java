@@ -63,7 +63,7 @@ public final class Needle implements WordTest {
       }
       stretches.add(new Needle(longest, anyCase || each.isAnyCase()));
     }
-    return stretches;
+    return List.copyOf(stretches);
   }
 
   /** What is looked for. The bytes must not be changed. */
