@@ -45,6 +45,7 @@ record WarmupSample(Format format, String source, List<String> queries) {
         "count(/json/_[created >= '2023-06-14T10:%d'][starts-with(author, 'u1')])",
         "count(distinct-values(/json/_[score < %d]/thread_id))",
         "count(/json/_[contains(lower-case(body), 'the') and string-length(body) < %d])",
+        "avg(/json/_[score < %d]/count(tokenize(body)))",
         "count(/json/_[parent_id = /json/_[score + 500 > %d]/id])",
         "for $c in /json/_[score < %d] order by $c/toxicity descending return [$c/id, $c/body]",
         "for $c in /json/_[score < %d] group by $a := $c/author order by count($c) descending"
@@ -59,6 +60,8 @@ record WarmupSample(Format format, String source, List<String> queries) {
         "max(//replies/_/sum(ancestor-or-self::_/score)) + %d",
         "max(//_[author != 'u%d']/count(ancestor::_))",
         "count(//_[count(.//_) * 100 > %d])",
+        "count(//replies/_[author = ../../author]) + %d",
+        "max(/json/threads/_/count(distinct-values(.//author))) + %d",
         "for $t in //threads/_ group by $f := $t/forum return [$f, sum($t/sum(.//score)) + %d]");
   }
 
@@ -82,6 +85,7 @@ record WarmupSample(Format format, String source, List<String> queries) {
         "string(//page[id = %d]/title)",
         "count(//revision[contributor/username = 'U%d' or not(comment)])",
         "max(//page/sum(revision/text/@bytes)) + %d",
+        "count(//page[contains(lower-case(.), 'which%d')])",
         "count(//page[revision[last()]/id - revision[1]/id > %d])",
         "count(//revision[contains(text, 'which')][matches(comment, '[a-f]+ .?%d')])");
   }
@@ -92,6 +96,7 @@ record WarmupSample(Format format, String source, List<String> queries) {
         new Dump(DumpSchema.POSTS, records, 4),
         "sum(//row[@PostTypeId = 1][@ViewCount > %d]/@Score)",
         "count(//row[contains(@Body, 'quer%d')])",
+        "count(//row/tokenize(concat(@Title, ' ', @Tags), '[^a-z]+')[. != 'w%d'])",
         "for $p in //row[@Score < %d] group by $y := year-from-dateTime($p/@CreationDate)"
             + " return [$y, avg($p/@Score), count($p)]");
   }

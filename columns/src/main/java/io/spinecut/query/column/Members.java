@@ -1,6 +1,7 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.kernel.Runs;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.tree.bits.Bits;
@@ -47,6 +48,16 @@ public interface Members {
       long[] given = scratch.and(seen, cells.valid());
       return below.find(given, handDown(shape, axis, rows, owners, given), into);
     };
+  }
+
+  /** Those of the totals of some items' cells over their runs. */
+  static @Nullable Members over(Runs runs, Cells<?> cells) {
+    return cells.members() instanceof Members below
+        ? (rows, owners, into) -> {
+          long[] given = runs.items.and(runs.itemsOf(rows), cells.valid());
+          return below.find(given, Transfer.down(runs).of(owners, given), into);
+        }
+        : null;
   }
 
   private static int[] handDown(Shape shape, Axis axis, long[] tops, int[] owners, long[] given) {

@@ -10,9 +10,6 @@ import io.spinecut.tree.Tile;
 
 /** A frame whose rows aren't nodes, so that only operators that work row by row can use it. */
 abstract class TilelessFrame extends MemoFrame {
-  TilelessFrame(Graph graph, int rows) {
-    this(graph, new Scratch(), rows);
-  }
 
   TilelessFrame(Graph graph, Scratch scratch, int rows) {
     super(graph, Guesses.none(graph), scratch);

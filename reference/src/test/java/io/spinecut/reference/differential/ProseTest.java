@@ -103,10 +103,13 @@ class ProseTest {
   @ValueSource(
       strings = {
         "//t/translate(., 'ab, ', 'b')",
+        "//e/count(distinct-values(.//n))",
+        "/r/e/count(distinct-values(.//*/name()))",
+        "//p/count(distinct-values(p/n/(. mod 3)))",
         "//e/string-join((p/f1, p/f2, u), '-')",
         "for $e in //p/* group by $k := concat(name($e), '/', name($e/../..)) return [$k, count($e)]"
       })
-  void stringsAreMadeOfOthers(String query) {
+  void valuesAreMadeOfOthers(String query) {
     check(query);
   }
 

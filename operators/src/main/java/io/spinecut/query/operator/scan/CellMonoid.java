@@ -169,10 +169,13 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
   public Cells<V> toParents(Runs runs, Cells<V> column) {
     long[] valid = column.valid();
     if (runs.items.isSame(runs.firstOf(valid), valid)) {
-      return transferred(Transfer.up(runs, valid), column);
+      return transferred(Transfer.up(runs, valid), column).with(Members.over(runs, column));
     }
     var totals = new Lazy<>(() -> totalsOfRuns(runs, column));
-    return new Cells<>(runs.parentsOf(valid), row -> Objects.requireNonNull(totals.get().get(row)));
+    return new Cells<>(
+        runs.parentsOf(valid),
+        row -> Objects.requireNonNull(totals.get().get(row)),
+        Members.over(runs, column));
   }
 
   @Override
