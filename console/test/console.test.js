@@ -214,7 +214,7 @@ describe("the console, on a real cluster", () => {
     await tab.run("keys", "/json/alike/_");
     const values = tab.card("Result").locator(".node .value");
     await values.first().waitFor();
-    const expected = ["null", '""', "[…]", "{…}", "1", '"1"', String.raw`"a\"\\\n"`];
+    const expected = ["null", '""', "[]", "{}", "1", '"1"', String.raw`"a\"\\\n"`];
     assert.deepEqual(await values.allTextContents(), expected);
   });
 

@@ -1,5 +1,6 @@
 """The API's replies as Python values. A number is never a float."""
 
+import html
 from dataclasses import dataclass
 from decimal import Decimal, InvalidOperation
 from typing import Any
@@ -7,13 +8,16 @@ from typing import Any
 Json = dict[str, Any]
 Scalar = Decimal | str | bool | None
 
+_SHOWN_ROWS = 50
+_SHOWN_CHARACTERS = 200
+
 
 @dataclass(frozen=True)
 class Node:
     """A node of the document. `text` is the start of its string value.
 
     With `cut`, the text or an attribute was cut short and ends in an added "…". A JSON array or
-    object has no text. `json_type` is "" in XML.
+    object has its JSON text. `json_type` is "" in XML.
     """
 
     position: int
@@ -44,6 +48,14 @@ class Table:
     offset: int
     total: int
 
+    def _repr_html_(self) -> str:
+        """What a notebook shows."""
+        shown = self.rows[:_SHOWN_ROWS]
+        lines = ["".join(f"<th>{_html(name)}</th>" for name in self.columns)]
+        lines += ["".join(f"<td>{_html(cell)}</td>" for cell in row.values()) for row in shown]
+        body = "".join(f"<tr>{line}</tr>" for line in lines)
+        return f"<table>{body}</table><p>{len(shown):,} of {self.total:,} rows</p>"
+
 
 @dataclass(frozen=True)
 class Result:
@@ -56,6 +68,20 @@ class Result:
     hints: list[str]
     stats: Json
     column_type: str = ""
+
+    def _repr_html_(self) -> str:
+        answer = self.answer
+        shown = answer._repr_html_() if isinstance(answer, Table) else f"<pre>{_html(answer)}</pre>"
+        return shown + "".join(f"<p>{html.escape(hint)}</p>" for hint in self.hints)
+
+
+def _html(cell: Cell) -> str:
+    if isinstance(cell, Node):
+        attributes = "".join(f' {name}="{value}"' for name, value in cell.attributes.items())
+        is_tagged = cell.kind == "element" and not cell.json_type
+        cell = f"<{cell.name}{attributes}>{cell.text}" if is_tagged else cell.text
+    text = "" if cell is None else str(cell)
+    return html.escape(text if len(text) <= _SHOWN_CHARACTERS else text[:_SHOWN_CHARACTERS] + "…")
 
 
 @dataclass(frozen=True)

@@ -48,6 +48,13 @@ def of_scalar(value: Scalar, column_type: str) -> pa.Table:
 
 def to_frame(table: pa.Table, types: list[str], decimals: bool) -> pd.DataFrame:
     """`types` are the API's, which tell a column of long numbers from one of mixed values."""
+    if types == ["json"]:
+        values = [_value(text, decimals) for text in table.column(0).to_pylist()]
+        records = [value for value in values if isinstance(value, dict)]
+        if len(records) == len(values):
+            keys = dict.fromkeys(key for record in records for key in record)
+            members = {key: _member([record.get(key) for record in records]) for key in keys}
+            return pd.DataFrame(members, index=pd.RangeIndex(len(records)))
     columns = zip(table.schema, table.columns, types, strict=True)
     return pd.DataFrame(
         {field.name: _series(field, column, kind, decimals) for field, column, kind in columns}
@@ -56,6 +63,8 @@ def to_frame(table: pa.Table, types: list[str], decimals: bool) -> pd.DataFrame:
 
 def _series(field: pa.Field, column: pa.ChunkedArray, kind: str, decimals: bool) -> pd.Series:
     """Whole numbers are never rounded: those past 64 bits stay decimals."""
+    if kind == "json":
+        return pd.Series([_value(text, decimals) for text in column.to_pylist()], dtype=object)
     if field.metadata == _JSON and kind in ("number", "decimal"):
         return _long_numbers(column, decimals)
     if field.metadata == _JSON:
@@ -67,6 +76,24 @@ def _series(field: pa.Field, column: pa.ChunkedArray, kind: str, decimals: bool)
     return column.to_pandas(
         types_mapper=nullable.get if column.null_count else None, date_as_object=False
     )
+
+
+def _value(text: str | None, decimals: bool) -> object:
+    return json.loads(text or "null", parse_float=read_number if decimals else float)
+
+
+def _member(values: list[object]) -> pd.Series:
+    """One key's values. Left to itself, pandas would round whole numbers beside a gap."""
+    kinds = {type(value) for value in values if value is not None}
+    wholes = [value for value in values if isinstance(value, int)]
+    gaps = None in values
+    if kinds == {bool}:
+        return pd.Series(values, dtype="boolean" if gaps else "bool")
+    if kinds == {int} and all(value in _INT64 for value in wholes):
+        return pd.Series(values, dtype="Int64" if gaps else "int64")
+    if kinds in ({float}, {int, float}) and all(abs(value) <= 2**53 for value in wholes):
+        return pd.Series(values, dtype="float64")
+    return pd.Series(values, dtype=object)
 
 
 def _long_numbers(column: pa.ChunkedArray, decimals: bool) -> pd.Series:

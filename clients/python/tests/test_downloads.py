@@ -36,6 +36,29 @@ class DownloadTest(unittest.TestCase):
         frame = self.client.frame("many", BY_SCORE)
         self.assertTrue(frame.to_dict("records") == [record(id) for id in self.ids])
 
+    def test_records_are_the_rows_of_a_frame(self) -> None:
+        frame = self.client.frame("many", "/json/_[score < 100]")
+        wanted = [record(id) for id in range(COUNT) if id * 7919 % 1000 < 100]
+        self.assertTrue(frame.to_dict("records") == wanted)
+
+    def test_members_of_records_keep_their_values(self) -> None:
+        lines = b"""{"id": 9007199254740993, "tags": ["a", {"b": null}], "ok": true}
+                    {"price": 0.1, "position": 3}"""
+        self.client.ingest("records", lines, format="jsonl")
+        frame = self.client.frame("records", "/json/_")
+        self.assertEqual(list(frame.columns), ["id", "tags", "ok", "price", "position"])
+        self.assertEqual(frame["id"][0], 9007199254740993)
+        self.assertEqual(frame["tags"][0], ["a", {"b": None}])
+        exact = self.client.frame("records", "/json/_", decimals=True)
+        self.assertEqual(exact["price"][1], Decimal("0.1"))
+        self.assertEqual(list(self.client.frame("records", "//tags/_")["node"]), ["a", {"b": None}])
+
+    def test_a_notebook_shows_text_as_text(self) -> None:
+        self.client.ingest("marked", b'[{"by": "<b>"}]', format="json")
+        shown = self.client.query("marked", "for $r in /json/_ return [$r/by, $r]")._repr_html_()
+        self.assertIn("<td>&lt;b&gt;</td><td>{&quot;by&quot;:&quot;&lt;b&gt;&quot;}</td>", shown)
+        self.assertIn("1 of 1 rows", shown)
+
     def test_columns_have_their_types(self) -> None:
         xml = b"""<r>
             <s n="1" p="12345678901234567.89" d="2024-02-29" t="2024-02-29T23:30:00-01:00"/>

@@ -14,7 +14,5 @@ export function startTag({ kind, name, attributes }) {
  */
 export function shownValue({ jsonType, text }) {
   if (jsonType === "string") return JSON.stringify(text);
-  if (jsonType === "array") return "[…]";
-  if (jsonType === "object") return "{…}";
   return jsonType === "null" ? "null" : text;
 }

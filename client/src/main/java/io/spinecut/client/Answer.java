@@ -32,7 +32,7 @@ public sealed interface Answer {
   /**
    * A reference to a node.
    *
-   * @param text the start of its string value, and "" for a JSON array or object
+   * @param text the start of its string value, or of the JSON text of an array or object
    * @param jsonType as {@code json-type} gives it, which is "" in XML
    * @param cut whether the text or an attribute was cut short, and so ends in an added "…"
    * @param wholeLeaf whether whole values were asked for and it has no child elements

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.ServiceLoader;
 import java.util.function.Function;
@@ -48,9 +49,14 @@ public final class Recording {
     return bytes.toByteArray();
   }
 
+  /** At most so many bytes of a recording. Its text starts as the whole one's does. */
+  public static byte[] start(byte[] recording, int length) {
+    return recording.length <= length ? recording : Arrays.copyOf(recording, length);
+  }
+
   /** Turns recordings into text. The module that knows the formats provides it as a service. */
   public interface Player {
-    /** The text of a whole element or document node, in the format that it came from. */
+    /** The text of an element or document node, in the format that it came from. */
     byte[] play(byte[] recording);
 
     /** A new one, for one thread. */
@@ -66,21 +72,24 @@ public final class Recording {
             .orElseThrow();
   }
 
-  /** Visits a whole element, or a document node's children, with the visitor for the first. */
+  /**
+   * Visits an element, or a document node's children, with the visitor for the first. Where the
+   * recording is cut off, the open nodes are closed.
+   */
   public static void replay(byte[] recording, Function<Label, DocumentVisitor> visitors) {
     int root = label(recording, 0).kind() == NodeKind.DOCUMENT ? nextMark(recording, 2) + 1 : 0;
     DocumentVisitor visitor = visitors.apply(label(recording, root));
     Slice content = new Slice();
     Deque<Label> open = new ArrayDeque<>();
-    for (int at = root, end = recording.length - Integer.signum(root); at < end; ) {
-      if (recording[at] == OPEN) {
+    for (int at = root; at < recording.length - 1; ) {
+      boolean closes = recording[at] == CLOSE;
+      if (!closes) {
         open.push(label(recording, at));
         at = nextMark(recording, at + 2);
       }
-      boolean closes = recording[at++] == CLOSE;
       Label label = closes ? open.pop() : open.element();
-      int start = at;
-      at = nextMark(recording, at);
+      int start = Math.min(at + 1, recording.length);
+      at = nextMark(recording, start);
       content.set(recording, start, at);
       if (label.kind() == NodeKind.ATTRIBUTE) {
         if (!closes) {
@@ -93,6 +102,7 @@ public final class Recording {
         visitor.content(content);
       }
     }
+    open.stream().filter(label -> label.kind() != NodeKind.ATTRIBUTE).forEach(visitor::close);
   }
 
   private static Label label(byte[] recording, int open) {

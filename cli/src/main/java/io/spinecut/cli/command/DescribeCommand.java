@@ -8,6 +8,8 @@ import io.spinecut.cli.output.TextTable;
 import io.spinecut.client.DocumentVersion;
 import io.spinecut.client.JsonObject;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.List;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ import picocli.CommandLine.Parameters;
     description = "Show a document's names, counts, value ranges and depth.",
     footer = "  spinecut describe forum")
 final class DescribeCommand extends ClientCommand {
+  private static final int LONGEST_NUMBER = 30;
   private static final int DEPTH_ROWS = 12;
   private static final int BAR_WIDTH = 40;
 
@@ -70,14 +73,21 @@ final class DescribeCommand extends ClientCommand {
           step(name),
           name.text("count") + (name.flag("complete") ? "" : "+"),
           name.count("numbers") == 0 ? "" : name.text("numbers"),
-          name.optionalText("minimum").orElse(""),
-          name.optionalText("maximum").orElse(""),
+          name.optionalText("minimum").map(DescribeCommand::bound).orElse(""),
+          name.optionalText("maximum").map(DescribeCommand::bound).orElse(""),
           String.join(" ", name.texts("types").stream().filter(t -> !t.equals("none")).toList()));
     }
     table.print(terminal);
     if (facts.count("unlistedNodes") > 0) {
       terminal.println("and " + facts.count("unlistedNodes") + " nodes with rarer names");
     }
+  }
+
+  /** A hexadecimal id such as 1e999 spells a number of a thousand digits. */
+  private static String bound(String number) {
+    return number.length() <= LONGEST_NUMBER
+        ? number
+        : new BigDecimal(number, MathContext.DECIMAL64).stripTrailingZeros().toString();
   }
 
   /** As a query would name it. */

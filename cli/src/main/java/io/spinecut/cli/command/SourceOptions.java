@@ -62,7 +62,7 @@ final class SourceOptions {
       throw SpinecutException.invalid(
           "ARCHIVE",
           file
-              + " is an archive of files: unpack one into standard input, as in 'unzip -p' or 'tar -xOf', and give - as the file");
+              + " is an archive of files: unpack one into standard input, as in 'unzip -p', 'tar -xOf' or '7z x -so', and give - as the file");
     }
     return file.equals(STANDARD_INPUT) ? Source.of(terminal.in()) : Source.of(file);
   }

@@ -34,7 +34,7 @@ import org.apache.arrow.vector.types.pojo.FieldType;
 import org.jspecify.annotations.Nullable;
 
 /** A column as the Arrow type that loses nothing of it, or else as JSON. */
-record ArrowColumn(Field field, boolean isJson) {
+record ArrowColumn(Field field, boolean isJson, boolean isValues) {
   private static final int DOUBLE_DIGITS = 15;
   private static final int DECIMAL_128_DIGITS = 38;
   private static final int DECIMAL_256_DIGITS = 76;
@@ -51,7 +51,10 @@ record ArrowColumn(Field field, boolean isJson) {
         type != null
             ? FieldType.nullable(type)
             : new FieldType(true, ArrowType.Utf8.INSTANCE, null, JSON);
-    return new ArrowColumn(new Field(column.name(), nullable, List.of()), type == null);
+    return new ArrowColumn(
+        new Field(column.name(), nullable, List.of()),
+        type == null,
+        column.type() == Column.Type.JSON);
   }
 
   private static @Nullable ArrowType typeOf(Column column) {
@@ -73,7 +76,7 @@ record ArrowColumn(Field field, boolean isJson) {
       case DATE -> new ArrowType.Date(DateUnit.DAY);
       case DATE_TIME -> new ArrowType.Timestamp(TimeUnit.MICROSECOND, null);
       case INSTANT -> new ArrowType.Timestamp(TimeUnit.MICROSECOND, "UTC");
-      case NODE, MIXED -> null;
+      case NODE, MIXED, JSON -> null;
     };
   }
 
@@ -92,12 +95,16 @@ record ArrowColumn(Field field, boolean isJson) {
     };
   }
 
-  private static Filler json(VarCharVector vector) {
+  private Filler json(VarCharVector vector) {
     Buffer text = new Buffer(256);
     JsonCells json = new JsonCells();
     return (row, cell) -> {
       text.clear();
-      json.write(text, cell);
+      if (isValues) {
+        json.writeValue(text, cell);
+      } else {
+        json.writeReference(text, cell);
+      }
       vector.setSafe(row, text.bytes(), 0, text.size());
     };
   }

@@ -81,6 +81,7 @@ public final class Grid {
     boolean hasValue = parts.wholeLeaf.isTrue() && !parts.text.isBlank();
     if (!parts.isElement()
         || parts.valueKind() != CellKind.NODE
+        || parts.isJsonText()
         || (hasValue && !parts.attributes.hasNext())) {
       parts.text.copyTo(fields);
       return;

@@ -34,17 +34,35 @@ public final class JsonCells {
     return ("\\" + (named < 0 ? "u" + hex : "btnfr".substring(named, named + 1))).getBytes(UTF_8);
   }
 
-  /** Writes the cell that a reader stands on. */
+  /** Writes the cell that a reader stands on. A whole array or object is written as itself. */
   public void write(Buffer out, Cells cell) {
+    if (cell.kind() == CellKind.NODE && node.open(cell).isJsonText()) {
+      out.put(node.text);
+    } else {
+      writeReference(out, cell);
+    }
+  }
+
+  /** The same in a column whose nodes all have JSON values, which are written in their place. */
+  public void writeValue(Buffer out, Cells cell) {
+    if (cell.kind() == CellKind.NODE && !node.open(cell).isJsonText()) {
+      writeAtom(out, node.valueKind(), node.text.bytes(), node.text.start(), node.text.end());
+    } else {
+      write(out, cell);
+    }
+  }
+
+  /** The same with every node as its parts. */
+  public void writeReference(Buffer out, Cells cell) {
     if (cell.kind() == CellKind.NODE) {
       node.open(cell);
       writeNode(out);
     } else {
-      writeValue(out, cell.kind(), cell.bytes(), cell.start(), cell.end());
+      writeAtom(out, cell.kind(), cell.bytes(), cell.start(), cell.end());
     }
   }
 
-  private static void writeValue(Buffer out, CellKind kind, byte[] text, int start, int end) {
+  private static void writeAtom(Buffer out, CellKind kind, byte[] text, int start, int end) {
     if (kind == CellKind.EMPTY) {
       out.put(NULL);
     } else if (kind == CellKind.BOOLEAN || (kind == CellKind.NUMBER && text[start] != 'N')) {
@@ -113,7 +131,7 @@ public final class JsonCells {
     }
     if (node.valueKind() != CellKind.NODE) {
       out.put(VALUE);
-      writeValue(out, node.valueKind(), node.text.bytes(), node.text.start(), node.text.end());
+      writeAtom(out, node.valueKind(), node.text.bytes(), node.text.start(), node.text.end());
     }
     out.put('}');
   }

@@ -196,4 +196,13 @@ public final class Exprs {
       default -> false;
     };
   }
+
+  /** Whether it is written as a path or a variable, and so doesn't ask for a value. */
+  public static boolean namesNodes(Expr expr) {
+    return switch (expr) {
+      case Expr.Variable _, Expr.ContextItem _, Expr.Step _ -> true;
+      case Expr.Path path -> namesNodes(path.right());
+      default -> false;
+    };
+  }
 }

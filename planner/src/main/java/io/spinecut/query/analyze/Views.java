@@ -238,7 +238,7 @@ public final class Views {
         var _ = set(first);
         yield Type.ofRows(Labels.DOCUMENT);
       }
-      case "has-children", "serialize" -> {
+      case "has-children" -> {
         expandIf(true);
         yield Type.VALUES;
       }

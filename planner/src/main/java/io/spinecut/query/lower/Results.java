@@ -1,6 +1,7 @@
 package io.spinecut.query.lower;
 
 import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.lower.value.Context;
@@ -53,8 +54,8 @@ final class Results {
     }
     return IntStream.range(0, row.members().size())
         .mapToObj(at ->
-            row.variables().contains(at)
-                ? Fields.ofVariable(flat.rows(), row.members().get(at))
+            row.paths().contains(at)
+                ? Fields.ofPath(flat.rows(), row.members().get(at))
                 : Fields.shown(flat.rows(), row.members().get(at)))
         .toList();
   }
@@ -66,10 +67,9 @@ final class Results {
   }
 
   /** Which of an array's members name a node, rather than ask for a value. */
-  static Set<Integer> variables(List<Expr> members) {
+  static Set<Integer> paths(List<Expr> members) {
     return IntStream.range(0, members.size())
-        .filter(at ->
-            members.get(at) instanceof Expr.Variable || members.get(at) instanceof Expr.ContextItem)
+        .filter(at -> Exprs.namesNodes(members.get(at)))
         .boxed()
         .collect(Collectors.toUnmodifiableSet());
   }

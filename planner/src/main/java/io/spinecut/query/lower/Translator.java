@@ -149,8 +149,7 @@ final class Translator implements Translation {
       case Expr.Filter filter -> filter(context, filter, new Predicates(this, context, false));
       case Expr.Sequence sequence -> new Items(translateAll(context, sequence.items()), false);
       case Expr.ArrayConstructor(_, List<Expr> members, List<String> headings) ->
-          new Value.Row(
-              translateAll(context, members), headings, Results.variables(members), Mask.ALL);
+          new Value.Row(translateAll(context, members), headings, Results.paths(members), Mask.ALL);
       case Expr.Range(_, Expr from, Expr to) ->
           NumberFunctions.range(translate(context, from), translate(context, to));
       case Expr.Call call -> call(context, call);

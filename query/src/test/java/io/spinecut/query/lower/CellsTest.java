@@ -72,8 +72,42 @@ class CellsTest {
     assertThat(cells(siblings, document, false))
         .map(cell -> cell instanceof Node node ? node.jsonType() : ((Atom) cell).text())
         .containsExactly("object", "x");
-    assertThatThrownBy(() -> cells("for $n in //a return [$n/..]", document, false))
+    assertThat(nodes("for $n in //a return [$n/..]", document, false))
+        .extracting(Node::text)
+        .containsExactly("{\"a\":2}");
+    assertThatThrownBy(() -> cells("for $n in //a return [data($n/..)]", document, false))
         .hasMessageContaining("object");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1 << 20})
+  void aContainerHasItsJsonText(int chunkBytes) {
+    String record = "{\"a\":[1.0,null,{}],\"%s\":\"%s\",\"a\":\"\\n\"}".formatted(LONG, LONG);
+    LocalDocument document = ingest("d.json", "[" + record + ",[]]", chunkBytes);
+    assertThat(nodes("/json/_", document, true))
+        .extracting(Node::text)
+        .containsExactly(record, "[]");
+    assertThat(nodes("/json/_", document, false))
+        .extracting(Node::text, Node::cut)
+        .containsExactly(
+            tuple(record.substring(0, record.offsetByCodePoints(0, 200)) + "…", true),
+            tuple("[]", false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1 << 20})
+  void deeplyNestedContainersAreListedOnlyByTheirStarts(int chunkBytes) {
+    LocalDocument document = ingest("d.json", "[".repeat(33) + "]".repeat(33), chunkBytes);
+    assertThat(nodes("//_", document, true)).hasSize(32);
+    assertThat(nodes("//*", document, false)).hasSize(33);
+    assertThatThrownBy(() -> cells("//*", document, true)).hasMessageContaining("outermost");
+  }
+
+  @Test
+  void aContainerThatIsTooLongToHoldIsAnError() {
+    String json = "[[" + "1,".repeat(Text.MAX_BYTES) + "1]]";
+    assertThatThrownBy(() -> cells("/json/_", ingest("d.json", json, 1 << 20), true))
+        .hasMessageContaining("export --path");
   }
 
   @ParameterizedTest
@@ -120,7 +154,7 @@ class CellsTest {
     for (boolean whole : List.of(false, true)) {
       assertThat(nodes("/json/_", document, whole))
           .extracting(node -> node.jsonType() + " " + node.text())
-          .containsExactly("number 1.50", "string 1.50", "boolean true", "null ", "array ");
+          .containsExactly("number 1.50", "string 1.50", "boolean true", "null ", "array [1,2]");
     }
   }
 

@@ -1,6 +1,7 @@
 package io.spinecut.reference.evaluator;
 
 import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.FunctionDeclaration;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.syntax.Parser;
@@ -181,15 +182,20 @@ public final class Evaluator {
     return exprs.stream().map(expr -> value(expr, scope)).toList();
   }
 
-  /** A variable or the context item may stay a node. Any other member shows its value. */
   private Row row(Expr.ArrayConstructor array, Scope scope) {
-    return new Row(
-        array.members().stream()
-            .map(member ->
-                member instanceof Expr.Variable || member instanceof Expr.ContextItem
-                    ? value(member, scope)
-                    : Values.atomize(value(member, scope)))
-            .toList());
+    return new Row(array.members().stream().map(member -> cell(member, scope)).toList());
+  }
+
+  /** A variable, the context item and a path's array or object stay nodes. */
+  private List<Object> cell(Expr member, Scope scope) {
+    List<Object> items = value(member, scope);
+    boolean stays =
+        member instanceof Expr.Variable
+            || member instanceof Expr.ContextItem
+            || (Exprs.namesNodes(member)
+                && items.stream()
+                    .allMatch(it -> it instanceof TreeNode node && Untyped.of(node).isContainer()));
+    return stays ? items : Values.atomize(items);
   }
 
   private List<Object> step(Expr.Step step, Scope scope) {

@@ -77,7 +77,9 @@ public sealed interface Outcome {
           kind,
           node.name,
           attributes,
-          shown == JsonType.ARRAY || shown == JsonType.OBJECT ? "" : node.stringValue(),
+          shown == JsonType.ARRAY || shown == JsonType.OBJECT
+              ? Serializer.of(node)
+              : node.stringValue(),
           own == JsonType.NONE ? "" : own.name().toLowerCase(Locale.ROOT),
           false,
           false);

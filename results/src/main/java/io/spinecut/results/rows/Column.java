@@ -27,7 +27,9 @@ public record Column(String name, Type type, int digits, int places, boolean has
     /** A date and time with a zone. */
     INSTANT,
     NODE,
-    MIXED
+    MIXED,
+    /** A JSON array or object, and perhaps plain values beside those. */
+    JSON
   }
 
   /** Columns of which only a page is known, and whether that has nodes in its first. */

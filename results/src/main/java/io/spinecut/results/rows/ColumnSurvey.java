@@ -45,6 +45,10 @@ public final class ColumnSurvey {
       node = new NodeParts();
     }
     CellKind kind = node.open(cell).valueKind();
+    if (node.isJsonText()) {
+      types |= bit(Type.JSON);
+      return;
+    }
     Cells text = node.text;
     types |=
         bit(
@@ -129,6 +133,9 @@ public final class ColumnSurvey {
   private static Type type(int found) {
     if (found == 0) {
       return Type.EMPTY;
+    }
+    if ((found & (bit(Type.JSON) | bit(Type.NODE))) == bit(Type.JSON)) {
+      return Type.JSON;
     }
     if (Integer.bitCount(found) == 1 || (found & ~NUMBERS) == 0) {
       return Arrays.stream(Type.values())

@@ -30,6 +30,11 @@ public final class NodeParts {
     return kind.bytes()[kind.start()] == 'e';
   }
 
+  /** Whether the text is all of a JSON array or object. */
+  public boolean isJsonText() {
+    return !jsonType.isBlank() && valueKind() == CellKind.NODE && !cut.isTrue() && !text.isBlank();
+  }
+
   /**
    * What the text is if this is a JSON scalar, with a number as it was spelled, or else NODE. A
    * number that is cut short is only a string.

@@ -12,8 +12,10 @@ import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.Tile;
+import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Characters;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes references to the nodes of a tile. */
 final class NodeReader {
+  private static final int MOST_BYTES = TileLimits.DEFAULT.fragmentBytes();
+
   private final Frame frame;
 
   /** The same, or for fields that of their parents. */
@@ -76,6 +80,18 @@ final class NodeReader {
     }
     texts.read(row, value);
     boolean leaf = whole == Field.Whole.EVERYTHING;
+    // A check in the plan would write out every array and object, and not only a page's.
+    if (leaf
+        && (label.type() == JsonType.ARRAY
+            || label.type() == JsonType.OBJECT
+            || label.kind() == NodeKind.DOCUMENT)
+        && value.length() > MOST_BYTES) {
+      throw SpinecutException.invalid(
+          "STRING_TOO_LONG",
+          "a listed array or object has at most "
+              + MOST_BYTES
+              + " bytes: use export --path for any size");
+    }
     boolean textIsCut = !leaf && shorten(value);
     return new Datum.Reference(
         new Answer.Node(

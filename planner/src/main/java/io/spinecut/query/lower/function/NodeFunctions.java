@@ -82,8 +82,7 @@ final class NodeFunctions {
   }
 
   private static Atom serialize(Context context, Nodes self) {
-    context.compilation().requireExpandedView();
-    Mask containers = Mask.of(Labels.CONTAINERS);
+    Mask containers = self.attribute() == null ? Mask.of(Labels.CONTAINERS) : Mask.NONE;
     context.check(
         containers.not(), "TYPE_ERROR", "serialize takes an element: use string() on other nodes");
     Mask asked = context.live().and(containers);
@@ -93,7 +92,7 @@ final class NodeFunctions {
         "NESTED_SUBTREES",
         "this node is inside another that is serialized, and writing each whole is quadratic: use outermost(...)");
     var text = new Serialization(asked.and(nested.not()).operator(), Text.MAX_BYTES);
-    var tooLong = Strings.test("too long to serialize", text, Serialization::isTooLong);
+    var tooLong = Strings.longerThan(Text.MAX_BYTES, text);
     context.check(
         Mask.of(tooLong),
         "STRING_TOO_LONG",

@@ -117,17 +117,17 @@ public final class Fields {
         .toList();
   }
 
-  /** A variable's item. A JSON array or object has no value to show, so it shows as a node. */
-  public static Field ofVariable(Context context, Value value) {
+  /** The item of a path or a variable. A JSON array or object shows as a node. */
+  public static Field ofPath(Context context, Value value) {
     if (!(value instanceof Value.Nodes nodes
         && nodes.attribute() == null
         && !nodes.route().moves().isEmpty()
-        && nodes.route().isFunctional()
         && context.isInDocument()
         && Atoms.valueOf(context.enter(nodes), nodes.each()) instanceof Textual text
         && text.types().mayBe(JsonType.ARRAY, JsonType.OBJECT))) {
       return shown(context, value);
     }
+    Singles.requireAtMostOne(context, value);
     Mask containers = text.types().is(JsonType.ARRAY, JsonType.OBJECT);
     List<Field.Case> cases =
         new ArrayList<>(

@@ -3,10 +3,14 @@ package io.spinecut.query.lower.value;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.logical.Labels;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Reach;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.text.Serialization;
 import io.spinecut.query.operator.text.TextUse;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Field.NodeCase;
@@ -15,10 +19,16 @@ import io.spinecut.query.physical.Operator;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Shows the node of the row in hand. A JSON array or object shows no text. */
+/** Shows the node of the row in hand. A JSON array or object shows its JSON text. */
 final class References {
+  /** How many whole values may hold one node, so that a listing is linear in the document. */
+  private static final int MOST_NESTED = 32;
+
   private References() {}
 
   /** For a route that stays on its row, in the context of the rows that it keeps. */
@@ -26,6 +36,42 @@ final class References {
     Mask present = self.route().exists();
     JsonTypes types = Atoms.valueOf(context, self).types();
     Mask scalars = types.is(JsonType.ARRAY, JsonType.OBJECT).not();
+    List<Field.Case> cases = new ArrayList<>();
+    if (!scalars.isAll()) {
+      cases.add(json(context.where(scalars.not()), present.and(scalars.not())));
+    }
+    if (!scalars.isNone()) {
+      cases.addAll(withText(context, self, types, scalars).cases());
+    }
+    return new Field(List.copyOf(cases));
+  }
+
+  private static NodeCase json(Context context, Mask present) {
+    Mask shown = context.live();
+    if (!context.compilation().showsWholeValues()) {
+      Function<Mask, Operator<Texts>> start =
+          rows -> new Serialization(rows.operator(), NodeCase.TEXT_BYTES);
+      return new NodeCase(
+          present.operator(),
+          start.apply(shown),
+          Whole.NOTHING,
+          few -> start.apply(Mask.of(few).and(shown)),
+          null);
+    }
+    Mask nested = Reach.ANCESTOR.gather(Gathers.SUM, Amounts.ONE.where(shown)).atLeast(MOST_NESTED);
+    context.check(
+        nested,
+        "NESTED_SUBTREES",
+        ("this value is inside "
+                + MOST_NESTED
+                + " others that are listed, and writing each whole is")
+            + " quadratic: list outermost(...), or some members of each, as in [$x/id, $x/text]");
+    Operator<Texts> text = new Serialization(shown.and(nested.not()).operator(), Text.MAX_BYTES);
+    return new NodeCase(present.operator(), text, Whole.EVERYTHING, _ -> text, null);
+  }
+
+  private static Field withText(Context context, Nodes self, JsonTypes types, Mask scalars) {
+    Mask present = self.route().exists();
     if (!context.compilation().showsWholeValues()) {
       return Field.of(start(context.where(scalars), self, present, scalars, Whole.NOTHING));
     }

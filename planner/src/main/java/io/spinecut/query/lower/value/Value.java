@@ -139,9 +139,9 @@ public sealed interface Value
   /**
    * An array, where it is present.
    *
-   * @param variables the indexes of the members that are written as a variable or the context item
+   * @param paths the indexes of the members that are written as a path or a variable
    */
-  record Row(List<Value> members, List<String> headings, Set<Integer> variables, Mask present)
+  record Row(List<Value> members, List<String> headings, Set<Integer> paths, Mask present)
       implements Value {
     /** An array without members. */
     public Row(Mask present) {
@@ -150,7 +150,7 @@ public sealed interface Value
 
     @Override
     public Value where(Mask rows) {
-      return new Row(members, headings, variables, present.and(rows));
+      return new Row(members, headings, paths, present.and(rows));
     }
 
     @Override
@@ -163,7 +163,7 @@ public sealed interface Value
       return new Row(
           members.stream().map(member -> member.via(route)).toList(),
           headings,
-          variables,
+          paths,
           route.backward(Gathers.ANY, present));
     }
   }

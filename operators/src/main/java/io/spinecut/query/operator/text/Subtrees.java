@@ -1,0 +1,103 @@
+package io.spinecut.query.operator.text;
+
+import io.spinecut.query.kernel.Searches;
+import io.spinecut.query.kernel.Utf8;
+import io.spinecut.tree.Label;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Recording;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.Tile;
+import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.memory.Heap;
+import java.util.EnumSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Makes {@link Recording}s of a tile's nodes, each cut off at one length. */
+final class Subtrees {
+  static final LabelTest ROWS =
+      LabelTest.of(EnumSet.complementOf(EnumSet.of(NodeKind.HOLE)).toArray(NodeKind[]::new));
+  private static final int SPARE_ROWS = 128;
+
+  private final Tile tile;
+  private final int mostBytes;
+  private final char[] depths;
+  private final long[] ranks;
+  private final int[] codes;
+  private final List<Label> labels;
+  private final @Nullable ValueColumn values;
+  private final long[] valued;
+  private final Slice value = new Slice();
+
+  Subtrees(Tile view, int mostBytes) {
+    this.tile = view.expanded();
+    this.mostBytes = mostBytes;
+    int room = tile.rows() + SPARE_ROWS;
+    Heap.expect((long) (Character.BYTES + Long.BYTES + Integer.BYTES) * room);
+    depths = depths(tile, room);
+    ranks = new long[room];
+    tile.ranks(ranks);
+    codes = new int[room];
+    labels = tile.labels(codes);
+    values = tile.value(ROWS);
+    valued = new long[Bits.words(room)];
+    if (values != null) {
+      values.present(valued);
+    }
+  }
+
+  private static char[] depths(Tile tile, int room) {
+    long[] opens = new long[Bits.words(2 * room)];
+    tile.parentheses(opens);
+    char[] depths = new char[room];
+    for (int word = 0, row = 0; row < tile.rows(); word++) {
+      for (long bits = opens[word]; bits != 0; bits &= bits - 1, row++) {
+        depths[row] = (char) (2 * row - (word << 6 | Long.numberOfTrailingZeros(bits)));
+      }
+    }
+    return depths;
+  }
+
+  /** All, if there is no hole. */
+  byte[] beforeHole() {
+    return recording(0, tile.hole() < 0 ? tile.rows() : tile.hole(), -1, new byte[0]);
+  }
+
+  byte[] afterHole() {
+    return recording(tile.hole(), tile.rows(), -1, new byte[0]);
+  }
+
+  /** The subtree of the node with a {@linkplain Tile#rank rank}. */
+  byte[] below(long rank, byte[] inHole) {
+    int row = Searches.lastAtMost(ranks, tile.rows(), rank);
+    return recording(row, tile.rows(), depths[row], inHole);
+  }
+
+  /** Some rows, each with the closes that follow it, until no node is open below a depth. */
+  private byte[] recording(int from, int to, int depth, byte[] inHole) {
+    Recording recording = new Recording();
+    for (int row = from;
+        row < to && (row == from || depths[row] > depth) && recording.size() < mostBytes;
+        row++) {
+      Label label = labels.get(codes[row]);
+      int open = depths[row];
+      if (label.kind().isNode()) {
+        recording.open(label);
+        open++;
+      }
+      if (label.kind() == NodeKind.HOLE) {
+        recording.add(Utf8.view(inHole));
+      } else if (values != null && Bits.get(valued, row)) {
+        values.read(row, value);
+        recording.add(value);
+      }
+      for (; open > Math.max(depths[row + 1], depth); open--) {
+        recording.close();
+      }
+    }
+    Heap.expect(recording.size());
+    return Recording.start(recording.toBytes(), mostBytes);
+  }
+}
