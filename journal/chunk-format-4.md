@@ -96,7 +96,9 @@ A query doesn't wait for a column that is still being fetched, and sends every t
 **So a narrow window, or a look-up of an id that rises, sends no task to a chunk that can't match. A look-up of a random id does,** since no coordinator can hold its filters. With piece 1 such a task costs the chunk's synopses and one read of its filters.
 At 120 chunks a worker that is about 120 ms cold on 3,000 IOPS (*estimate*). If that proves too slow, interleave the filters of a whole group in a file on its workers; it costs a byte a value again.
 
-### 5. Fields inside nested objects
+### 5. Fields inside nested objects (replaced)
+
+**This design was dropped for [a table of paths](paths-as-columns.md), which is built.** That entry says why.
 
 First the cheap half: two bits for each row label in the appendix, "no two siblings have this name" and "all its parents have one name", with that name. They settle the check for one value unopened, which was 22% of the count above.
 

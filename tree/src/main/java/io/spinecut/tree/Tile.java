@@ -199,6 +199,11 @@ public interface Tile {
     return false;
   }
 
+  /** Whether the values of a lane are in several columns, for different paths. */
+  default boolean hasColumnsByPath(LabelTest named) {
+    return false;
+  }
+
   /** For a tile that has them. It reads their table. */
   default TilePaths paths() {
     throw new UnsupportedOperationException("this tile has no paths");

@@ -20,6 +20,9 @@ public interface TilePaths {
   /** The first path from the given one on that has one of a test's kinds and its name, or -1. */
   int next(LabelTest named, int from);
 
+  /** Whether the elements below it have no paths, since their names are many. */
+  boolean isClosed(int path);
+
   /** False at the top. */
   boolean repeats(int path);
 
@@ -39,6 +42,6 @@ public interface TilePaths {
    */
   Tile nodes(int path);
 
-  /** Whether the unfolded tile has rows without a path: texts, comments and the like. */
+  /** Whether the unfolded tile has rows that are no elements: texts, comments and the like. */
   boolean hasOtherRows();
 }

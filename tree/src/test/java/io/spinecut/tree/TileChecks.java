@@ -407,9 +407,14 @@ final class TileChecks {
         hasOtherRows = true;
         continue;
       }
+      int above = pathAtDepth[depths[row]];
+      if (above >= 0 && paths.isClosed(above)) {
+        pathAtDepth[depths[row] + 1] = above;
+        continue;
+      }
       LabelTest named = LabelTest.named(label.kind(), label.name());
       int path = paths.next(named, 0);
-      while (paths.parent(path) != pathAtDepth[depths[row]]) {
+      while (paths.parent(path) != above) {
         path = paths.next(named, path + 1);
         assertThat(path).isPositive();
       }

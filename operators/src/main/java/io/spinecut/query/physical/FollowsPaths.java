@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Otherwise that may be anything, and a tile on which it matters isn't visited by paths.
  */
 public interface FollowsPaths {
-  /** The paths on which it needs its first input, or null if it can't be evaluated on this one. */
+  /** The paths on which it needs its inputs, or null if it can't be evaluated on this one. */
   @Nullable List<PathFrame> sources(PathFrame path);
 
   /**

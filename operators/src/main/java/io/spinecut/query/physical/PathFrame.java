@@ -17,6 +17,9 @@ public interface PathFrame extends Frame {
   /** If not, it has the rows and the scratch of its parent, so columns pass as they are. */
   boolean repeats();
 
+  /** Whether it stands for all below a closed path. Operators may only be ruled out on it. */
+  boolean isRest();
+
   /** For a path that repeats. */
   Runs runs();
 

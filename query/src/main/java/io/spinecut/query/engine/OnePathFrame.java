@@ -13,6 +13,7 @@ import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Origin;
 import io.spinecut.query.physical.PathFrame;
 import io.spinecut.query.physical.Sink;
+import io.spinecut.query.physical.Support;
 import io.spinecut.tree.Extent;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
@@ -34,6 +35,7 @@ final class OnePathFrame extends MemoFrame implements PathFrame {
   private final TileFrame whole;
   private final Paths paths;
   private int path;
+  private boolean repeats;
   private long classes;
   private @Nullable Tile nodes;
   private @Nullable OnePathFrame parent;
@@ -52,14 +54,23 @@ final class OnePathFrame extends MemoFrame implements PathFrame {
     path = number;
     classes = itsClass;
     parent = above;
-    nodes = paths.stored().nodes(number);
+    nodes = isRest() ? whole.tile().unfolded() : paths.stored().nodes(number);
+    repeats = isRest() || paths.stored().repeats(number);
     real = null;
     runs = null;
     shape = null;
     Origin top = whole.origin();
     origin = above == null ? top : new Origin(top.start(), top.skipped(), above.origin.depth() + 1);
     visited.clear();
-    moveTo(above == null || repeats() ? whole.scratch().other(nodes.rows()) : above.scratch());
+    moveTo(
+        above == null || repeats()
+            ? whole.scratch().other(isRest() ? 1 : nodes.rows())
+            : above.scratch());
+  }
+
+  @Override
+  public boolean isRest() {
+    return path >= paths.stored().size();
   }
 
   @Override
@@ -74,7 +85,13 @@ final class OnePathFrame extends MemoFrame implements PathFrame {
 
   @Override
   boolean rulesItselfOut(Operator<?> operator) {
-    return (operator.sight() == Operator.Sight.OWN_ROW || operator instanceof FollowsPaths)
+    boolean isLocal =
+        isRest()
+            ? operator.support() instanceof Support.Labelled
+            : operator.sight() == Operator.Sight.OWN_ROW;
+    return (isLocal
+            || operator.scope() == Operator.Scope.CONSTANT
+            || operator instanceof FollowsPaths)
         && super.rulesItselfOut(operator);
   }
 
@@ -85,7 +102,7 @@ final class OnePathFrame extends MemoFrame implements PathFrame {
 
   @Override
   public boolean repeats() {
-    return paths.stored().repeats(path);
+    return repeats;
   }
 
   @Override
@@ -102,7 +119,7 @@ final class OnePathFrame extends MemoFrame implements PathFrame {
 
   @Override
   public List<PathFrame> seen(Axis axis, Operator<?> operator) {
-    if (axis == Axis.PARENT) {
+    if (axis == Axis.PARENT && !isRest()) {
       return parent == null || parent.isRuledOut(operator) ? List.of() : parent.alone;
     }
     return paths.seen(path, axis, graph.id(operator));

@@ -14,8 +14,16 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The frames of the paths of the tile in hand. Only those that a plan may want are opened. */
+/**
+ * The frames of the paths of the tile in hand. Only those that a plan may want are opened.
+ *
+ * <p>The elements below a closed path count as one more, its <i>rest</i>, which may have any name
+ * and see itself on any axis. Operators can be ruled out on it, but not evaluated.
+ */
 final class Paths {
+  /** In place of a class, which no path has. */
+  private static final int REST = NodeKind.HOLE.ordinal();
+
   private final TileFrame whole;
   private final Graph graph;
   private final Guesses guesses;
@@ -31,6 +39,7 @@ final class Paths {
   private @Nullable OnePathFrame[] byPath = {};
 
   private @Nullable TilePaths stored;
+  private int listed;
   private int classes;
   private int opened;
 
@@ -44,20 +53,25 @@ final class Paths {
   }
 
   void open(TilePaths next) {
-    int size = next.size();
-    if (byPath.length < size) {
-      byPath = new OnePathFrame[2 * size];
-      nextInClass = new int[2 * size];
-      classOf = new int[2 * size];
-      parents = new int[2 * size];
+    listed = next.size();
+    if (byPath.length < 2 * listed) {
+      byPath = new OnePathFrame[3 * listed];
+      nextInClass = new int[3 * listed];
+      classOf = new int[3 * listed];
+      parents = new int[3 * listed];
     }
     stored = next;
     opened = 0;
-    for (int path = 0; path < size; path++) {
-      byPath[path] = null;
+    int size = listed;
+    for (int path = 0; path < listed; path++) {
       parents[path] = next.parent(path);
       classOf[path] = next.kind(path).ordinal();
+      if (next.isClosed(path)) {
+        parents[size] = path;
+        classOf[size++] = REST;
+      }
     }
+    Arrays.fill(byPath, 0, size, null);
     List<LabelTest> named = whole.relevance.named();
     for (int name = 0; name < named.size(); name++) {
       LabelTest test = named.get(name);
@@ -103,18 +117,30 @@ final class Paths {
     return true;
   }
 
+  private boolean serveInputs(List<PathFrame> sources, int id) {
+    for (int at = 0; at < graph.inputs(id).size() && !sources.isEmpty(); at++) {
+      if (!serve(sources, graph.inputs(id).get(at))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private boolean serves(OnePathFrame frame, int id) {
     Operator<?> operator = graph.operator(id);
     if (frame.visited.get(id)
         || (operator.scope() == Operator.Scope.DOCUMENT && frame.isRuledOut(id))) {
       return true;
     }
+    if (frame.isRest()) {
+      return false;
+    }
     cells += frame.visited.isEmpty() ? frame.scratch().rows() : 0;
     frame.visited.set(id);
     if (operator.sight() != Operator.Sight.OWN_ROW) {
       return operator instanceof FollowsPaths follower
           && follower.sources(frame) instanceof List<PathFrame> sources
-          && serve(sources, graph.inputs(id).getFirst());
+          && serveInputs(sources, id);
     }
     for (int input : graph.guards().farSighted[id]) {
       if (!serves(frame, input)) {
@@ -138,7 +164,9 @@ final class Paths {
   /** Those of them that a path sees. */
   List<PathFrame> seen(int from, Axis axis, int id) {
     List<PathFrame> seen = List.of();
-    for (int left = classes & (int) whole.relevance.present(id); left != 0; left &= left - 1) {
+    long present = whole.relevance.present(id) & Relevance.ON_PATHS;
+    int wanted = (int) present | ((present & Relevance.ELEMENTS) == 0 ? 0 : 1 << REST);
+    for (int left = classes & wanted; left != 0; left &= left - 1) {
       for (int path = firstInClass[Integer.numberOfTrailingZeros(left)];
           path >= 0;
           path = nextInClass[path]) {
@@ -161,6 +189,9 @@ final class Paths {
   }
 
   private boolean sees(int from, Axis axis, int other) {
+    if (from == other && from >= listed) {
+      return true;
+    }
     return switch (axis) {
       case PARENT -> parents[from] == other;
       case CHILD -> parents[other] == from;
@@ -189,7 +220,7 @@ final class Paths {
         frames.add(new OnePathFrame(whole, this, guesses));
       }
       frame = frames.get(opened++);
-      frame.open(path, 1L << classOf[path], above);
+      frame.open(path, path < listed ? 1L << classOf[path] : Relevance.ELEMENTS, above);
       byPath[path] = frame;
     }
     return frame;

@@ -32,7 +32,7 @@ final class Relevance {
   private static final long ALL = -1;
   static final long ROWS = ALL >>> Integer.SIZE;
   private static final long OTHER_ELEMENTS = 1L << NodeKind.ELEMENT.ordinal();
-  private static final long ELEMENTS = OTHER_ELEMENTS | ROWS & ALL << FIRST_NAME;
+  static final long ELEMENTS = OTHER_ELEMENTS | ROWS & ALL << FIRST_NAME;
   private static final long TEXT = 1L << NodeKind.TEXT.ordinal();
 
   /** The classes of the rows that have a {@linkplain io.spinecut.tree.TilePaths path}. */

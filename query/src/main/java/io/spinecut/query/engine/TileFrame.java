@@ -144,7 +144,7 @@ final class TileFrame extends MemoFrame {
 
   /** Shows the smallest view in which these sinks can be collected and scans summarized. */
   void chooseView(int[] targets) {
-    isByPaths = servesByPaths(targets);
+    tryPaths(targets);
     if (isByPaths || (tile().fields() == 0 && !tile().hasFoldedText())) {
       return;
     }
@@ -181,8 +181,8 @@ final class TileFrame extends MemoFrame {
     }
   }
 
-  /** The paths aren't read if the synopsis alone rules the tile out. */
-  private boolean servesByPaths(int[] targets) {
+  /** Goes by the paths if they serve. They aren't read if a prerequisite rules the tile out. */
+  private void tryPaths(int[] targets) {
     boolean isOpen = false;
     boolean serves = tile().hasPaths();
     for (world = 0; serves && world < guesses.worlds(); world++) {
@@ -190,7 +190,7 @@ final class TileFrame extends MemoFrame {
       for (int at = 0; serves && mayBeIn(world) && at < targets.length; at++) {
         int id = targets[at];
         if (graph.isSink(id)
-            ? lacksPrerequisite(id) || isOfTile(id)
+            ? lacksPrerequisite(id, askableFirst(id)) || isOfTile(id)
             : graph.scan(id).isBlank(this)) {
           continue;
         }
@@ -200,7 +200,7 @@ final class TileFrame extends MemoFrame {
         }
         serves =
             graph.isSink(id)
-                ? paths.serve(id)
+                ? paths.serve(id) || lacksPrerequisite(id, -1)
                 : graph.scan(id) instanceof FollowsPaths scan
                     && scan.summarizesByPaths()
                     && paths.serve(graph.inputs(id).getFirst());
@@ -208,7 +208,7 @@ final class TileFrame extends MemoFrame {
       serves &= !isSparse(paths.cells());
     }
     world = 0;
-    return serves && isOpen;
+    isByPaths = serves && isOpen;
   }
 
   /** Whether a sink reads what the tile lists, and no node. */
@@ -332,6 +332,7 @@ final class TileFrame extends MemoFrame {
 
   /** Whether the synopsis shows that none of these has work here, in any world that is possible. */
   boolean isIdle(int[] targets) {
+    tryPaths(targets);
     boolean idle = true;
     for (world = 0; idle && world < guesses.worlds(); world++) {
       for (int at = 0; idle && mayBeIn(world) && at < targets.length; at++) {
@@ -363,16 +364,15 @@ final class TileFrame extends MemoFrame {
 
   /** Whether one question to the synopsis shows that the tile has nothing for a sink. */
   boolean lacksPrerequisite(int sink) {
-    return lacksPrerequisite(sink, -1);
+    return (isByPaths && (needs()[sink] & unmet) == 0 && isAbsent(sink))
+        || lacksPrerequisite(sink, -1);
   }
 
   /** The same, with only some of the {@link Prerequisites} to ask. */
   boolean lacksPrerequisite(int sink, long askable) {
-    if (needs == null) {
-      needs = graph.prerequisites().of(isAlone);
-    }
-    for (long left = needs[sink] & askable & ~met;
-        left != 0 && (needs[sink] & unmet) == 0;
+    long needed = needs()[sink];
+    for (long left = needed & askable & ~met;
+        left != 0 && (needed & unmet) == 0;
         left &= left - 1) {
       if (isEmptyWhereWanted(graph.prerequisites().test(Long.numberOfTrailingZeros(left)))) {
         unmet |= Long.lowestOneBit(left);
@@ -380,7 +380,7 @@ final class TileFrame extends MemoFrame {
         met |= Long.lowestOneBit(left);
       }
     }
-    return (needs[sink] & unmet) != 0;
+    return (needed & unmet) != 0;
   }
 
   private boolean isEmptyWhereWanted(int test) {
@@ -389,6 +389,28 @@ final class TileFrame extends MemoFrame {
         && fields.having(test, classes).isEmpty()
         && ((classes & Relevance.FOLDED_TEXT) == 0 || !fields.mayBeOnFoldedText(test))
         && isRuledOut(test);
+  }
+
+  /**
+   * The prerequisites to ask before the paths. A name may have a filter for each of those, of which
+   * a look-up needs one.
+   */
+  private long askableFirst(int sink) {
+    long askable = needs()[sink];
+    for (long left = askable & ~(met | unmet); left != 0; left &= left - 1) {
+      long classes = relevance.wanted(graph.prerequisites().test(Long.numberOfTrailingZeros(left)));
+      if (relevance.soleName(classes) instanceof LabelTest name && tile().hasColumnsByPath(name)) {
+        askable ^= Long.lowestOneBit(left);
+      }
+    }
+    return askable;
+  }
+
+  private long[] needs() {
+    if (needs == null) {
+      needs = graph.prerequisites().of(isAlone);
+    }
+    return needs;
   }
 
   /** Adds to a sink's partial result what the tile's rows and fields have for it. */
@@ -518,6 +540,9 @@ final class TileFrame extends MemoFrame {
   }
 
   boolean isAbsent(int id) {
+    if (isByPaths && graph.isSink(id)) {
+      return !hasOnRows(id) && othersHaving(id).isEmpty();
+    }
     return isRuledOut(id) && !fields.mayBeOnFoldedText(id) && fields.having(id).isEmpty();
   }
 

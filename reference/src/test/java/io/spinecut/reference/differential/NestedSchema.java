@@ -7,7 +7,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * A member of records with nested objects and lists, drawn at random. Few names serve many paths. A
- * member may be missing, null, empty, repeated, or of another type than usual.
+ * member may be missing, null, empty, repeated, or of another type than usual, and some objects
+ * have keys that are data.
  *
  * @param percent how many of a hundred parents have it
  * @param oddity about how many of a hundred are not as usual
@@ -115,7 +116,16 @@ record NestedSchema(
         present.addFirst(member);
       }
     }
+    for (int left = hasDataKeys() ? random.nextInt(9) : 0; left > 0; left--) {
+      NestedSchema leaf = new NestedSchema("a", 50, 0, false, Values.SMALL, List.of());
+      present.add(
+          new NestedSchema("p" + random.nextInt(200), 100, 0, false, values, List.of(leaf)));
+    }
     return present;
+  }
+
+  private boolean hasDataKeys() {
+    return percent == 50 && members.size() == 2;
   }
 
   /** A list of leaves may span several words of a mask. */

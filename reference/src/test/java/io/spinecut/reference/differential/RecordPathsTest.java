@@ -47,6 +47,9 @@ class RecordPathsTest {
           "NODES[following-sibling::*[a > 2]]",
           "following::d[. = '1']",
           "ancestor::*[a]",
+          "a > preceding-sibling::*[1]/a",
+          ".//a[../../../b]",
+          "ancestor::*[b][1]/a > 2",
           "position() mod 2 = 0");
   private static final List<String> VALUES =
       List.of(
@@ -64,6 +67,10 @@ class RecordPathsTest {
           "string((TEXT)[1])",
           "string((NUMBER)[last()])",
           "string((UP)[1])",
+          "sum(.//a/count(../../../*))",
+          "max(.//b/name(../../..))",
+          "string((.//a)[1])",
+          "string((TEXT | NUMBER)[last()])",
           "substring((TEXT)[last()], 1, 2)",
           "name((NODES)[2])",
           "count(distinct-values(TEXT))",

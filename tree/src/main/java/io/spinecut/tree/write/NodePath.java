@@ -10,7 +10,9 @@ final class NodePath {
 
   /** Those of a path's nodes that have one label. */
   static final class Branch {
+    final short number;
     final NodePath path;
+    final NodePath above;
     int label;
     int values;
 
@@ -20,7 +22,9 @@ final class NodePath {
     long[] rows = NO_ROWS;
     long[] rowsWithValues = NO_ROWS;
 
-    Branch(NodePath path, int label) {
+    Branch(short number, NodePath path, int label) {
+      this.number = number;
+      this.above = path.parent;
       this.path = path;
       this.label = label;
     }
@@ -45,6 +49,10 @@ final class NodePath {
 
   int nodes;
   boolean repeats;
+  boolean isClosed;
+
+  /** How many paths of elements it is the parent of. */
+  int children;
 
   /** How many nodes the parent had when this path got its last. */
   int parentsNodes;

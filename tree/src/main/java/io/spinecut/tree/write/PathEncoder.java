@@ -40,17 +40,17 @@ final class PathEncoder {
   }
 
   void write(TileOutput out) {
-    List<ByteWriter> tables = List.of(entries, sets, details);
-    tables.forEach(ByteWriter::clear);
+    List.of(entries, sets, details).forEach(ByteWriter::clear);
     setsByKey.clear();
     body = out.body();
     hashOfColumn = new int[out.header.get(TileHeader.Count.COLUMNS)];
+    entries.writeInt(found.paths.size());
+    entries.writeInt(0);
     found.paths.forEach(this::add);
-    out.endInAppendix();
-    body.writeInt(found.paths.size());
-    body.writeInt(sets.size() / TileHeader.REFERENCE_BYTES);
-    tables.forEach(table -> body.write(table.array(), 0, table.size()));
-    out.endInAppendix();
+    Bytes.setInt(entries.array(), Integer.BYTES, sets.size() / TileHeader.REFERENCE_BYTES);
+    entries.write(sets.array(), 0, sets.size());
+    entries.write(details.array(), 0, details.size());
+    out.endPaths(entries);
     Arrays.stream(hashOfColumn).forEach(out.appendix::writeInt);
   }
 
@@ -60,7 +60,7 @@ final class PathEncoder {
     Function<Branch, long[]> rowsOf =
         table.tag(label) == Tags.ATTRIBUTE ? it -> it.rowsWithValues : it -> it.rows;
     for (PathTable.Field field : PathTable.Field.values()) {
-      entries.writeInt(
+      int value =
           switch (field) {
             case NAME_HASH -> LabelTest.hash(table.bytes(), table.start(label), table.end(label));
             case LABEL -> labels.storedCodes[tile.codeOf(label, 0)];
@@ -72,13 +72,16 @@ final class PathEncoder {
                     : addUnion(path.branches, rowsOf, path.rows());
             case FIRSTS -> path.repeats ? addSet(path.firsts, path.rows()) : -1;
             case PARENTS -> addSet(path.parents, path.rows());
-            case DETAILS -> details.size() / Integer.BYTES;
-          });
+            case DETAILS -> details.size() / Short.BYTES;
+            case KIND -> Tags.kind(table.tag(label)).ordinal();
+            case IS_CLOSED -> path.isClosed ? 1 : 0;
+          };
+      field.write(value, entries);
     }
-    details.writeInt(path.branches.size());
+    details.writeShort(path.branches.size());
     for (Branch branch : path.branches) {
-      details.writeInt(table.tag(branch.label));
-      details.writeInt(addSet(rowsOf.apply(branch), path.rows()));
+      details.writeShort(table.tag(branch.label));
+      details.writeShort(addSet(rowsOf.apply(branch), path.rows()));
     }
     addValues(path);
   }
@@ -92,13 +95,13 @@ final class PathEncoder {
             column -> byColumn.computeIfAbsent(column, _ -> new long[Bits.words(path.rows())]));
       }
     }
-    details.writeInt(byColumn.size());
+    details.writeShort(byColumn.size());
     byColumn.forEach((column, rows) -> {
       boolean isWhole = Bits.count(rows, path.rows()) == columns.count(column);
       hashOfColumn[column] = isWhole ? path.hash : 0;
-      details.writeInt(column);
-      details.writeInt(addSet(rows, path.rows()));
-      details.writeInt(isWhole ? -1 : addSources(path.branches, column));
+      details.writeShort(column);
+      details.writeShort(addSet(rows, path.rows()));
+      details.writeShort(isWhole ? -1 : addSources(path.branches, column));
     });
   }
 

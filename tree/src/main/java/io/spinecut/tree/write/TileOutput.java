@@ -60,9 +60,13 @@ final class TileOutput implements ColumnOutput {
         reference.array(), 0, header.bytes(), TileHeader.reference(section), reference.size());
   }
 
-  /** Ends a section that the appendix refers to next. */
-  void endInAppendix() {
+  /** Ends the paths' sets, and adds their table after the last column's entry. */
+  void endPaths(ByteWriter table) {
     refer(body.size() - sectionStart, appendix);
+    appendix.writeInt(columnEntries.size());
+    appendix.writeInt(table.size());
+    appendix.writeInt(Bytes.checksum(table.array(), 0, table.size()));
+    columnEntries.write(table.array(), 0, table.size());
   }
 
   void endPage(int firstCode) {

@@ -4,22 +4,31 @@ import io.spinecut.query.column.Cells;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.order.Window.Line;
+import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.physical.Crossing;
+import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.PathFrame;
+import io.spinecut.query.physical.Support;
+import io.spinecut.tree.LabelTest;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each row's total over the targets of a {@link Window} or, reversed, each target's total over the
  * rows that have it in their window. Either way a value is seen just if the right number of counted
  * rows lie between, so a summary lists the nearest values by that number.
  */
-public final class WindowScan<V> extends Homomorphism<WindowScan.Summary<V>, Cells<V>> {
+public final class WindowScan<V> extends Homomorphism<WindowScan.Summary<V>, Cells<V>>
+    implements FollowsPaths {
   /** Where a forest's hole is. Only among siblings does it matter whether it is at the top. */
   enum Hole {
     NONE,
@@ -93,10 +102,51 @@ public final class WindowScan<V> extends Homomorphism<WindowScan.Summary<V>, Cel
           ? tile(owner, window.withSelf()).totals(owner.real(), outside.far, none)
           : new Cells.Builder<V>(frame.scratch()).build();
     }
+    if (frame instanceof PathFrame path && !isAmongRecords(path)) {
+      return Carrying.fromAbove(
+          combiner, path, Objects.requireNonNullElse(sources(path), List.of()), values);
+    }
     WindowTile<V> tile = tile(frame, window);
     return reversed
         ? tile.totalsBack(outside.far, inside.near)
         : tile.totals(frame.wanting(this), outside.far, inside.near);
+  }
+
+  /** The shape of a path at the top is that of its nodes. */
+  private boolean isAmongRecords(PathFrame path) {
+    return window.line().isSideways() && path.parent() == null;
+  }
+
+  @Override
+  public @Nullable List<PathFrame> sources(PathFrame path) {
+    if (reversed || window.orSelf()) {
+      return null;
+    }
+    if (isAmongRecords(path)) {
+      List<PathFrame> seen = path.seen(axis, counted);
+      return seen.equals(List.of(path)) && !path.mayBeOffPaths(counted) ? seen : null;
+    }
+    return window.line() == Line.ANCESTORS ? pathsInWindow(path) : null;
+  }
+
+  /** Null unless each path above is counted whole or not at all, and nothing comes from outside. */
+  private @Nullable List<PathFrame> pathsInWindow(PathFrame path) {
+    if (!(counted.support() instanceof Support.Labelled(LabelTest test)
+        && test.passesEveryType()
+        && test.refinement() == null)) {
+      return null;
+    }
+    List<PathFrame> above = new ArrayList<>();
+    for (PathFrame next = path.parent();
+        next != null && above.size() < window.high();
+        next = next.parent()) {
+      if (!next.isRuledOut(counted)) {
+        above.add(next);
+      }
+    }
+    return above.size() == window.high() || path.boundary(this).outside().far.totals().isEmpty()
+        ? above.subList(Math.min(window.low() - 1, above.size()), above.size())
+        : null;
   }
 
   private WindowTile<V> tile(Frame frame, Window seen) {
@@ -106,7 +156,7 @@ public final class WindowScan<V> extends Homomorphism<WindowScan.Summary<V>, Cel
   @Override
   public boolean isRuledOut(Frame frame) {
     Frame rows = frame.owner() instanceof Frame owner ? owner : frame;
-    if (!evaluatesFolded(rows)) {
+    if (frame instanceof PathFrame || !evaluatesFolded(rows)) {
       return false;
     }
     boolean visited =

@@ -91,8 +91,9 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> implements Fol
       return monoid.scan(frame, axis, column, boundary.outside().inward, inside);
     }
     // The ancestors of a row see its fields just as they see the row.
-    C seen = axis == Axis.CHILD ? column : join(scratch, column, ofFields);
-    return join(scratch, monoid.scan(frame, axis, seen, monoid.identity(), inside), ofFields);
+    C seen = axis == Axis.CHILD ? column : monoid.join(scratch, column, ofFields);
+    return monoid.join(
+        scratch, monoid.scan(frame, axis, seen, monoid.identity(), inside), ofFields);
   }
 
   private C onPath(PathFrame path) {
@@ -133,12 +134,7 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> implements Fol
     if (sources == null || sources.isEmpty() || PathScans.goesByShape(path, axis)) {
       return sources;
     }
-    boolean isServed =
-        axis.isVertical()
-            ? monoid instanceof Monoid.Joining
-                || (sources.size() == 1 && monoid.identity().equals(outside(path)))
-            : monoid.scansRuns(input);
-    return isServed ? sources : null;
+    return axis.isVertical() || monoid.scansRuns(input) ? sources : null;
   }
 
   @Override
@@ -153,7 +149,7 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> implements Fol
       return monoid.asTotals(scratch, monoid.moved(owner, input));
     }
     return axis == Axis.ANCESTOR && monoid instanceof Monoid.Joining
-        ? join(scratch, owner.get(this), monoid.moved(owner, input))
+        ? monoid.join(scratch, owner.get(this), monoid.moved(owner, input))
         : monoid.asTotals(scratch, monoid.none(scratch));
   }
 
@@ -169,16 +165,12 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> implements Fol
   private @Nullable C joinAll(Scratch scratch, List<C> columns) {
     return columns.size() < 2
         ? columns.isEmpty() ? null : columns.getFirst()
-        : ((Monoid.Joining<C, V>) monoid).joinAll(scratch, columns);
+        : monoid.joinAll(scratch, columns);
   }
 
   private boolean seesOnlyFields(Frame frame) {
     V inside = frame.boundary(this).inside().outward;
     return frame.isRuledOut(input) && monoid.identity().equals(inside);
-  }
-
-  private C join(Scratch scratch, C left, C right) {
-    return ((Monoid.Joining<C, V>) monoid).join(scratch, left, right);
   }
 
   @Override

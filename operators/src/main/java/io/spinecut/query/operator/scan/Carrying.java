@@ -18,6 +18,7 @@ import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.PathFrame;
 import io.spinecut.query.physical.Support;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
@@ -84,6 +85,19 @@ public final class Carrying {
   public static <V> Operator<Cells<V>> scan(
       Combiner<V> combiner, Axis axis, Operator<Cells<V>> input) {
     return new AxisScan<>(axis, new CellMonoid<>(combiner), input);
+  }
+
+  /** On each node of a path, the total over its ancestors on some paths above it. */
+  public static <V> Cells<V> fromAbove(
+      Combiner<V> combiner, PathFrame path, List<PathFrame> above, Operator<Cells<V>> input) {
+    CellMonoid<V> monoid = new CellMonoid<>(combiner);
+    Cells<V> total = monoid.none(path.scratch());
+    for (PathFrame source : above) {
+      Cells<V> carried =
+          PathScans.carry(monoid, monoid.moved(source, input), source, path, Axis.ANCESTOR);
+      total = monoid.join(path.scratch(), total, carried);
+    }
+    return total;
   }
 
   /** The total over all rows, as a constant. */

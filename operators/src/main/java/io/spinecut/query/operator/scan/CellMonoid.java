@@ -2,6 +2,8 @@ package io.spinecut.query.operator.scan;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Members;
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.Representatives;
 import io.spinecut.query.column.Transfer;
 import io.spinecut.query.kernel.Axis;
@@ -11,6 +13,7 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.operator.item.CodedCells;
 import io.spinecut.query.operator.item.Combiner;
+import io.spinecut.query.operator.item.NumberCells;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.tree.bits.Bits;
@@ -171,10 +174,18 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
     if (runs.items.isSame(runs.firstOf(valid), valid)) {
       return transferred(Transfer.up(runs, valid), column).with(Members.over(runs, column));
     }
-    var totals = new Lazy<>(() -> totalsOfRuns(runs, column));
+    var firsts = new Lazy<>(() -> runs.itemOfParent(valid));
+    var totals = new Lazy<>(() -> Cells.<V>slots(runs.parents.rows()));
     return new Cells<>(
         runs.parentsOf(valid),
-        row -> Objects.requireNonNull(totals.get().get(row)),
+        row -> {
+          V total = totals.get().get(row);
+          if (total == null) {
+            total = totalOfRun(runs, column, firsts.get()[row]);
+            totals.get().set(row, total);
+          }
+          return total;
+        },
         Members.over(runs, column));
   }
 
@@ -183,25 +194,32 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
     return transferred(Transfer.down(runs), column);
   }
 
-  private List<@Nullable V> totalsOfRuns(Runs runs, Cells<V> cells) {
-    List<@Nullable V> totals = Cells.slots(runs.parents.rows());
+  private V totalOfRun(Runs runs, Cells<V> cells, int first) {
     int[] parents = runs.parentOfItem();
-    for (int row = runs.items.next(cells.valid(), 0);
-        row >= 0;
-        row = runs.items.next(cells.valid(), row + 1)) {
-      totals.set(parents[row], combiner.merge(totals.get(parents[row]), cells.values().apply(row)));
+    V total = cells.values().apply(first);
+    for (int row = first + 1; row < runs.items.rows() && parents[row] == parents[first]; row++) {
+      if (Bits.get(cells.valid(), row)) {
+        total = combiner.combine(total, cells.values().apply(row));
+      }
     }
-    return totals;
+    return total;
   }
 
   private Cells<V> transferred(Transfer transfer, Cells<V> cells) {
     long[] valid = transfer.targetsOf(cells.valid());
-    IntFunction<V> values = row -> cells.values().apply(transfer.sourceOf(row));
-    return new Cells<>(
-        valid,
-        cells.values() instanceof CodedCells<V> coded
-            ? new CodedCells<>(transfer.of(coded.codes(), valid), coded.bound(), values)
-            : values);
+    IntFunction<V> each = row -> cells.values().apply(transfer.sourceOf(row));
+    @SuppressWarnings("unchecked") // Each form gives values of the type that it had.
+    IntFunction<V> values =
+        (IntFunction<V>)
+            switch ((Object) cells.values()) {
+              case CodedCells<?> coded ->
+                  new CodedCells<>(transfer.of(coded.codes(), valid), coded.bound(), each);
+              case NumberCells(Numbers numbers) -> new NumberCells(transfer.of(numbers));
+              case PickCombiner.PickCells(Picks picks) ->
+                  new PickCombiner.PickCells(transfer.of(picks));
+              default -> each;
+            };
+    return new Cells<>(valid, values);
   }
 
   @Override

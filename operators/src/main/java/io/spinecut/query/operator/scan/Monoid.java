@@ -44,6 +44,14 @@ interface Monoid<C, V> extends Codec<V> {
   /** The value of each parent, on the rows of its items. */
   C toItems(Runs runs, C column);
 
+  /** Totals two columns of one {@link io.spinecut.query.physical.PathFrame}, row by row. */
+  C join(Scratch scratch, C left, C right);
+
+  /** The same for one or more. */
+  default C joinAll(Scratch scratch, List<C> columns) {
+    return columns.stream().reduce((left, right) -> join(scratch, left, right)).orElseThrow();
+  }
+
   /** Whether {@link #alongRuns} takes the columns of an operator. */
   default boolean scansRuns(Operator<C> input) {
     return false;
@@ -64,13 +72,6 @@ interface Monoid<C, V> extends Codec<V> {
     return column;
   }
 
-  /** Implemented by a monoid that can total two columns row by row. */
-  interface Joining<C, V> extends Monoid<C, V> {
-    C join(Scratch scratch, C left, C right);
-
-    /** The same for one or more. */
-    default C joinAll(Scratch scratch, List<C> columns) {
-      return columns.stream().reduce((left, right) -> join(scratch, left, right)).orElseThrow();
-    }
-  }
+  /** Implemented by a monoid whose {@link #join} is also cheap on the rows and fields of a tile. */
+  interface Joining<C, V> extends Monoid<C, V> {}
 }

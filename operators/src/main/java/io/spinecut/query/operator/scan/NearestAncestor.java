@@ -10,21 +10,25 @@ import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.Crossing;
 import io.spinecut.query.physical.Filter;
+import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.PathFrame;
 import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows whose nearest ancestor among some candidates is marked. All that a tile needs from above
  * is one bit, so it takes no pass of its own. The column has only the rows that depend on that bit.
  */
 public final class NearestAncestor extends Homomorphism<NearestAncestor.Above, long[]>
-    implements Homomorphism.TwoValued<NearestAncestor.Above> {
+    implements Homomorphism.TwoValued<NearestAncestor.Above>, FollowsPaths {
   /** The nearest candidate above a forest's hole. */
   public enum Above {
     NO_HOLE,
@@ -47,7 +51,7 @@ public final class NearestAncestor extends Homomorphism<NearestAncestor.Above, l
   }
 
   /** The rows whose nearest candidate is in their own tile, and marked. */
-  private static final class InTile extends Filter {
+  private static final class InTile extends Filter implements FollowsPaths {
     private final Operator<long[]> candidates;
     private final Operator<long[]> marks;
 
@@ -65,6 +69,18 @@ public final class NearestAncestor extends Homomorphism<NearestAncestor.Above, l
         owner.retain(this, rows);
         owner.retain(marks, own);
         Bits.or(rows, own, rows, owner.scratch().rows());
+      } else if (frame instanceof PathFrame path) {
+        long[] found =
+            fromParent(
+                path,
+                parent -> {
+                  Scratch scratch = parent.scratch();
+                  long[] own = parent.among(parent.real(), candidates);
+                  return scratch.or(
+                      parent.among(own, marks),
+                      parent.among(scratch.andNot(parent.real(), own), this));
+                });
+        Bits.and(found, rows, path.scratch().rows());
       } else {
         long[] own = frame.among(frame.real(), candidates);
         retainWithinTile(frame.shape(), own, frame.among(own, marks), rows);
@@ -72,7 +88,15 @@ public final class NearestAncestor extends Homomorphism<NearestAncestor.Above, l
     }
 
     @Override
+    public @Nullable List<PathFrame> sources(PathFrame path) {
+      return PathScans.sources(path, Axis.ANCESTOR, candidates);
+    }
+
+    @Override
     public boolean isRuledOut(Frame frame) {
+      if (frame instanceof PathFrame path) {
+        return path.seen(Axis.ANCESTOR, candidates).stream().allMatch(it -> it.isRuledOut(marks));
+      }
       Frame rows = frame.owner() instanceof Frame owner ? owner : frame;
       return rows.isRuledOut(candidates) || rows.isRuledOut(marks);
     }
@@ -112,6 +136,12 @@ public final class NearestAncestor extends Homomorphism<NearestAncestor.Above, l
     if (frame.owner() instanceof Frame owner) {
       return scratch.andNot(owner.get(this), owner.among(owner.get(this), candidates));
     }
+    if (frame instanceof PathFrame path && path.parent() != null && !isRuledOut(frame)) {
+      return fromParent(
+          path,
+          parent ->
+              parent.scratch().andNot(parent.get(this), parent.among(parent.real(), candidates)));
+    }
     return isRuledOut(frame)
         ? scratch.none()
         : scratch.andNot(
@@ -127,6 +157,18 @@ public final class NearestAncestor extends Homomorphism<NearestAncestor.Above, l
   @Override
   public boolean evaluatesFolded(Frame frame) {
     return true;
+  }
+
+  /** The children of some of the parent's rows. */
+  private static long[] fromParent(PathFrame path, Function<PathFrame, long[]> rows) {
+    return path.parent() instanceof PathFrame parent
+        ? PathScans.carry(AnyMonoid.ANY, rows.apply(parent), parent, path, Axis.PARENT)
+        : path.scratch().none();
+  }
+
+  @Override
+  public @Nullable List<PathFrame> sources(PathFrame path) {
+    return PathScans.sources(path, Axis.ANCESTOR, candidates);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.PathFrame;
 import io.spinecut.tree.bits.Bits;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,11 @@ final class PathScans {
   static @Nullable List<PathFrame> sources(PathFrame path, Axis axis, Operator<?> input) {
     List<PathFrame> seen = path.seen(axis, input);
     boolean needsOrder = !axis.isVertical() && !seen.isEmpty() && !seen.equals(List.of(path));
+    for (PathFrame source : seen) {
+      if (source.isRest()) {
+        return null;
+      }
+    }
     return needsOrder || (axis.looksInside() && path.mayBeOffPaths(input)) ? null : seen;
   }
 
@@ -43,14 +49,15 @@ final class PathScans {
   static void retainSeeing(PathFrame path, Axis axis, Operator<long[]> marks, long[] rows) {
     Scratch scratch = path.scratch();
     long[] found = scratch.none();
-    for (PathFrame source : path.seen(axis, marks)) {
+    for (PathFrame source :
+        Objects.requireNonNullElse(sources(path, axis, marks), List.<PathFrame>of())) {
       if (axis.isVertical()) {
         long[] seen = carry(AnyMonoid.ANY, rows, path, source, axis.inverse());
         long[] marked =
             Bits.and(seen, source.real(), source.scratch().mask(), source.scratch().rows());
         source.retain(marks, marked);
         found = scratch.or(found, carry(AnyMonoid.ANY, marked, source, path, axis));
-      } else if (source == path) {
+      } else {
         found = path.runs().seeing(axis, path.among(path.real(), marks));
       }
     }

@@ -42,7 +42,7 @@ public enum PickCombiner implements Combiner<PickCombiner.Candidate> {
   }
 
   /** The values of cells that are a column of picks, and can be totalled by their positions. */
-  private record PickCells(Picks picks) implements IntFunction<Candidate> {
+  record PickCells(Picks picks) implements IntFunction<Candidate> {
     static Cells<Candidate> of(Picks picks) {
       return new Cells<>(picks.valid(), new PickCells(picks));
     }

@@ -206,6 +206,22 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
   }
 
   @Override
+  public Picks join(Scratch scratch, Picks left, Picks right) {
+    if (scratch.isEmpty(left.valid()) || scratch.isEmpty(right.valid())) {
+      return scratch.isEmpty(left.valid()) ? right : left;
+    }
+    long[] beaten = Bits.and(left.valid(), right.valid(), scratch.mask(), scratch.rows());
+    if (!scratch.isEmpty(beaten)) {
+      NumberMath.retain(
+          left.positionsOn(scratch, left.valid()),
+          sign > 0 ? Relation.LESS : Relation.GREATER,
+          right.positionsOn(scratch, right.valid()),
+          beaten);
+    }
+    return PickChoice.between(scratch, scratch.andNot(left.valid(), beaten), left, right);
+  }
+
+  @Override
   public Picks toParents(Runs runs, Picks column) {
     long[] valid = column.valid();
     long[] chosen = sign < 0 ? runs.firstOf(valid) : runs.lastOf(valid);

@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -207,13 +208,16 @@ public final class StringSurvey extends Sink<Sightings> {
       return;
     }
     Texts texts = frame.get(values);
-    long[] positions = names == null ? null : Nodes.positionsOf(frame);
+    IntToLongFunction positions =
+        scratch.count(chosen) == 1
+            ? row -> Nodes.lonePosition(frame, row)
+            : row -> Nodes.positionOf(frame, row);
     Map<Integer, Candidate> earliest = new HashMap<>();
     Slice text = new Slice();
     for (int row = scratch.next(chosen, 0); row >= 0; row = scratch.next(chosen, row + 1)) {
       texts.read(row, text);
       int form = aim == Aim.NUMBERS ? StringKind.NUMBER.form() : StringKind.looseFormOf(text);
-      long position = positions == null ? Sightings.NOWHERE : positions[row];
+      long position = names == null ? Sightings.NOWHERE : positions.applyAsLong(row);
       text.set(text.bytes(), text.start(), Math.min(text.end(), text.start() + KEPT_BYTES));
       if (!(earliest.get(form) instanceof Candidate best) || best.follows(position, text)) {
         earliest.put(form, new Candidate(row, position, text.toArray()));

@@ -190,6 +190,15 @@ final class Lane implements Tile {
     throw hasNoShape();
   }
 
+  boolean hasSeveralColumns() {
+    for (int code = firstLabel + 1; code < endLabel; code++) {
+      if (tile.header.fieldColumn(number, code) != tile.header.fieldColumn(number, firstLabel)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private long[] rowsWith(int code) {
     return tile.sections.set(tile.header.fieldSet(code));
   }

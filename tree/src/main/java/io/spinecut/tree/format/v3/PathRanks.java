@@ -77,13 +77,14 @@ final class PathRanks {
     if (parent < 0) {
       tile.roots(owners);
       Bits.and(owners, mask, rows);
-    } else if (paths.next(named, paths.next(named, 0) + 1) >= 0) {
-      retainChildren(placesOf(parent).mask, mask);
     }
     Bits.clearAll(owners, rows);
     if (lane >= 0) {
       tile.field(lane).select(named, owners);
+    }
+    if (Bits.count(mask, rows) + Bits.count(owners, rows) > paths.count(path)) {
       Bits.and(placesOf(parent).mask, owners, rows);
+      retainChildren(placesOf(parent).mask, mask);
     }
     return new Places(
         mask, list(mask), Bits.count(mask, rows), lane, list(owners), Bits.count(owners, rows));

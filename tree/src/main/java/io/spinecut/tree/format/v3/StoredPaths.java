@@ -22,14 +22,16 @@ final class StoredPaths implements TilePaths {
           NodeKind.TEXT_FRAGMENT,
           NodeKind.NOTE_FRAGMENT);
 
+  private static final NodeKind[] KINDS = NodeKind.values();
+
   final StoredTile tile;
   final PathTable table;
   private final Slice name = new Slice();
   private @Nullable PathRanks ranks;
 
-  StoredPaths(StoredTile tile, int reference) {
+  StoredPaths(StoredTile tile) {
     this.tile = tile;
-    table = new PathTable(tile.sections, reference);
+    table = new PathTable(tile.sections);
   }
 
   @Override
@@ -44,12 +46,15 @@ final class StoredPaths implements TilePaths {
 
   @Override
   public NodeKind kind(int path) {
-    return Tags.kind(table.tag(path, 0));
+    return KINDS[table.get(path, Field.KIND)];
   }
 
   @Override
   public int next(LabelTest named, int from) {
-    for (int path = from; path < table.paths; path++) {
+    int hash = named.nameHash();
+    for (int path = table.nextWithHash(hash, from);
+        path >= 0;
+        path = table.nextWithHash(hash, path + 1)) {
       if (hasName(path, named) && (Tags.all(kind(path)) & named.tags()) != 0) {
         return path;
       }
@@ -85,6 +90,11 @@ final class StoredPaths implements TilePaths {
   }
 
   @Override
+  public boolean isClosed(int path) {
+    return table.get(path, Field.IS_CLOSED) != 0;
+  }
+
+  @Override
   public void runs(int path, long[] holders, long[] firsts) {
     int above = table.get(parent(path), Field.ROWS);
     int own = table.get(path, Field.ROWS);
@@ -100,6 +110,13 @@ final class StoredPaths implements TilePaths {
   @Override
   public boolean hasOtherRows() {
     return tile.hasFoldedText() || tile.mayHave(OTHER_ROWS);
+  }
+
+  /** How many nodes a path has. */
+  int count(int path) {
+    return repeats(path)
+        ? table.get(path, Field.ROWS)
+        : table.members(table.get(path, Field.HOLDERS));
   }
 
   PathRanks ranks() {

@@ -279,13 +279,19 @@ final class StoredTile implements Tile {
 
   @Override
   public boolean hasPaths() {
-    return sections.appendix().paths() >= 0;
+    return sections.hasPaths();
+  }
+
+  @Override
+  public boolean hasColumnsByPath(LabelTest named) {
+    int lane = findField(named);
+    return lane >= 0 && new Lane(this, lane).hasSeveralColumns();
   }
 
   @Override
   public TilePaths paths() {
     if (paths == null) {
-      paths = new StoredPaths(this, sections.appendix().paths());
+      paths = new StoredPaths(this);
     }
     return paths;
   }

@@ -41,7 +41,7 @@ public final class TileRegions {
   private static final long LINKS = Section.values().length;
   private static final long HOLDERS = LINKS + Link.values().length;
   private static final long PATHS = HOLDERS + 1;
-  private static final long PAGES = PATHS + 2;
+  private static final long PAGES = PATHS + 1;
 
   /** The columns of rare names, and of whitespace. */
   private static final long UNNAMED = 1L << 62;
@@ -91,9 +91,8 @@ public final class TileRegions {
       showSet(LINKS + link.ordinal(), appendix.set(link));
     }
     showSet(HOLDERS, header.get(Count.HOLDERS));
-    if (appendix.paths() >= 0) {
-      showReferred(PATHS, appendix.paths());
-      showReferred(PATHS + 1, appendix.setsOfPaths());
+    if (tile.hasPaths()) {
+      showReferred(PATHS, appendix.setsOfPaths());
     }
     for (int page = 0; page < header.get(Count.PAGES); page++) {
       showReferred(PAGES + page, TileHeader.pageReference(page));

@@ -25,6 +25,10 @@ final class TileSections {
   private final Blob body;
   private final int headerBytes;
   private final long columnEntries;
+
+  /** The reference to it, or -1. */
+  private final int pathTable;
+
   private final Supplier<BlockDigests> digests;
   private final @Nullable PartTable parts;
   private long @Nullable [] @Nullable [] sets;
@@ -47,7 +51,8 @@ final class TileSections {
     headerBytes = stored.length();
     columnEntries = stored.offset() + headerBytes;
     header = new TileHeader(copy(stored.offset(), headerBytes, stored.checksum(), scratch.kept));
-    long table = columnEntries + (long) ColumnSections.ENTRY_BYTES * header.get(Count.COLUMNS);
+    pathTable = appendix().paths();
+    long table = endOfEntries() + (hasPaths() ? header.size(pathTable) : 0);
     parts =
         table < end
             ? new PartTable(file, table, (int) (end - table), header.bytes(), headerBytes)
@@ -61,6 +66,19 @@ final class TileSections {
 
   TileAppendix appendix() {
     return new TileAppendix(header.bytes(), frequentLabels().end(), headerBytes);
+  }
+
+  boolean hasPaths() {
+    return pathTable >= 0;
+  }
+
+  /** An array that starts with the {@link PathTable}, which follows the columns' entries. */
+  byte[] readPaths() {
+    return copy(endOfEntries(), header.size(pathTable), header.checksum(pathTable), scratch.kept);
+  }
+
+  private long endOfEntries() {
+    return columnEntries + (long) ColumnSections.ENTRY_BYTES * header.get(Count.COLUMNS);
   }
 
   boolean has(Section section) {
@@ -206,8 +224,8 @@ final class TileSections {
       read(TileHeader.reference(section), pool);
       pool.release(mark);
     }
-    if (appendix().paths() >= 0) {
-      read(appendix().paths(), pool);
+    if (hasPaths()) {
+      readPaths();
       read(appendix().setsOfPaths(), pool);
       pool.release(mark);
     }
@@ -228,7 +246,7 @@ final class TileSections {
     }
   }
 
-  byte[] read(int reference, Scratch.Pool pool) {
+  private byte[] read(int reference, Scratch.Pool pool) {
     return read(header.start(reference), header.size(reference), header.checksum(reference), pool);
   }
 
