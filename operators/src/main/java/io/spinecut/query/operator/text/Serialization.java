@@ -81,7 +81,7 @@ public final class Serialization extends TextScan<byte[], Texts> {
   }
 
   @Override
-  boolean readsFoldedText() {
+  boolean readsFoldedText(Frame frame) {
     return true;
   }
 
