@@ -210,6 +210,18 @@ describe("the console, on a real cluster", () => {
     assert.ok(await tab.page.getByRole("button", { name: "Previous" }).isDisabled());
   });
 
+  test("an empty string is named", async () => {
+    await tab.run("keys", "string(/json/alike/_[2])");
+    await tab.card("Result").getByText("The answer is an empty string.").waitFor();
+    assert.equal(await tab.card("Result").locator("output").count(), 0);
+  });
+
+  test("a number stays on one line beside a long text", async () => {
+    await tab.run("keys", `for $a in /json/alike return [5775.95, '${"word ".repeat(400)}']`);
+    const number = tab.card("Result").locator("td.number .value");
+    assert.equal(await number.evaluate((value) => value.getClientRects().length), 1);
+  });
+
   test("JSON values that have the same text look different", async () => {
     await tab.run("keys", "/json/alike/_");
     const values = tab.card("Result").locator(".node .value");

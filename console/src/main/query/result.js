@@ -25,6 +25,9 @@ export function resultCard(api, done, downloads, signal) {
   if (done.type === "empty" || (typeof answer !== "string" && answer.total === 0)) {
     return card("Result", source, placeholder("The answer is an empty sequence."), ...hints);
   }
+  if (answer === "") {
+    return card("Result", source, placeholder("The answer is an empty string."), ...hints);
+  }
   if (typeof answer === "string") {
     return card(
       "Result",
