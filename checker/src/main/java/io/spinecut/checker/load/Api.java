@@ -213,6 +213,14 @@ public final class Api implements AutoCloseable {
     return reply;
   }
 
+  /** A query on a version that no recipe makes. Not recorded. */
+  Reply askText(String url, String id, String document, long version, String query)
+      throws InterruptedException {
+    var body = HttpRequest.BodyPublishers.ofString(body(document, version, query).toString());
+    return send(
+        url, request(url, "/v1/queries/" + id + "?wait=3000&reuse=false").PUT(body), PATIENCE);
+  }
+
   Reply page(String url, Paging of, int offset) throws InterruptedException {
     return page(url, of, offset, false);
   }

@@ -52,6 +52,7 @@ public final class Workload implements AutoCloseable {
   private final Duration pause;
   private final List<Document> documents;
   private final String repeated;
+  private final Growers growers;
   private final Shelf shelf;
   private final List<Thread> threads = new ArrayList<>();
   private final Map<Thread, Long> busySince = new ConcurrentHashMap<>();
@@ -114,6 +115,8 @@ public final class Workload implements AutoCloseable {
         600);
     Repeaters repeaters = new Repeaters(api, repeated, new Random(seeds.nextLong()));
     start((_, random) -> repeaters.take(random), new Random(seeds.nextLong()), 40);
+    growers = new Growers(api, "grown-" + seed);
+    start(growers::take, new Random(seeds.nextLong()), 5);
   }
 
   /** Sends one coordinator several queries at once, which differ only in their literals. */
@@ -347,6 +350,7 @@ public final class Workload implements AutoCloseable {
           for (Saved saved : shelf.versions()) {
             client.examine(saved);
           }
+          growers.examineAll(client);
         });
   }
 
@@ -363,6 +367,7 @@ public final class Workload implements AutoCloseable {
             client.remove(document.name());
           }
           client.remove(repeated);
+          client.remove(growers.document());
           // A request that got no reply may have had rows stored after their first release.
           for (Api.Paging table : shelf.tables()) {
             client.release(table);

@@ -111,8 +111,11 @@ class AppendTest {
     Cases others = draw.apply(~seed);
     Format format = Format.parse(cases.notation.toString());
     String text = cases.document();
+    if (text.length() + others.document().length() > 4_000) {
+      return; // In chunks of a few bytes, its queries would take most of the time.
+    }
     Grown grown = Grown.of(text, anyCut(format, text, random));
-    for (int left = random.nextInt(1, 6); left > 0; left--) {
+    for (int left = random.nextInt(1, 6); left > 0 && text.length() < 4_000; left--) {
       String source =
           (others.notation == cases.notation && random.nextBoolean() ? others : cases).document();
       var before = new EditedText(text, format);

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,6 +120,28 @@ class CatalogStateTest {
     again.apply(open("a", "doc", "", 1_000).setStamp(aSecondLater).build());
     assertThat(again.apply(commitOf("a").setStamp(aSecondLater).build()).getVersions(0).getNumber())
         .isGreaterThan(last);
+  }
+
+  @Test
+  void aRestoreDeletesNothingThatALaterAppendNames() {
+    apply(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT));
+    apply(open("first", "doc", "", 1_000));
+    apply(commitOf("first"));
+    apply(keepOne("doc"));
+    apply(open("second", "doc", "", 1_000));
+    apply(appendOf("second", "first"));
+    apply(open("later", "doc", "", 1_000));
+    state.markRestored();
+    apply(open("other", "doc", "", 1_000));
+    apply(appendOf("other", "second"));
+    assertThat(Stream.of("first", "second", "later").map(this::stateOf))
+        .containsExactly(Upload.State.SHARED, Upload.State.COMMITTED, Upload.State.ORPHANED);
+  }
+
+  private Command.Builder appendOf(String upload, String base) {
+    Command.Builder commit = commitOf(upload);
+    commit.getCommitBuilder().setBase(base).addShared(base);
+    return commit;
   }
 
   /** The backup can't tell whether the retention was lifted after it. */

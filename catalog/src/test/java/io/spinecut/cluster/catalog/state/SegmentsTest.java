@@ -1,0 +1,119 @@
+package io.spinecut.cluster.catalog.state;
+
+import static io.spinecut.cluster.catalog.Samples.LEASE;
+import static io.spinecut.cluster.catalog.Samples.assertRefused;
+import static io.spinecut.cluster.catalog.Samples.begin;
+import static io.spinecut.cluster.catalog.Samples.ingest;
+import static io.spinecut.cluster.catalog.Samples.placement;
+import static io.spinecut.cluster.catalog.Samples.registerWorkers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.InProcessCatalog;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SegmentsTest {
+  private long now;
+  private final Catalog catalog = InProcessCatalog.create(() -> now);
+
+  @BeforeEach
+  void addWorkers() {
+    registerWorkers(catalog, 3);
+  }
+
+  @Test
+  void anAppendNeedsTheLatestBaseAndNamesOnlyWhatThatKeeps() {
+    String first = ingest(catalog, "doc").getUploadId();
+    String second = append(first, List.of()).getUploadId();
+    assertRefused("BASE_CHANGED", () -> append(first, List.of(first)));
+    assertRefused("BAD_PLACEMENT", () -> append(second, List.of(first)));
+    assertRefused("BAD_PLACEMENT", () -> append(second, List.of(second, second)));
+    catalog.removeDocument("doc");
+    assertRefused("BASE_CHANGED", () -> append(second, List.of(second)));
+  }
+
+  @Test
+  void aLostSegmentIsTracedToEveryVersionThatNamesIt() {
+    String first = ingest(catalog, "doc").getUploadId();
+    String second = append(first, List.of(first)).getUploadId();
+    String third = append(second, List.of(first)).getUploadId();
+    append(third, List.of(third));
+    catalog.removeVersion("doc", 1);
+    assertThat(new CatalogView(catalog).versionsOf(first).map(Version::getNumber))
+        .containsExactly(2L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void filesStayJustAsLongAsAListedOrHeldVersionNamesThem(long seed) {
+    var random = new SplittableRandom(seed);
+    Map<String, List<String>> named = new HashMap<>();
+    Map<String, Long> heldUntil = new HashMap<>();
+    for (int step = 0; step < 300; step++) {
+      List<Version> listed = listed();
+      Version any =
+          listed.isEmpty()
+              ? Version.getDefaultInstance()
+              : listed.get(random.nextInt(listed.size()));
+      switch (listed.isEmpty() ? 0 : random.nextInt(24)) {
+        case 0 -> named.computeIfAbsent(ingest(catalog, "doc").getUploadId(), List::of);
+        case 1 -> catalog.removeDocument("doc");
+        case 2 -> catalog.setRetention("doc", random.nextInt(4));
+        case 3, 4, 5, 6 -> catalog.removeVersion("doc", any.getNumber());
+        case 7, 8, 9 ->
+            heldUntil.put(
+                catalog.resolve("doc", any.getNumber(), LEASE).getUploadId(),
+                now + LEASE.toMillis());
+        case 10, 11, 12 -> now += LEASE.toMillis() * 2 / 3;
+        default -> {
+          String base = listed.getLast().getUploadId();
+          List<String> kept = new ArrayList<>(named.get(base));
+          kept.removeIf(_ -> random.nextInt(4) == 0);
+          String id = append(base, kept).getUploadId();
+          kept.add(id);
+          named.put(id, kept);
+        }
+      }
+      heldUntil.values().removeIf(end -> end <= now);
+      Set<String> needed =
+          Stream.concat(listed().stream().map(Version::getUploadId), heldUntil.keySet().stream())
+              .flatMap(id -> named.getOrDefault(id, List.of()).stream())
+              .collect(Collectors.toSet());
+      for (String id : named.keySet()) {
+        boolean deleted = catalog.uploadStates(List.of(id)).contains(Upload.State.DELETED);
+        assertThat(needed.contains(id))
+            .as("step " + step)
+            .isEqualTo(!deleted)
+            .isEqualTo(catalog.placement(id).isPresent());
+      }
+    }
+  }
+
+  private List<Version> listed() {
+    return catalog.documents().isEmpty() ? List.of() : catalog.versions("doc");
+  }
+
+  private Version append(String base, List<String> shared) {
+    return catalog.commit(
+        begin(catalog, "doc", "").getId(),
+        1,
+        placement(),
+        ByteString.EMPTY,
+        new Catalog.Sharing(base, shared));
+  }
+}

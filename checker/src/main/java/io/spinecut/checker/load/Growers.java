@@ -1,0 +1,183 @@
+package io.spinecut.checker.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spinecut.checker.history.History;
+import io.spinecut.checker.history.Promise;
+import io.spinecut.checker.history.Reply;
+import io.spinecut.checker.model.Growth;
+import io.spinecut.checker.model.Recipe;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/**
+ * Appends that race on one document, whose older versions are removed meanwhile, and now and then
+ * its latest. Each version must be the one before it and one append.
+ */
+final class Growers {
+  private static final int[] NODES = {1, 2, 5, 30, 30, 1_000};
+  private static final int FIRST_NODES = 3_000;
+  private static final int KEPT_VERSIONS = 3;
+
+  /** Then it is replaced, and grows again. */
+  private static final int MOST_CHARACTERS = 1 << 20;
+
+  private record Append(Growth source, String target, boolean atRoot) {
+    String query() {
+      return "//n[@id = " + target + "]";
+    }
+  }
+
+  private record Sent(Append append, Reply reply) {}
+
+  private final Api api;
+  private final String document;
+  private final NavigableMap<Long, Growth> versions = new TreeMap<>();
+  private long highest;
+
+  Growers(Api api, String document) {
+    this.api = api;
+    this.document = document;
+  }
+
+  String document() {
+    return document;
+  }
+
+  void take(Client client, Random random) throws InterruptedException {
+    if (versions.isEmpty() || latest().text().length() > MOST_CHARACTERS) {
+      Growth first = Growth.draw(random, FIRST_NODES);
+      String key = Client.newId();
+      note(client.persist(url -> api.underKey(url, key, "PUT", path(""), bytes(first))), first);
+      return;
+    }
+    for (Sent sent : race(random)) {
+      note(sent.reply, latest().with(sent.append.source, sent.append.target));
+    }
+    List<Long> numbers = new ArrayList<>(versions.keySet());
+    examine(client, numbers.getLast());
+    while (numbers.size() > KEPT_VERSIONS) {
+      long number = numbers.remove(random.nextBoolean() ? 0 : random.nextInt(numbers.size()));
+      client.persist(url -> api.call(url, "DELETE", path("?version=" + number), Map.of()));
+      versions.remove(number);
+    }
+    examine(client, numbers.get(random.nextInt(numbers.size())));
+  }
+
+  /** Once no append is under way. */
+  void examineAll(Client client) throws InterruptedException {
+    for (long number : versions.keySet()) {
+      examine(client, number);
+    }
+  }
+
+  /** In the order of their versions. */
+  private List<Sent> race(Random random) throws InterruptedException {
+    List<String> ids = latest().ids();
+    List<Callable<Sent>> racers = new ArrayList<>();
+    for (int left = random.nextInt(1, 4); left > 0; left--) {
+      int place = List.of(0, ids.size() - 1, random.nextInt(ids.size())).get(random.nextInt(3));
+      var append =
+          new Append(
+              Growth.draw(random, NODES[random.nextInt(NODES.length)]), ids.get(place), place == 0);
+      Random own = new Random(random.nextLong());
+      racers.add(() -> new Sent(append, send(append, own)));
+    }
+    try (ExecutorService beside = Executors.newCachedThreadPool()) {
+      return beside.invokeAll(racers).stream()
+          .map(Future::resultNow)
+          .sorted(Comparator.comparingLong(sent -> sent.reply.version()))
+          .toList();
+    }
+  }
+
+  /** By a request, by two at once, or by the command. Then it is sent once more. */
+  private Reply send(Append append, Random random) throws InterruptedException {
+    Client client = new Client(api, random);
+    var upload =
+        new Api.Upload(document, Client.newId(), new Recipe(Recipe.Shape.BUSHY, false, 1, 0), 0);
+    String path =
+        path(
+            "/append"
+                + (append.atRoot ? "" : "?under=" + URLEncoder.encode(append.query(), UTF_8)));
+    List<String> options =
+        append.atRoot ? List.of("--append") : List.of("--append", "--under", append.query());
+    Client.Attempt request =
+        url -> api.underKey(url, upload.key(), "POST", path, bytes(append.source));
+    Reply reply =
+        client.persist(
+            switch (random.nextInt(6)) {
+              case 0 -> _ -> Commands.send(api, upload, bytes(append.source), options);
+              case 1 -> _ -> client.sideBySide(request, request);
+              default -> request;
+            });
+    Reply again = client.persist(request);
+    api.history()
+        .observe(
+            Promise.NO_SECOND_VERSION,
+            again.version() == reply.version(),
+            "an append made version %d, and then %d".formatted(reply.version(), again.version()));
+    return reply;
+  }
+
+  private void note(Reply reply, Growth content) {
+    History history = api.history();
+    if (history.observe(
+        Promise.ONLY_RETRYABLE_ERRORS, reply.succeeded(), "a growing version: " + reply)) {
+      history.observe(
+          Promise.NO_SECOND_VERSION,
+          highest == 0 || reply.version() == highest + 1,
+          "version %d of %s followed %d".formatted(reply.version(), document, highest));
+      highest = reply.version();
+      versions.put(highest, content);
+    }
+  }
+
+  private void examine(Client client, long number) throws InterruptedException {
+    Growth expected = Objects.requireNonNull(versions.get(number));
+    String what = " of %s version %d: ".formatted(document, number);
+    Reply export =
+        client.persist(url -> api.call(url, "GET", path("/content?version=" + number), Map.of()));
+    api.history()
+        .observe(
+            Promise.APPENDS_ADD_UP,
+            export.body().asText().strip().equals(expected.text()),
+            "the export" + what + export.status());
+    String id = Client.newId();
+    Reply answer = client.persist(url -> api.askText(url, id, document, number, Growth.QUERY));
+    api.history()
+        .observe(
+            Promise.APPENDS_ADD_UP,
+            answer.answer().equals(expected.answer()),
+            "the sum" + what + answer.answer() + answer.code());
+    Reply listing = client.persist(url -> api.call(url, "GET", path(""), Map.of()));
+    api.history()
+        .observe(
+            Promise.DURABLE,
+            listing.versions().equals(List.copyOf(versions.keySet())),
+            document + " lists " + listing.versions() + " for " + versions.keySet());
+  }
+
+  private Growth latest() {
+    return versions.lastEntry().getValue();
+  }
+
+  private String path(String rest) {
+    return "/documents/" + document + rest;
+  }
+
+  private static byte[] bytes(Growth source) {
+    return source.text().getBytes(UTF_8);
+  }
+}
