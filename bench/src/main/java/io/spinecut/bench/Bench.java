@@ -8,6 +8,7 @@ import io.spinecut.bench.engine.MatrixCommand;
 import io.spinecut.bench.engine.NumbersCommand;
 import io.spinecut.bench.ingest.IngestSpeedCommand;
 import io.spinecut.bench.load.AnalystsCommand;
+import io.spinecut.bench.load.AppendsCommand;
 import io.spinecut.bench.load.BusyHourCommand;
 import io.spinecut.bench.load.FloodCommand;
 import io.spinecut.bench.load.FormsCommand;
@@ -42,6 +43,7 @@ public final class Bench {
             .addSubcommand("catalog", new CatalogCommand(terminal))
             .addSubcommand("shapes", new ShapesCommand(terminal))
             .addSubcommand("forms", new FormsCommand(terminal))
+            .addSubcommand("appends", new AppendsCommand(terminal))
             .addSubcommand("keys", new KeysCommand(terminal))
             .addSubcommand("analysts", new AnalystsCommand(terminal))
             .addSubcommand("matrix", new MatrixCommand(terminal))
