@@ -33,6 +33,11 @@ public interface DocumentVisitor {
     return false;
   }
 
+  /** The same for one side of a tile's hole, in a piece that is walked by itself. */
+  default boolean skips(long opens, long closes) {
+    return false;
+  }
+
   /** Whether it wants nothing more. The walk may go on to the end of a tile. */
   default boolean isDone() {
     return false;

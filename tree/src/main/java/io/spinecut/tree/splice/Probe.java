@@ -29,6 +29,11 @@ public record Probe(int slot, boolean forText, long at) {
     @Nullable Site found;
 
     @Override
+    public boolean skips(long nodes) {
+      return skips(nodes, nodes);
+    }
+
+    @Override
     public void hole() {
       step++;
     }
@@ -47,12 +52,13 @@ public record Probe(int slot, boolean forText, long at) {
     }
 
     @Override
-    public boolean skips(long nodes) {
-      if (depth == 0 && nodes > toPass) {
+    public boolean skips(long opens, long closes) {
+      if (depth == 0 ? opens > toPass : depth + opens <= closes) {
         return false;
       }
-      toPass -= nodes;
-      step += 2 * nodes;
+      toPass -= opens;
+      step += opens + closes;
+      depth += depth == 0 ? 0 : opens - closes;
       return true;
     }
 
@@ -109,9 +115,10 @@ public record Probe(int slot, boolean forText, long at) {
     }
 
     @Override
-    public boolean skips(long nodes) {
-      boolean skipped = nodes == 0 || step + 2 * nodes <= wanted;
-      step += skipped ? 2 * nodes : 0;
+    public boolean skips(long opens, long closes) {
+      boolean skipped = opens + closes == 0 || step + opens + closes <= wanted;
+      step += skipped ? opens + closes : 0;
+      inText &= !skipped || closes == 0;
       return skipped;
     }
 
@@ -138,8 +145,8 @@ public record Probe(int slot, boolean forText, long at) {
 
     @Override
     public void close(Label label) {
-      if (inText && (opened == wanted || step == wanted)) {
-        found = new Site(label, opened + 1, step, value, Map.of());
+      if (label.kind() == NodeKind.TEXT && (opened == wanted || step == wanted)) {
+        found = new Site(label, step, step, value, Map.of());
       }
       inText = false;
       step++;

@@ -43,8 +43,13 @@ final class Replay implements DocumentVisitor {
 
   @Override
   public boolean skips(long nodes) {
-    boolean skipped = step + 2 * nodes < from;
-    step += skipped ? 2 * nodes : 0;
+    return skips(nodes, nodes);
+  }
+
+  @Override
+  public boolean skips(long opens, long closes) {
+    boolean skipped = step + opens + closes < from;
+    step += skipped ? opens + closes : 0;
     return skipped;
   }
 

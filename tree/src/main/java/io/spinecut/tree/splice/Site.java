@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node in the {@linkplain Stretch tour} of its piece.
  *
- * @param start the step after its open and its attributes
+ * @param start the step after an element's open and its attributes
  * @param close the step that closes it
  * @param value a text's, unless that is stored in fragments
  * @param namespaces those that an element declares

@@ -2,6 +2,7 @@ package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.DocumentVisitor;
+import io.spinecut.tree.Extent;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Layout;
@@ -65,7 +66,22 @@ public final class DocumentWalk {
   /** Streams one piece, with nothing in its hole. */
   public static void walk(Piece piece, DocumentVisitor visitor) {
     DocumentWalk walk = new DocumentWalk(visitor);
-    walk.traverse(piece.skeleton(), Span.WHOLE, (part, span) -> walk.emit(piece.tile(part), span));
+    walk.traverse(
+        piece.skeleton(),
+        Span.WHOLE,
+        (part, span) -> {
+          Extent extent = piece.skeleton().extent(part);
+          boolean skipped =
+              switch (span) {
+                case WHOLE -> false;
+                case BEFORE_HOLE ->
+                    visitor.skips(extent.before(), extent.before() - extent.levels());
+                case AFTER_HOLE -> visitor.skips(extent.after(), extent.after() + extent.levels());
+              };
+          if (!skipped) {
+            walk.emit(piece.tile(part), span);
+          }
+        });
   }
 
   private void traverse(Skeleton skeleton, Span span, PartVisitor parts) {
