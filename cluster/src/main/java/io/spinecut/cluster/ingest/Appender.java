@@ -13,7 +13,7 @@ import io.spinecut.tree.splice.Splice;
 import java.time.Duration;
 
 /** Makes an upload's complete drafts into the next version, by a {@link Splice} on the latest. */
-record Appender(Services services, Manifests manifests, Targets targets) {
+record Appender(Services services, Manifests manifests, Targets targets, Turns turns) {
   private static final int TRIES = 10;
 
   /** A document of this size has slices of 16 MiB. Larger ones would make an append slow. */
@@ -26,12 +26,14 @@ record Appender(Services services, Manifests manifests, Targets targets) {
   }
 
   Version finish(OpenUpload upload, SavedWork work, SkippedLines skipped) {
-    Runnable waiting = new Finisher(services, manifests, upload, work)::heartbeat;
-    try (var _ = Turn.take(services.peers(), upload.document(), upload.id(), waiting)) {
+    var finisher = new Finisher(services, manifests, upload, work);
+    try (var _ = turns.take(upload.document(), upload.id(), finisher::heartbeat)) {
       for (int tries = 0; tries < TRIES; tries++) {
         Version base = base(upload.document(), upload.format());
+        // Another request may have committed this upload, whose folders must then get no more
+        // files.
+        upload.renew();
         try {
-          var finisher = new Finisher(services, manifests, upload, work);
           return new Splicing(services, finisher, upload, base, manifests.load(base))
               .run(target(upload, base), skipped);
         } catch (SpinecutException e) {

@@ -72,6 +72,7 @@ final class Finisher {
   private final Set<Integer> temporary = new HashSet<>();
 
   private List<Replicator.Stored> sealed = List.of();
+  private long sealedDepth;
 
   Finisher(Services services, Manifests manifests, OpenUpload upload, SavedWork work) {
     this.services = services;
@@ -109,8 +110,15 @@ final class Finisher {
     return sealAll(chain.plan());
   }
 
-  /** The same for an append, whose root stands for an element at this depth. */
+  /**
+   * The same for an append, whose root stands for an element at this depth. It starts afresh if it
+   * is called again, but seals again only for another depth.
+   */
   Manifest sealBelow(long depth) {
+    piles.clear();
+    chunkGroups.clear();
+    sealed = depth == sealedDepth ? sealed : List.of();
+    sealedDepth = depth;
     SpinePlan plan = chain.plan(depth - 1);
     IntStream.range(0, slices.size()).forEach(temporary::add);
     plan.pieces().forEach(it -> temporary.remove(it.chunk()));
@@ -154,9 +162,11 @@ final class Finisher {
     formGroups();
     List<Integer> chunks = IntStream.range(0, slices.size()).boxed().toList();
     int cores = Roster.cores(services.roster().workers());
-    sealed =
-        concurrency.map(
-            chunks, Math.max(1, SEALS_PER_CORE * cores), chunk -> seal(plan.chunk(chunk)));
+    if (sealed.isEmpty()) {
+      sealed =
+          concurrency.map(
+              chunks, Math.max(1, SEALS_PER_CORE * cores), chunk -> seal(plan.chunk(chunk)));
+    }
     Manifest manifest =
         chain.finish(
             plan,

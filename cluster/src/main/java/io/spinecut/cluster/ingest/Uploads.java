@@ -106,7 +106,7 @@ public final class Uploads {
     this.services = new Services(peers, network, roster, new Replicator(peers, roster), memory);
     this.checkpoints = new Checkpoints(services);
     this.manifests = manifests;
-    this.appender = new Appender(services, manifests, targets);
+    this.appender = new Appender(services, manifests, targets, new Turns(peers));
     this.random = random;
   }
 
