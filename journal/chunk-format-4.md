@@ -74,7 +74,7 @@ The forms that each name's strings take are in the census already (`Census.write
 ### 3. Manifest 3: segments
 
 A table of segment IDs, in which the empty one is the manifest's own upload; then each chunk has its segment and its number there, beside its size, cost and checksum. Manifests 1 and 2 read as one segment.
-Chunks need not be in document order, and a slot need not be named by a piece. Nothing in a chunk names its version, upload or position, and a piece is read without the others. Both hold today.
+**Built.** It is written only by [an append](appends.md). Chunks need not be in document order. Nothing in a chunk names its version, upload or position, and a piece is read without the others. Both hold today.
 
 ### 4. Ranges for each chunk
 

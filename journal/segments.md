@@ -1,6 +1,6 @@
 # Segments: versions that share files, and grow
 
-The design for `--append`, `--append --under`, and one way to store chunks, drafts and results. **Piece 1 of [the order of building](#the-order-of-building) is built. The rest is designed and not built.**
+The design for `--append`, `--append --under`, and one way to store chunks, drafts and results. **Pieces 1 to 6 of [the order of building](#the-order-of-building) are built, and [appends.md](appends.md) says where they depart from this. The rest is designed and not built.**
 It goes with [the shuffle](one-shuffle.md) and [chunk 4 and manifest 3](chunk-format-4.md). Times are one thread's CPU on a busy 32-vCPU EPYC VM, three runs each. *Estimate* marks what was worked out and not run.
 "Full size" is 40 versions of 4 TB, each in 60,000 chunks and 4,000 groups, on 500 machines.
 
@@ -107,59 +107,6 @@ An older segment that a newer, unlisted version shares goes only if a user remov
 **Dead chunks.** A splice replaces a piece of a large segment, which later versions still name for its other chunks. Once no version with files names a twentieth of a segment's bytes, the compactor makes a new segment of hard links to the rest, on the same disks, and the next append names that.
 No byte is copied: it is 360 links a worker for 4 TB. So up to 5% of a segment can outlast its use, and only under appends to scattered places.
 
-## The splice
-
-An append is an upload whose drafts, without the source's root, go in before the close of one **target**: the root, or the node that `--under` selects.
-A node's open and close are always in one piece, and extents are relative. So only that piece can change, at any depth.
-
-1. Save the source as drafts, as any ingest does. They don't depend on where they go, so resuming, IDs and checksums are unchanged.
-2. Hold the latest version as the **base**, and run the query on it. The answer's position gives the piece, by the skeleton's extents.
-3. If the target is the parent of that piece's hole, and nothing follows the hole in it, the new pieces just become the last in the hole. Nothing old is read. That is every append at the root but the first.
-4. Otherwise a holder reads the piece as tokens, into up to three drafts, cut at its hole and at the target's close. So it does if a text would meet a text, which must become one node: the piece is then the one that ends with it.
-5. `SpinePlan` gets those drafts, the new ones, and for the old hole one *opaque* report with a middle and no opens or closes. It starts at the piece's depth. A run may not move into the opaque one, which has none.
-6. Seal into a new segment. The manifest is the base's, with that piece replaced and its old children under the opaque one's parent.
-7. Commit, if the base is still the latest. If not, go back to 2, unless `If-Match` forbids it. A named lease for each document makes racers take turns; safety doesn't rest on it.
-
-The added text is cut off from the old, and gets its own chunk. If it joined the old piece, a chain that grows at its tip would rewrite up to 64 MiB each time, where now it rewrites the last append.
-
-| Part of an append of 1 MB to 4 TB | Cost |
-|---|---|
-| The manifest, written whole | 18 to 50 bytes a chunk and 0.26 to 0.54 ms for a thousand, on real ones of 1,013 to 1,028 chunks (chain, threads, records). So 1.1 to 3.0 MB and 15 to 32 ms |
-| Step 4, at worst | a slice of 64 MiB at [100 to 216 MB/s](../docs/performance.md): 0.3 to 0.7 s, and twice that for a chunk that has doubled, plus its reading (*estimate*) |
-| The catalog | begin and commit take 0.10 to 0.19 ms at 10,000 versions, before the tallies |
-| New bytes | the source, the manifest, and at most one old piece |
-
-That meets the 2 s, but step 4 misses the goal of 0.5 s. The remedy is to copy the piece's other tiles as they are, since a tile refers to nothing outside itself, and draft only the target's, of 2.75 MiB. Build that only if it is measured to matter.
-
-| Rejected | Why |
-|---|---|
-| A manifest of changes, on its base's | It saves 3 MB beside a chunk of some 20, and then a version needs a chain of others' manifests |
-| Pieces with many holes | No piece would be drafted again, but every operator's summary has one hole |
-| A log of additions, merged by each query | A second path through the whole engine |
-
-**The hard part is the census,** since an old piece's share of it isn't stored. Counts are the base's, plus the source's, less what step 4 finds changed: a target that had its own value, and a text that was joined. Flags and ranges are unions, and so stay safe for plans.
-They can be wider than an ingest's only if such a value vanished, and past 1,024 names other names may be listed. The differential test must show that neither changes an answer or a refusal. The crown keeps each old piece's lineage, as its ancestors don't change.
-
-## Compaction
-
-**Compaction prepares a segment for the next version. It never changes one that exists.** In the background a coordinator takes connected small pieces of the latest version, drafts them as one by step 4, checks them by `NodeDigest`, and records the segment as prepared, under a lease.
-The next append's manifest uses it, if those pieces are still in its base.
-
-| Option | Verdict |
-|---|---|
-| Switch each version to merged files, as a conversion does | It was the plan. But version 500 can't name half of a piece that was merged at 512, so nothing is freed while old versions are kept. And a backup from before a switch names files that are gone, so a restore would need to find manifests and rebuild records after any number of switches |
-| Merge the tail within each append | No background work, but appends of 1 KB would each store half a chunk |
-| **Prepare for the next version** | Chosen. No switch, and every backup stays whole. The price is that a version keeps the few small chunks that it was born with |
-
-| Merge when this many are of one size class | Small chunks after 1,000 equal appends | At worst on the way | Times that a byte is written |
-|---|---|---|---|
-| never | 1,000 | 1,000 | 1 |
-| **4** | 10 | 14 | 5 |
-| 8 | 13 | 21 | 4 |
-
-Those are the digit sums of the count, and a merge stops at the size of a chunk. If every version is kept, so is every such copy; with a retention they go. Small pieces that aren't neighbours are packed as slots of one chunk by the same rule, which also bounds the segments that a version names.
-At 256 an append waits for the compactor. Whether 14 small chunks keep a query within 1.2 times on a *small* document is to be measured first; if not, merge at 2.
-
 ## What a5670f57 stored
 
 | Stored | Becomes |
@@ -181,14 +128,10 @@ Each piece lands whole. The storage simulation gains its new operation in the sa
 | | Piece | Classes | Deletes | Shown by |
 |---|---|---|---|---|
 | 1 | **Built:** a record for each group; commits and removals that don't grow with the versions | `PlacementRecords`, `Tallies`, `Documents.sweep`, `CatalogView` | rewrites of whole placements | `CommandCostTest`, `CatalogViewTest` |
-| 2 | Manifest 3, and finding a chunk by its segment | `Manifest`, `Manifests.chunkFile`, `VersionLocations`, `Exports`; a task names each chunk's holding | | a test that divides a version among segments |
-| 3 | The splice, in one process | new `tree.spine.Splice` and `tree.write.PieceTokens`; `SpinePlan`, `Census` | | every target at every cut equals an ingest of the edited text, in export, census and random queries |
-| 4 | Shared segments in the catalog | new `state.Segments`; `Command.Commit` gains its base and segments; `Documents.deleteUnlessHeld`, `Backlog`, `Health` | | a model of random commits, holds, removals and restores |
-| 5 | `--append`, then `--under` | new `ingest.Appender` beside `Finisher`; `IngestWorker.redraft`; `UploadRoutes`, the clients, the fault checker's writers | | racing appends under faults |
-| 6 | Compaction | new `ingest.Compactor` | | 1,000 appends; a restore in their midst |
+| 2 to 6 | **Built,** with changes: [appends](appends.md) | `tree.splice`, `state.Segments`, `ingest.Appender` | | `AppendTest`, `SegmentsTest` |
 | 7 | File lists, then drafts as segments | `Repairs`, `Checkpointer`, `Sweeper`, `Roster.holders` | `Repairs.listFiles`, `Holdings.isDrafts` | `DraftRepairTest`, unchanged in what it asserts |
 | 8 | Results as segments, after the shuffle | `StoredResults`, `Replicator` on workers | `WorkerShelf`, `Shelves`, `Census`, `OpenFiles`, `NamedFiles`, `OpenFileRepairs`, `Inventory.open_digest` | `ClusterResultRepairTest` |
 | 9 | Teams | new `state.Teams` and `storage.TeamPlanner`; `Dealer`, `PlacementPlanner`, `Receivers` | the deal for each upload; `Loads` for each version | the count of triples after 100 simulated losses |
-| 10 | Links in place of segments with dead chunks | `Compactor`, `WorkerStore` | | disk use under scattered appends and `keep 1` |
+| 10 | Links in place of segments with dead chunks | a new chore, `WorkerStore` | | disk use under scattered appends and `keep 1` |
 
-Pieces 2 to 6 give users appends, and need none of the others. Pieces 3 and 4 can be built side by side, and so can 7 and 9.
+Pieces 7 and 9 can be built side by side. Piece 7 also lets a manifest go before its segment.

@@ -159,7 +159,8 @@ public final class Exports {
 
     /** Reads one ahead, in the direction that the walk is going: down a chain, then back up it. */
     Chunk chunk(int chunk) {
-      int next = chunk + Integer.signum(chunk - last);
+      // After appends, a walk may jump to a chunk for one small piece.
+      int next = Math.abs(chunk - last) > 2 ? chunk : chunk + Integer.signum(chunk - last);
       last = chunk;
       Pending<Chunk> wanted = request(chunk);
       if (next >= 0 && next < manifest.chunkCount()) {
