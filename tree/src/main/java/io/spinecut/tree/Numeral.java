@@ -122,7 +122,7 @@ public final class Numeral {
   }
 
   /** Flags at least the first byte that is over 9, and none before it. */
-  private static long nonDigits(long values) {
+  public static long nonDigits(long values) {
     return ((values + 0x7676767676767676L) | values) & 0x8080808080808080L;
   }
 
@@ -226,7 +226,7 @@ public final class Numeral {
   }
 
   /** The {@link Bytes#key} of the digits of a natural number below {@link #SHORT_WHOLE}. */
-  static long keyOf(long number) {
+  public static long keyOf(long number) {
     int length = Math.max(1, digits(number));
     return spellEight(number) >>> Long.SIZE - Byte.SIZE * length | 1L << Byte.SIZE * length;
   }

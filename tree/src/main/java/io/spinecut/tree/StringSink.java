@@ -7,6 +7,14 @@ import io.spinecut.tree.bits.Bytes;
 public interface StringSink {
   void add(Slice text);
 
+  /** The same for so many strings in one array, given where each starts and how long it is. */
+  default void addAll(byte[] text, int[] starts, int[] lengths, int count) {
+    Slice value = new Slice();
+    for (int at = 0; at < count; at++) {
+      add(value.set(text, starts[at], starts[at] + lengths[at]));
+    }
+  }
+
   /** The same for a string of under eight bytes, as its {@link Bytes#key}. */
   default void addShort(long key) {
     byte[] bytes = new byte[Long.BYTES];

@@ -183,6 +183,11 @@ public abstract class Texts {
       }
 
       @Override
+      public Numbers numbers(long[] rows) {
+        return change.keepsNumbers() ? source.numbers(rows) : super.numbers(rows);
+      }
+
+      @Override
       public @Nullable Joined joinAtOnce(long[] rows, int gapRow, int gapBytes) {
         Joined joined = source.joinAtOnce(rows, gapRow, gapBytes);
         return joined != null && change.applyInPlace(joined.slice(0, scratch.rows(), new Slice()))

@@ -19,6 +19,11 @@ public interface TextChange {
     return false;
   }
 
+  /** Whether it changes only how a number is written. */
+  default boolean keepsNumbers() {
+    return false;
+  }
+
   /** Words of which a string has one, if its result has one of those given. Empty if unknown. */
   default List<Needle> wordsBefore(List<Needle> words) {
     return List.of();

@@ -84,7 +84,29 @@ public final class Outboxes {
       this.task = task;
     }
 
-    /** The partial result to go on with, which is a new one if this has grown too large. */
+    /** In place of a task's empty partial result, one that has grown in an earlier task. */
+    public Object start(Sink<?> sink, Object partial) {
+      return ticket != null
+              && site != null
+              && sink instanceof Partitioned kind
+              && site.runs().takeSpare(ticket.exchange(), kind) instanceof GroupTable spare
+          ? spare
+          : partial;
+    }
+
+    /** As {@link #finish}, for one that began with {@link #start}. */
+    @SuppressWarnings("ReferenceEquality")
+    public Object finishAndSpare(int id, Sink<?> sink, Object partial) {
+      Object left = finish(id, sink, partial);
+      if (left != partial) {
+        requireNonNull(site)
+            .runs()
+            .putSpare(requireNonNull(ticket).exchange(), (Partitioned) sink, (GroupTable) partial);
+      }
+      return left;
+    }
+
+    /** The partial result to go on with, which is an empty one if this has grown too large. */
     public Object trim(int id, Sink<?> sink, Object partial) {
       return ticket != null && site != null && sink instanceof Partitioned kind
           ? keepIfLarge(id, kind, (GroupTable) partial)
@@ -100,7 +122,8 @@ public final class Outboxes {
         return table;
       }
       keep(id, kind, table);
-      return kind.start();
+      table.clear();
+      return table;
     }
 
     /** Holds a table here, however few groups it has. */
@@ -129,9 +152,11 @@ public final class Outboxes {
     public Object finish(int id, Sink<?> sink, Object partial) {
       if (ticket == null
           || site == null
-          || !(sink instanceof Partitioned groups && partial instanceof GroupTable table)
-          || table.size() == 0) {
+          || !(sink instanceof Partitioned groups && partial instanceof GroupTable table)) {
         return partial;
+      }
+      if (table.size() == 0) {
+        return seen(id).many ? groups.start() : partial;
       }
       Seen all = seen(id);
       boolean stays = ticket.again() || all.many || table.footprint() > 2 * ticket.runBytes();

@@ -36,9 +36,12 @@ public final class RunStore implements AutoCloseable {
 
   private record Lot(@Nullable TableKind kind, List<Supplier<MemorySegment>> runs) {}
 
+  private record Spare(TableKind kind, GroupTable table, long bytes) {}
+
   private static final class Held {
     final Map<Long, Lot> lots = new ConcurrentHashMap<>();
     final Map<Buckets, List<Merge>> merges = new HashMap<>();
+    final List<Spare> spares = new ArrayList<>();
     volatile long usedNanos;
     long heapBytes;
     long mergedBytes;
@@ -57,7 +60,8 @@ public final class RunStore implements AutoCloseable {
   private long heapBytes;
 
   /**
-   * What the merges take. They have a budget of their own, since runs are likely to fill theirs.
+   * What the merges and spare tables take. They have a budget of their own, since runs are likely
+   * to fill theirs.
    */
   private long mergedBytes;
 
@@ -192,6 +196,33 @@ public final class RunStore implements AutoCloseable {
           held.mergedBytes -= bytes;
           mergedBytes -= bytes;
           return merge;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Empties a table that a task has filled, for the next, if the merges' budget has much room. */
+  void putSpare(long exchange, TableKind kind, GroupTable table) {
+    long bytes = table.room();
+    table.clear();
+    synchronized (this) {
+      if (mergedBytes + bytes <= memoryBytes / 2 && exchanges.get(exchange) instanceof Held held) {
+        held.spares.add(new Spare(kind, table, bytes));
+        held.mergedBytes += bytes;
+        mergedBytes += bytes;
+      }
+    }
+  }
+
+  synchronized @Nullable GroupTable takeSpare(long exchange, TableKind kind) {
+    if (exchanges.get(exchange) instanceof Held held) {
+      for (int at = held.spares.size() - 1; at >= 0; at--) {
+        if (held.spares.get(at).kind.equals(kind)) {
+          Spare spare = held.spares.remove(at);
+          held.mergedBytes -= spare.bytes;
+          mergedBytes -= spare.bytes;
+          return spare.table;
         }
       }
     }

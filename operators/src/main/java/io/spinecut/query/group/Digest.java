@@ -6,6 +6,7 @@ import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +117,10 @@ public final class Digest {
 
   /** Where the numbers that a target seeks lie. This changes nothing. */
   Bracket find(Brackets.Target target) {
+    if (counted == null && size == 1) {
+      BigDecimal only = Magnitudes.onlyNumber(kept[0], kept[0], ANY_PLACES);
+      return new Bracket(kept[0], kept[0], 1, 1, 1, 1, 0, only, only);
+    }
     long[] magnitudes = Arrays.copyOf(kept, size);
     if (counted != null) {
       return withKept(magnitudes).find(target, places);

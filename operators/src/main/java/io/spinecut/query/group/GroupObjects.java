@@ -62,6 +62,11 @@ public final class GroupObjects<V> {
     totals.set(group, next);
   }
 
+  void clear() {
+    totals.clear();
+    grownBytes = 0;
+  }
+
   /** For totals that have been changed in place. */
   void noteGrowth(long bytes) {
     grownBytes += bytes;

@@ -2,8 +2,10 @@ package io.spinecut.query.group;
 
 import io.spinecut.query.rows.BucketRun;
 import io.spinecut.query.rows.RowBytes;
+import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.memory.Heap;
+import java.io.DataOutputStream;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * and a width less one in the rest, and then that many bytes.
  *
  * <pre>
- * for each key: its payload as a number tagged with its form; or if it is long, a byte with that
- *   tag, and its length as an int, and its bytes
+ * for each key: its payload as a number tagged with its form; or if it is long, its length as
+ *   such a number, and its bytes
  * for each total: its written form as a number tagged with its scale
  * if anything follows: each total's wide part, and the group's object
  * </pre>
@@ -67,7 +69,10 @@ public final class GroupRows {
     private final int[][] ids;
     private final long[][] totals;
     private final int[] scales;
-    private final byte @Nullable [][] extras;
+    private byte[] extras = {};
+
+    /** Where each group's start in those, and where the last end. Null if there are none. */
+    private int @Nullable [] extrasAt;
 
     Writer(KeyList[] values, int[][] ids, GroupTable table, int size) {
       this.size = size;
@@ -77,9 +82,16 @@ public final class GroupRows {
       Arrays.setAll(totals, total -> table.totals(total).written(size));
       scales = new int[totals.length];
       Arrays.setAll(scales, total -> table.totals(total).scale());
-      extras = table.hasExtras() ? new byte[size][] : null;
-      if (extras != null) {
-        Arrays.setAll(extras, table::extras);
+      if (table.hasExtras()) {
+        int[] starts = new int[size + 1];
+        extrasAt = starts;
+        extras =
+            Wire.encode(out -> {
+              for (int group = 0; group < size; group++) {
+                table.writeExtras(group, out);
+                starts[group + 1] = ((DataOutputStream) out).size();
+              }
+            });
       }
     }
 
@@ -91,7 +103,10 @@ public final class GroupRows {
         for (int group = 0; group < size; group++) {
           int id = ids[key][group];
           lengths[group] +=
-              1 + (list.isLong(id) ? Integer.BYTES + list.length(id) : width(list.payload(id)));
+              1
+                  + (list.isLong(id)
+                      ? width(list.length(id)) + list.length(id)
+                      : width(list.payload(id)));
         }
       }
       for (long[] column : totals) {
@@ -99,8 +114,8 @@ public final class GroupRows {
           lengths[group] += 1 + width(column[group]);
         }
       }
-      for (int group = 0; extras != null && group < size; group++) {
-        lengths[group] += extras[group].length;
+      for (int group = 0; extrasAt != null && group < size; group++) {
+        lengths[group] += extrasAt[group + 1] - extrasAt[group];
       }
       return lengths;
     }
@@ -112,8 +127,7 @@ public final class GroupRows {
         KeyList list = values[key];
         int id = ids[key][group];
         if (list.isLong(id)) {
-          run[at] = (byte) (list.form(id) << TAG_SHIFT);
-          at = list.copySized(id, run, at + 1);
+          at = list.copy(id, run, put(list.form(id), list.length(id), run, at));
         } else {
           at = put(list.form(id), list.payload(id), run, at);
         }
@@ -121,8 +135,8 @@ public final class GroupRows {
       for (int total = 0; total < totals.length; total++) {
         at = put(scales[total], totals[total][group], run, at);
       }
-      if (extras != null) {
-        System.arraycopy(extras[group], 0, run, at, extras[group].length);
+      if (extrasAt != null) {
+        System.arraycopy(extras, extrasAt[group], run, at, extrasAt[group + 1] - extrasAt[group]);
       }
     }
   }
@@ -139,7 +153,7 @@ public final class GroupRows {
 
     /** It takes up to so many rows. */
     Block(int keyCount, int capacity) {
-      Heap.expect((8 + 12L * keyCount) * capacity);
+      Heap.expect((8 + 16L * keyCount) * capacity);
       keys = new KeyList[keyCount];
       Arrays.setAll(keys, _ -> new KeyList());
       places = new int[capacity];
@@ -167,12 +181,15 @@ public final class GroupRows {
       for (int row = 0; row < count; row++) {
         int at = places[row];
         int form = tagAt(rows, at);
+        long number = numberAt(rows, at);
+        at += 1 + widthAt(rows, at);
         if (form >= KeyList.LONG_NUMBER) {
-          places[row] = into.setSized(row, form, at + 1);
+          into.set(row, form, at, (int) number);
+          at += (int) number;
         } else {
-          into.set(row, form, numberAt(rows, at));
-          places[row] = at + 1 + widthAt(rows, at);
+          into.set(row, form, number);
         }
+        places[row] = at;
       }
     }
 
@@ -186,9 +203,10 @@ public final class GroupRows {
     }
 
     private void addExtras(int[] groups, GroupTable into) {
+      Wire.Cursor extras = new Wire.Cursor(rows);
       for (int row = 0; row < groups.length; row++) {
         if (places[row] < ends[row]) {
-          into.addExtras(groups[row], rows, places[row], ends[row] - places[row]);
+          into.addExtras(groups[row], extras.at(places[row], ends[row] - places[row]));
         }
       }
     }

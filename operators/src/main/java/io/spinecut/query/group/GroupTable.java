@@ -7,7 +7,6 @@ import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.Answer;
-import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
@@ -17,8 +16,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +43,7 @@ public class GroupTable {
   private @Nullable GroupObjects<?> objects;
   private @Nullable Finder elsewhere;
   private boolean standIn;
-  private final KeyList arriving = new KeyList();
+  private final Map<KeyIndex, Numbering> adding = new IdentityHashMap<>(2);
   private int @Nullable [] sorted;
 
   /** Gives a key's values on some rows. */
@@ -93,23 +95,25 @@ public class GroupTable {
 
   /** The group of each of so many rows, which is made if it is new. */
   public int[] add(int count, KeyReader reader) {
-    int[] groups = number(count, reader, arriving, true);
+    int[] groups = number(count, reader, true);
     admitNewGroups();
     return groups;
   }
 
   /** For a table of one key: the group of each value that the reader lists, made if it is new. */
   public int[] addValues(Consumer<KeyList> reader) {
-    arriving.clear();
-    reader.accept(arriving);
-    int[] groups = keys[0].number(arriving, true);
+    Numbering numbering = numbering(keys[0], true);
+    KeyList list = numbering.start(0);
+    reader.accept(list);
+    int[] groups = numbering.finish();
     admitNewGroups();
-    return groups;
+    Heap.expect((long) Integer.BYTES * list.size());
+    return Arrays.copyOf(groups, list.size());
   }
 
   /** The group of each of so many rows, or {@link #ABSENT}. This changes nothing. */
   public int[] find(int count, KeyReader reader) {
-    return number(count, reader, new KeyList(), false);
+    return number(count, reader, false);
   }
 
   /** The same in the whole table, of which this may be a partition or a stand-in. */
@@ -132,24 +136,49 @@ public class GroupTable {
     elsewhere = whole::lookUp;
   }
 
-  private int[] number(int count, KeyReader reader, KeyList list, boolean adds) {
+  private int[] number(int count, KeyReader reader, boolean adds) {
     int[] groups = {};
     for (int key = 0; key < keys.length; key++) {
-      list.clear();
-      int[] values = reader.read(key, list);
-      int[] ids = keys[key].number(list, adds);
+      Numbering numbering = numbering(keys[key], adds);
+      int[] values = reader.read(key, numbering.start(count));
+      int[] ids = numbering.finish();
       for (int at = 0; at < count; at++) {
         values[at] = ids[values[at]];
       }
-      if (key > 0) {
-        list.clear();
-        for (int at = 0; at < count; at++) {
-          list.addPair(groups[at], values[at]);
-        }
-      }
-      groups = key == 0 ? values : pairs[key - 1].number(list, adds);
+      groups = key == 0 ? values : pair(key, groups, values, count, adds);
     }
     return groups;
+  }
+
+  /** Numbers the pairs of so many groups of the keys before one, and its values, in their place. */
+  private int[] pair(int key, int[] groups, int[] values, int count, boolean adds) {
+    Numbering numbering = numbering(pairs[key - 1], adds);
+    KeyList list = numbering.start(count);
+    for (int at = 0; at < count; at++) {
+      list.addPair(groups[at], values[at]);
+    }
+    System.arraycopy(numbering.finish(), 0, values, 0, count);
+    return values;
+  }
+
+  private Numbering numbering(KeyIndex index, boolean adds) {
+    return adds
+        ? adding.computeIfAbsent(index, it -> new Numbering(it, true))
+        : new Numbering(index, false);
+  }
+
+  /**
+   * Empties a table that shares its keys with no other, and keeps the room that its groups took.
+   * From now on it may have a group twice, so it is good only to be merged into another.
+   */
+  public void clear() {
+    Arrays.stream(keys).forEach(KeyIndex::clear);
+    Arrays.stream(pairs).forEach(KeyIndex::clear);
+    Arrays.stream(totals).forEach(GroupTotals::clear);
+    if (objects != null) {
+      objects.clear();
+    }
+    sorted = null;
   }
 
   /** A part of the document never has more than all of it, so this doesn't depend on the cut. */
@@ -199,8 +228,23 @@ public class GroupTable {
     return sorted;
   }
 
-  /** Of the groups in order, those whose key has a type. Seldom must they be sorted to tell. */
-  public long[] keyIs(int key, Answer.Type type, Scratch scratch) {
+  /** Some of the groups, in that order. */
+  public int[] sorted(int[] groups) {
+    return Matches.sortedBy(this, IntStream.range(0, keys.length).toArray(), groups);
+  }
+
+  /** The groups in whatever order costs least. */
+  public int[] unsorted() {
+    Heap.expect((long) Integer.BYTES * size());
+    int[] groups = new int[size()];
+    for (int group = 0; group < groups.length; group++) {
+      groups[group] = group;
+    }
+    return groups;
+  }
+
+  /** Of some groups, one a row, those whose key has a type. */
+  public long[] keyIs(int key, Answer.Type type, int[] groups, Scratch scratch) {
     KeyList values = values(key);
     int typed = 0;
     for (int id = 0; id < values.size(); id++) {
@@ -210,25 +254,25 @@ public class GroupTable {
       return typed == 0 ? scratch.none() : scratch.all();
     }
     long[] rows = scratch.copy(scratch.all());
-    scratch.retain(rows, row -> values.type(value(key, sorted()[row])) == type);
+    scratch.retain(rows, row -> values.type(value(key, groups[row])) == type);
     return rows;
   }
 
-  /** The key of each of the groups in order, valid where it is a number. */
-  public Numbers keyNumbers(int key, Scratch scratch) {
+  /** The key of each of some groups, one a row, valid where it is a number. */
+  public Numbers keyNumbers(int key, int[] groups, Scratch scratch) {
     KeyList values = values(key);
     long[] valid = scratch.emptyMask();
     long[] integers = scratch.longs();
     long bound = 0;
-    for (int row = 0; row < size(); row++) {
-      int id = value(key, sorted()[row]);
+    for (int row = 0; row < scratch.rows(); row++) {
+      int id = value(key, groups[row]);
       if (values.form(id) == KeyList.SHORT_NUMBER && values.scale(id) == 0) {
         Bits.set(valid, row);
         integers[row] = values.unscaled(id);
         bound = Math.max(bound, Math.abs(integers[row]));
       } else if (values.number(id) != null) {
         return NumberMath.compute(
-            scratch, scratch.all(), each -> values.number(value(key, sorted()[each])));
+            scratch, scratch.all(), each -> values.number(value(key, groups[each])));
       }
     }
     return Narrow.of(scratch, valid, integers, 0, bound);
@@ -320,7 +364,8 @@ public class GroupTable {
     for (int key = 1; key < keys.length; key++) {
       int[] values = keys[key].merge(KeyList.read(in));
       KeyList written = KeyList.read(in);
-      arriving.clear();
+      KeyList arriving = new KeyList();
+      arriving.expect(written.size());
       for (int id = 0; id < written.size(); id++) {
         arriving.addPair(groups[written.left(id)], values[written.right(id)]);
       }
@@ -389,6 +434,12 @@ public class GroupTable {
     return bytes;
   }
 
+  /** About how many bytes of heap it keeps when it is cleared. */
+  public long room() {
+    return Stream.concat(Arrays.stream(keys), Arrays.stream(pairs)).mapToLong(KeyIndex::room).sum()
+        + Arrays.stream(totals).mapToLong(GroupTotals::room).sum();
+  }
+
   /** The bytes of each group's long values, all added up. */
   public long keyBytes() {
     long bytes = 0;
@@ -414,25 +465,21 @@ public class GroupTable {
 
   /** The group of the n-th values of the lists, one for each key. It is made if it is new. */
   int[] add(KeyList[] lists) {
-    int[] groups = number(lists, arriving, true);
+    int[] groups = number(lists, true);
     admitNewGroups();
     return groups;
   }
 
   /** The same, or {@link #ABSENT}. This changes nothing. */
   int[] find(KeyList[] lists) {
-    return number(lists, new KeyList(), false);
+    return number(lists, false);
   }
 
-  private int[] number(KeyList[] lists, KeyList paired, boolean adds) {
+  private int[] number(KeyList[] lists, boolean adds) {
     int[] groups = keys[0].number(lists[0], adds);
     for (int key = 1; key < keys.length; key++) {
       int[] values = keys[key].number(lists[key], adds);
-      paired.clear();
-      for (int at = 0; at < groups.length; at++) {
-        paired.addPair(groups[at], values[at]);
-      }
-      groups = pairs[key - 1].number(paired, adds);
+      groups = pair(key, groups, values, values.length, adds);
     }
     return groups;
   }
@@ -442,19 +489,16 @@ public class GroupTable {
     return objects != null || Arrays.stream(totals).anyMatch(GroupTotals::hasWide);
   }
 
-  byte[] extras(int group) {
-    return Wire.encode(out -> {
-      for (GroupTotals each : totals) {
-        each.writeWide(group, out);
-      }
-      if (objects != null) {
-        objects.write(group, out);
-      }
-    });
+  void writeExtras(int group, DataOutput out) throws IOException {
+    for (GroupTotals each : totals) {
+      each.writeWide(group, out);
+    }
+    if (objects != null) {
+      objects.write(group, out);
+    }
   }
 
-  void addExtras(int group, byte[] bytes, int start, int length) {
-    DataInput in = Wire.reader(bytes, start, length);
+  void addExtras(int group, DataInput in) {
     try {
       for (GroupTotals each : totals) {
         each.addWide(group, in);

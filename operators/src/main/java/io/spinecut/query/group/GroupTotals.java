@@ -55,6 +55,17 @@ public final class GroupTotals {
     }
   }
 
+  long room() {
+    return (long) Long.BYTES * unscaled.length;
+  }
+
+  void clear() {
+    Arrays.fill(unscaled, NONE);
+    scale = 0;
+    wide = null;
+    wideBytes = 0;
+  }
+
   /** Adds the n-th count to the sum of the n-th of the groups. */
   public void addCounts(int[] counts, int[] groups) {
     for (int at = 0; at < groups.length; at++) {

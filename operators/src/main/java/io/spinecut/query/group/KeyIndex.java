@@ -2,13 +2,14 @@ package io.spinecut.query.group;
 
 import io.spinecut.tree.bits.ByteTable;
 import io.spinecut.tree.memory.Heap;
+import java.util.Arrays;
 
 /**
  * Numbers distinct values in the order first seen. It takes them by the block, and first looks at
  * each one's own slot in a loop without a branch, so that their cache misses overlap.
  */
 final class KeyIndex {
-  private static final int BLOCK = 512;
+  static final int BLOCK = 512;
 
   private static final int FIRST_SLOTS = 64;
 
@@ -18,12 +19,28 @@ final class KeyIndex {
   private static final int LEAST_STREAMED = 1 << 14;
   private static final int STREAM_BITS = 13;
 
+  /** To find a repeat costs about as much as to send and merge one row in so many. */
+  private static final int WORTH_FINDING = 8;
+
+  private static final int UNCHECKED_FILLS = 7;
+
   private final KeyList values = new KeyList();
 
   /** Each slot holds a number plus one, or 0. */
   private int[] slots = new int[FIRST_SLOTS];
 
   private int shift = Long.numberOfLeadingZeros(FIRST_SLOTS - 1);
+
+  /** How many values it has been given to add since it was cleared. */
+  private long offered;
+
+  /** Until it has been cleared so many more times, it takes each value for a new one. */
+  private int uncheckedFills;
+
+  /** The bytes of its arrays. */
+  long room() {
+    return (long) Integer.BYTES * slots.length + values.room();
+  }
 
   KeyList values() {
     return values;
@@ -42,24 +59,67 @@ final class KeyIndex {
     int[] ids = new int[list.size()];
     int[] missed = new int[Math.min(BLOCK, ids.length)];
     for (int from = 0; from < ids.length; from += BLOCK) {
-      if (adds && size() < CACHED_VALUES) {
-        int to = Math.min(ids.length, from + BLOCK);
-        expect(size() + to - from);
-        insert(list, from, to, ids, missed);
-        continue;
-      }
-      int misses = guess(list.words(), from, Math.min(ids.length, from + BLOCK), ids, missed);
-      if (adds) {
-        expect(size() + misses);
-      }
-      for (int miss = 0; miss < misses; miss++) {
-        int at = missed[miss];
-        if (ids[at] < 0 || !holds(ids[at], list, at)) {
-          ids[at] = probe(list, at, adds);
-        }
-      }
+      number(list, from, Math.min(ids.length, from + BLOCK), adds, ids, missed);
     }
     return ids;
+  }
+
+  /** The same for one block of the values, with room to list that many. */
+  void number(KeyList list, int from, int to, boolean adds, int[] ids, int[] missed) {
+    if (adds) {
+      offered += to - from;
+      if (uncheckedFills > 0) {
+        append(list, from, to, ids, missed);
+        return;
+      }
+    }
+    if (adds && size() < CACHED_VALUES) {
+      expect(size() + to - from);
+      insert(list, from, to, ids, missed);
+      return;
+    }
+    int misses = guess(list.words(), from, to, ids, missed);
+    if (adds) {
+      expect(size() + misses);
+    }
+    for (int miss = 0; miss < misses; miss++) {
+      int at = missed[miss];
+      if (ids[at] < 0 || !holds(ids[at], list, at)) {
+        ids[at] = probe(list, at, adds);
+      }
+    }
+  }
+
+  private void append(KeyList list, int from, int to, int[] ids, int[] places) {
+    int before = size();
+    values.expect(before + to - from);
+    System.arraycopy(list.words(), from, values.words(), before, to - from);
+    values.extendTo(before + to - from);
+    long signs = 0;
+    for (int at = from; at < to; at++) {
+      signs |= list.words()[at];
+      ids[at] = before + at - from;
+      places[at - from] = at;
+    }
+    if (signs < 0) {
+      values.keepLast(before, list, places);
+    }
+  }
+
+  /**
+   * Forgets the values, and keeps the room that they took. If hardly any came twice, it stops
+   * looking for repeats for a while, and can't be searched.
+   */
+  void clear() {
+    if (uncheckedFills > 0) {
+      uncheckedFills--;
+    } else {
+      Arrays.fill(slots, 0);
+      boolean seldom = size() >= BLOCK && WORTH_FINDING * (offered - size()) < offered;
+      uncheckedFills = seldom ? UNCHECKED_FILLS : 0;
+    }
+    values.clear();
+    offered = 0;
   }
 
   /**
@@ -110,12 +170,17 @@ final class KeyIndex {
       return;
     }
     values.keepLast(before, list, added);
-    if (size() - before == to - from) {
-      return;
-    }
     long[] words = list.words();
-    for (int at = from; at < to; at++) {
-      if (words[at] < 0 && !values.sameBytes(ids[at], list, at)) {
+    int repeats = 0;
+    for (int at = from, next = before; at < to; at++) {
+      int isRepeat = ids[at] - next >>> 31;
+      added[repeats] = at;
+      repeats += isRepeat & (int) (words[at] >>> 63);
+      next += 1 - isRepeat;
+    }
+    for (int repeat = 0; repeat < repeats; repeat++) {
+      int at = added[repeat];
+      if (!values.sameBytes(ids[at], list, at)) {
         ids[at] = probe(list, at, true);
       }
     }
@@ -158,7 +223,7 @@ final class KeyIndex {
     for (int at = from; at < to; at++) {
       long differs = known[ids[at] & ~(ids[at] >> 31)] ^ words[at];
       missed[misses] = at;
-      misses += (int) ((differs | -differs | words[at]) >>> 63);
+      misses += (int) ((differs | -differs | words[at] | ids[at]) >>> 63);
     }
     return misses;
   }

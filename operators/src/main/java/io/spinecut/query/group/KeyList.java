@@ -15,7 +15,9 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,7 @@ public final class KeyList implements StringSink {
   private static final int FORM_SHIFT = 61;
   private static final long PAYLOAD = (1L << FORM_SHIFT) - 1;
 
-  /** Empty, NaN, false and true. No word is 0. */
+  /** Empty, NaN, false and true, and above those the {@link #DIGITS}. No word is 0. */
   static final int SPECIAL = 0;
 
   /** The scale, then the unscaled number with its sign in the lowest bit. */
@@ -48,6 +50,17 @@ public final class KeyList implements StringSink {
   static final long NAN = 2;
   static final long FALSE = 3;
   static final long TRUE = 4;
+
+  /**
+   * A string of 8 to 18 digits, as many ids are, is the integer that it spells, from this one up.
+   * So a column of them is never spelled.
+   */
+  private static final long DIGITS = 10_000_000;
+
+  private static final long PAST_DIGITS = Numeral.powerOfTen(Numeral.MAX_DIGITS);
+
+  /** Marks such an integer as a number, which is too large to be short. */
+  private static final long NUMERIC = 1L << FORM_SHIFT - 1;
 
   /** A short number's digits and power of ten are both exact as doubles. */
   private static final long SHORT_DIGITS = 1L << 53;
@@ -80,21 +93,55 @@ public final class KeyList implements StringSink {
   private long[] words = new long[16];
   private int size;
 
-  /** Where each long value's bytes start, after their length. Other entries hold anything. */
-  private int[] starts = {};
+  /** Each long value's length, and below that where its bytes start. Others hold anything. */
+  private long[] spans = {};
 
   private byte[] bytes = {};
   private int used;
-  private long longBytes;
 
+  /** Null if all values are kept. */
+  private final @Nullable Consumer<KeyList> drain;
+
+  private int drained;
+
+  public KeyList() {
+    drain = null;
+  }
+
+  /** A list that hands over and forgets each block of values, so that it stays in the cache. */
+  KeyList(Consumer<KeyList> drain) {
+    this.drain = drain;
+  }
+
+  /** How many values have been added. */
   public int size() {
+    return drained + size;
+  }
+
+  /** How many of those, the last, can be read. */
+  int held() {
     return size;
   }
 
   void clear() {
     size = 0;
     used = 0;
-    longBytes = 0;
+    drained = 0;
+  }
+
+  /** Hands over what it holds. */
+  void drain() {
+    if (size > 0) {
+      Objects.requireNonNull(drain).accept(this);
+    }
+    drained += size;
+    size = 0;
+    used = 0;
+  }
+
+  /** The bytes of its arrays. */
+  long room() {
+    return (long) Long.BYTES * (words.length + spans.length) + bytes.length;
   }
 
   long[] words() {
@@ -103,7 +150,7 @@ public final class KeyList implements StringSink {
 
   /** How many bytes the long values have. */
   long longBytes() {
-    return longBytes;
+    return used;
   }
 
   public void addEmpty() {
@@ -119,11 +166,7 @@ public final class KeyList implements StringSink {
   }
 
   public void addString(Slice text) {
-    if (text.length() < Long.BYTES) {
-      add(word(SHORT_STRING, Bytes.key(text.bytes(), text.start(), text.length())));
-    } else {
-      addLong(LONG_STRING, text);
-    }
+    add(stringWord(text.bytes(), text.start(), text.length()), text);
   }
 
   @Override
@@ -134,6 +177,42 @@ public final class KeyList implements StringSink {
   @Override
   public void addShort(long key) {
     add(word(SHORT_STRING, key));
+  }
+
+  @Override
+  public void addIntegers(long[] numbers, int count) {
+    for (int at = 0; at < count; at++) {
+      long number = numbers[at];
+      if (number < 0 || number >= PAST_DIGITS) {
+        addString(Numeral.formatWhole(number, room, spelled));
+      } else {
+        add(number < DIGITS ? word(SHORT_STRING, Numeral.keyOf(number)) : number);
+      }
+    }
+  }
+
+  /** A list that is drained only points at them. */
+  @Override
+  public void addAll(byte[] text, int[] starts, int[] lengths, int count) {
+    if (drain == null || count > KeyIndex.BLOCK) {
+      StringSink.super.addAll(text, starts, lengths, count);
+      return;
+    }
+    drain();
+    byte[] own = bytes;
+    view(text, count);
+    for (int at = 0; at < count; at++) {
+      words[at] = stringWord(text, starts[at], lengths[at]);
+      spans[at] = span(starts[at], lengths[at]);
+    }
+    drain();
+    bytes = own;
+  }
+
+  private static long stringWord(byte[] text, int start, int length) {
+    return length < Long.BYTES
+        ? word(SHORT_STRING, Bytes.key(text, start, length))
+        : longWord(LONG_STRING, text, start, length);
   }
 
   /** The number that a text spells, or NaN. */
@@ -176,6 +255,8 @@ public final class KeyList implements StringSink {
     }
     if (places <= MAX_SHORT_SCALE && digits > -SHORT_DIGITS && digits < SHORT_DIGITS) {
       add(word(SHORT_NUMBER, (long) places << SCALE_SHIFT | (digits << 1 ^ digits >> 63)));
+    } else if (places == 0 && digits > 0 && digits < PAST_DIGITS) {
+      add(NUMERIC | digits);
     } else if (places == 0 && digits != Long.MIN_VALUE) {
       addLong(LONG_NUMBER, Numeral.formatWhole(digits, room, spelled));
     } else {
@@ -201,23 +282,23 @@ public final class KeyList implements StringSink {
   void add(KeyList other, int at) {
     long word = other.words[at];
     if (word < 0) {
-      keep(other.bytes, other.starts[at], other.length(at));
+      keep(other.bytes, other.start(at), other.length(at));
     }
     add(word);
   }
 
   /** A list to be read, with each value at the place given for it. */
   KeyList rearranged(int[] places) {
-    Heap.expect(12L * size);
+    Heap.expect(16L * size);
     KeyList list = new KeyList();
     list.size = size;
     list.bytes = bytes;
     list.words = new long[size];
-    list.starts = new int[used > 0 ? size : 0];
+    list.spans = new long[used > 0 ? size : 0];
     for (int at = 0; at < size; at++) {
       list.words[places[at]] = words[at];
       if (words[at] < 0) {
-        list.starts[places[at]] = starts[at];
+        list.spans[places[at]] = spans[at];
       }
     }
     return list;
@@ -229,9 +310,12 @@ public final class KeyList implements StringSink {
 
   private void add(long word) {
     if (size == words.length) {
-      reserve(size + size / 2);
+      expect(size + 1);
     }
     words[size++] = word;
+    if (size == KeyIndex.BLOCK && drain != null) {
+      drain();
+    }
   }
 
   /** Makes room for so many values in all. */
@@ -252,8 +336,23 @@ public final class KeyList implements StringSink {
   }
 
   private void addLong(int form, Slice text) {
-    keep(text.bytes(), text.start(), text.length());
-    add(word(form, payload(text.bytes(), text.start(), text.length())));
+    add(longWord(form, text.bytes(), text.start(), text.length()), text);
+  }
+
+  private void add(long word, Slice text) {
+    if (word < 0) {
+      keep(text.bytes(), text.start(), text.length());
+    }
+    add(word);
+  }
+
+  private static long longWord(int form, byte[] text, int start, int length) {
+    boolean mayBeDigits = length <= Numeral.MAX_DIGITS && text[start] <= '9';
+    long integer = mayBeDigits ? LongValues.integer(text, start, length) : -1;
+    if (integer > 0) {
+      return form == LONG_NUMBER ? NUMERIC | integer : integer;
+    }
+    return word(form, payload(text, start, length));
   }
 
   private static long payload(byte[] bytes, int start, int length) {
@@ -262,8 +361,8 @@ public final class KeyList implements StringSink {
 
   /** Keeps the bytes of the value that is added next. */
   private void keep(byte[] from, int start, int length) {
-    if (size >= starts.length || Integer.BYTES + length > bytes.length - used) {
-      reserveBytes(size + 1, Integer.BYTES + (long) length);
+    if (size >= spans.length || length > bytes.length - used) {
+      reserveBytes(size + 1, length);
     }
     put(size, from, start, length);
   }
@@ -274,25 +373,30 @@ public final class KeyList implements StringSink {
    * @param places where another list has each, from the first that has no bytes yet
    */
   void keepLast(int first, KeyList other, int[] places) {
-    long more = 0;
-    for (int at = first; at < size; at++) {
-      more += words[at] < 0 ? Integer.BYTES + other.length(places[at - first]) : 0;
-    }
-    if (more > 0) {
-      reserveBytes(size, more);
+    if (size > spans.length || other.used == 0 || other.used > bytes.length - used) {
+      long more = 0;
       for (int at = first; at < size; at++) {
-        if (words[at] < 0) {
-          put(at, other.bytes, other.starts[places[at - first]], other.length(places[at - first]));
-        }
+        more += words[at] < 0 ? other.length(places[at - first]) : 0;
+      }
+      reserveBytes(size, more);
+    }
+    int end = used;
+    for (int at = first; at < size; at++) {
+      if (words[at] < 0) {
+        int start = end;
+        end = other.copy(places[at - first], bytes, start);
+        spans[at] = span(start, end - start);
       }
     }
+    used = end;
   }
 
   /** Makes room for so many values in all, of which the new ones take so many bytes. */
   private void reserveBytes(int values, long more) {
-    if (values > starts.length) {
-      Heap.expect(6L * values);
-      starts = Arrays.copyOf(starts, Math.max(words.length, values + values / 2 + 16));
+    if (values > spans.length) {
+      int capacity = values <= words.length ? words.length : values + values / 2;
+      Heap.expect((long) Long.BYTES * capacity);
+      spans = Arrays.copyOf(spans, capacity);
     }
     long needed = used + more;
     if (needed > bytes.length) {
@@ -310,27 +414,38 @@ public final class KeyList implements StringSink {
   }
 
   private void put(int at, byte[] from, int start, int length) {
-    int first = used + Integer.BYTES;
-    Bytes.setInt(bytes, used, length);
-    LongValues.copy(from, start, bytes, first, length);
-    starts[at] = first;
-    used = first + length;
-    longBytes += length;
+    LongValues.copy(from, start, bytes, used, length);
+    spans[at] = span(used, length);
+    used += length;
+  }
+
+  private static long span(int start, int length) {
+    return (long) length << Integer.SIZE | start;
+  }
+
+  private int start(int at) {
+    return (int) spans[at];
   }
 
   int length(int at) {
-    return Bytes.getInt(bytes, starts[at] - Integer.BYTES);
+    return (int) (spans[at] >>> Integer.SIZE);
   }
 
   /** Whether two long values have the same bytes. It is asked of equal hashes, so they will. */
   boolean sameBytes(int at, KeyList other, int otherAt) {
     int length = length(at);
     return length == other.length(otherAt)
-        && LongValues.equal(bytes, starts[at], other.bytes, other.starts[otherAt], length);
+        && LongValues.equal(bytes, start(at), other.bytes, other.start(otherAt), length);
   }
 
   int form(int at) {
     return (int) (words[at] >>> FORM_SHIFT);
+  }
+
+  /** As {@link #form}, but for {@link #DIGITS} that of the long values among which they sort. */
+  int kind(int at) {
+    long word = words[at];
+    return word < DIGITS || word > PAYLOAD ? form(at) : word < NUMERIC ? LONG_STRING : LONG_NUMBER;
   }
 
   boolean isLong(int at) {
@@ -368,7 +483,7 @@ public final class KeyList implements StringSink {
 
   /** NaN is a number. */
   public Answer.Type type(int at) {
-    return switch (form(at)) {
+    return switch (kind(at)) {
       case SHORT_STRING, LONG_STRING -> Answer.Type.STRING;
       case SPECIAL ->
           words[at] == EMPTY
@@ -380,13 +495,19 @@ public final class KeyList implements StringSink {
 
   /** Points the slice at the value as it prints. */
   public void text(int at, Slice into) {
-    switch (form(at)) {
+    switch (kind(at)) {
       case SHORT_STRING -> {
         byte[] text = new byte[Long.BYTES];
         Bytes.setLong(text, 0, string(at));
         into.set(text, 0, Bytes.keyLength(string(at)));
       }
-      case LONG_STRING, LONG_NUMBER -> into.set(bytes, starts[at], starts[at] + length(at));
+      case LONG_STRING, LONG_NUMBER -> {
+        if (isLong(at)) {
+          into.set(bytes, start(at), start(at) + length(at));
+        } else {
+          var _ = Numeral.formatWhole(words[at] & ~NUMERIC, new byte[Numeral.WHOLE_BYTES], into);
+        }
+      }
       default -> {
         Slice printed =
             number(at) instanceof BigDecimal number
@@ -399,10 +520,12 @@ public final class KeyList implements StringSink {
 
   /** Null unless the value is a number other than NaN. */
   public @Nullable BigDecimal number(int at) {
-    return switch (form(at)) {
+    return switch (kind(at)) {
       case SHORT_NUMBER -> BigDecimal.valueOf(unscaled(at), scale(at));
       case LONG_NUMBER ->
-          new BigDecimal(new Slice().set(bytes, starts[at], starts[at] + length(at)).toString());
+          isLong(at)
+              ? new BigDecimal(new Slice().set(bytes, start(at), start(at) + length(at)).toString())
+              : BigDecimal.valueOf(words[at] & ~NUMERIC);
       default -> null;
     };
   }
@@ -411,13 +534,13 @@ public final class KeyList implements StringSink {
   long hash(int at, long seed) {
     long word = words[at];
     if (word < 0) {
-      word = LongValues.hash(bytes, starts[at], length(at), seed, ByteTable.hash(form(at), seed));
+      word = LongValues.hash(bytes, start(at), length(at), seed, ByteTable.hash(form(at), seed));
     }
     long hash = ByteTable.hash(word, seed);
     return ByteTable.hash(hash, hash >>> Integer.SIZE);
   }
 
-  /** A word's hash is good only in this process, so a long value's is then its form alone. */
+  /** A word's hash is good only in this process, so a long value's is then its form and length. */
   private long[] portableWords() {
     if (used == 0) {
       return words;
@@ -425,17 +548,16 @@ public final class KeyList implements StringSink {
     Heap.expect((long) Long.BYTES * size);
     long[] portable = new long[size];
     for (int at = 0; at < size; at++) {
-      portable[at] = words[at] < 0 ? words[at] & ~PAYLOAD : words[at];
+      portable[at] = words[at] < 0 ? words[at] & ~PAYLOAD | length(at) : words[at];
     }
     return portable;
   }
 
-  /** Copies a long value's length and bytes, and returns where they end. */
-  int copySized(int at, byte[] into, int start) {
+  /** Copies a long value's bytes, and returns where they end. It spoils what follows. */
+  int copy(int at, byte[] into, int start) {
     int length = length(at);
-    Bytes.setInt(into, start, length);
-    LongValues.copy(bytes, starts[at], into, start + Integer.BYTES, length);
-    return start + Integer.BYTES + length;
+    LongValues.copy(bytes, start(at), into, start, length);
+    return start + length;
   }
 
   /**
@@ -443,9 +565,9 @@ public final class KeyList implements StringSink {
    * Nothing may be added to it.
    */
   void view(byte[] content, int count) {
-    if (starts.length < count) {
+    if (Math.min(words.length, spans.length) < count) {
       words = new long[count];
-      starts = new int[count];
+      spans = new long[count];
     }
     bytes = content;
     size = count;
@@ -456,13 +578,10 @@ public final class KeyList implements StringSink {
     words[at] = word(form, payload);
   }
 
-  /** Sets a long one that is as {@link #copySized} left it, and returns where it ends. */
-  int setSized(int at, int form, int start) {
-    int first = start + Integer.BYTES;
-    int end = first + Bytes.getInt(bytes, start);
-    starts[at] = first;
-    words[at] = word(form, payload(bytes, first, end - first));
-    return end;
+  /** Sets a long one. */
+  void set(int at, int form, int start, int length) {
+    spans[at] = span(start, length);
+    words[at] = word(form, payload(bytes, start, length));
   }
 
   void write(DataOutput out) throws IOException {
@@ -483,13 +602,13 @@ public final class KeyList implements StringSink {
   }
 
   private void hashLongValues() {
-    Heap.expect((long) Integer.BYTES * size);
-    starts = new int[size];
+    Heap.expect((long) Long.BYTES * size);
+    spans = new long[size];
     for (int at = 0; at < size; at++) {
       if (words[at] < 0) {
-        starts[at] = used + Integer.BYTES;
-        used = starts[at] + length(at);
-        words[at] |= payload(bytes, starts[at], used - starts[at]);
+        int length = (int) words[at];
+        set(at, form(at), used, length);
+        used += length;
       }
     }
   }

@@ -82,7 +82,7 @@ final class KeyOrder {
 
   /** The first long starts with two bits for the type. */
   private long part(int id, int level) {
-    return switch (values.form(id)) {
+    return switch (values.kind(id)) {
       case KeyList.SPECIAL -> {
         long word = values.words()[id];
         yield word < KeyList.FALSE ? word : 2L << 62 | word;

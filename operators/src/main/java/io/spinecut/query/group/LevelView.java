@@ -43,21 +43,25 @@ abstract class LevelView extends GroupTable {
   }
 
   @Override
-  public long[] keyIs(int key, Answer.Type type, Scratch scratch) {
+  public int[] unsorted() {
+    return sorted();
+  }
+
+  @Override
+  public long[] keyIs(int key, Answer.Type type, int[] groups, Scratch scratch) {
     if (key != level) {
-      return super.keyIs(key, type, scratch);
+      return super.keyIs(key, type, groups, scratch);
     }
     return type == Answer.Type.NUMBER ? scratch.all() : scratch.none();
   }
 
   @Override
-  public Numbers keyNumbers(int key, Scratch scratch) {
+  public Numbers keyNumbers(int key, int[] groups, Scratch scratch) {
     if (key != level) {
-      return super.keyNumbers(key, scratch);
+      return super.keyNumbers(key, groups, scratch);
     }
-    int[] groups = sorted();
     long[] numbers = scratch.longs();
-    for (int row = 0; row < groups.length; row++) {
+    for (int row = 0; row < scratch.rows(); row++) {
       numbers[row] = start + value(key, groups[row]);
     }
     return Narrow.of(scratch, scratch.all(), numbers, 0, Math.abs(start) + span);

@@ -3,6 +3,7 @@ package io.spinecut.query.group;
 import io.spinecut.query.column.Limbs;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.tree.Numeral;
@@ -42,10 +43,7 @@ public final class Magnitudes {
       return magnitudes;
     }
     if (numbers.narrow() instanceof Narrow narrow) {
-      long[] values = narrow.values(rows).longs();
-      for (int at = 0, scale = narrow.scale(); at < count; at++) {
-        magnitudes[at] = of(values[at], scale, false);
-      }
+      ofLongs(narrow.values(rows), count, narrow.scale(), magnitudes, scratch);
       return magnitudes;
     }
     if (numbers instanceof Limbs limbs) {
@@ -58,6 +56,25 @@ public final class Magnitudes {
       magnitudes[at] = magnitudes[at] == UNKNOWN ? of(numbers.get(listed[at])) : magnitudes[at];
     }
     return magnitudes;
+  }
+
+  /** Positive numbers with equally many digits, such as times, are all at one spacing. */
+  private static void ofLongs(Integers packed, int count, int scale, long[] into, Scratch scratch) {
+    long[] every = scratch.range(0, count);
+    long least = packed.minimum(every);
+    int digits = least > 0 ? Numeral.digits(least) : Integer.MAX_VALUE;
+    long[] values = packed.longs();
+    if (digits <= DIGITS && packed.maximum(every) < Numeral.powerOfTen(digits)) {
+      long first = of(least, scale, false);
+      long spacing = 2 * Numeral.powerOfTen(DIGITS - digits);
+      for (int at = 0; at < count; at++) {
+        into[at] = first + (values[at] - least) * spacing;
+      }
+      return;
+    }
+    for (int at = 0; at < count; at++) {
+      into[at] = of(values[at], scale, false);
+    }
   }
 
   /** Makes no object. A sum is known by its last 64 bits and, roughly, as a double. */

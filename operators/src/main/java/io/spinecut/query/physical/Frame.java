@@ -119,6 +119,13 @@ public interface Frame {
     return 0;
   }
 
+  /**
+   * Each row's group, or null if the rows are all of a table's groups in the order of their keys.
+   */
+  default int @Nullable [] chosenGroups() {
+    return null;
+  }
+
   Tile tile();
 
   Shape shape();

@@ -54,6 +54,11 @@ public abstract class Sink<R> extends Operator<R> implements Codec<R> {
     return false;
   }
 
+  /** Whether its result is the same in whatever order a frame has its rows. */
+  public boolean takesAnyOrder() {
+    return false;
+  }
+
   /** Whether it keeps the best rows by some key, and so does less where it has seen good ones. */
   public boolean keepsBest() {
     return false;

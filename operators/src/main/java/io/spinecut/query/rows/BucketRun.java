@@ -30,7 +30,7 @@ public final class BucketRun {
   /** Writes the content of rows. */
   @FunctionalInterface
   public interface Contents {
-    /** It may spoil the eight bytes after that content. */
+    /** It may spoil what follows that content, which is at least eight bytes. */
     void write(int row, byte[] run, int at);
   }
 

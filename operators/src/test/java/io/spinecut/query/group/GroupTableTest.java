@@ -8,12 +8,15 @@ import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.rows.BucketRun;
+import io.spinecut.query.rows.Buckets;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +25,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,6 +170,75 @@ class GroupTableTest {
   }
 
   @Test
+  void aStringOfDigitsIsOneValueHoweverItComesAndIsNoNumber() {
+    long[] numbers =
+        LongStream.iterate(1, it -> it > 0, it -> it * 10)
+            .limit(19)
+            .flatMap(it -> LongStream.of(it - 1, it, -it, it + it / 7))
+            .toArray();
+    List<String> texts = new ArrayList<>(LongStream.of(numbers).mapToObj(Long::toString).toList());
+    for (String text : List.copyOf(texts)) {
+      texts.add("0" + text);
+      for (int at = 0; at < text.length(); at++) {
+        texts.add(text.substring(0, at) + ":" + text.substring(at + 1));
+      }
+    }
+    GroupTable table = new GroupTable(1, new int[0]);
+    var _ =
+        table.addValues(into -> {
+          into.addIntegers(numbers, numbers.length);
+          for (String text : texts) {
+            into.addString(Slice.of(text));
+            byte[] around = ("9" + text + "99999999").getBytes(StandardCharsets.UTF_8);
+            into.addAll(around, new int[] {1}, new int[] {text.length()}, 1);
+          }
+          for (long number : numbers) {
+            into.addNumber(number, 0);
+            into.addNumber(BigDecimal.valueOf(number).setScale(2));
+            into.addNumeral(Slice.of(Long.toString(number)));
+          }
+        });
+    List<String> expected = new ArrayList<>();
+    LongStream.of(numbers).distinct().sorted().forEach(it -> expected.add("NUMBER " + it));
+    new TreeSet<>(texts).forEach(it -> expected.add("STRING " + it));
+    Slice text = new Slice();
+    assertThat(
+            IntStream.of(table.sorted())
+                .mapToObj(group -> {
+                  table.values(0).text(group, text);
+                  return table.values(0).type(group).name() + " " + text;
+                }))
+        .containsExactlyElementsOf(expected);
+  }
+
+  @Test
+  void aTableThatSawNoRepeatsLeavesTheNextToTheMergeForAWhile() {
+    int rows = 3_000;
+    int[] ones = IntStream.generate(() -> 1).limit(rows).toArray();
+    GroupTable table = new GroupTable(1, new int[] {0});
+    GroupTable merged = new GroupTable(1, new int[] {0});
+    List<Integer> sizes = new ArrayList<>();
+    for (int fill = 0; fill < 10; fill++) {
+      int distinct = fill == 0 ? rows : 3;
+      int[] groups =
+          table.addValues(into ->
+              IntStream.range(0, rows)
+                  .forEach(row ->
+                      into.addString(Slice.of("k".repeat(row % distinct % 90) + row % distinct))));
+      table.totals(0).addCounts(ones, groups);
+      sizes.add(table.size());
+      byte[] sent =
+          BucketRun.rows(GroupRows.write(table, new GroupHashes(table, 1, 7)), Buckets.ALL);
+      new GroupRows.Reader(merged).add(sent, sent.length);
+      table.clear();
+    }
+    assertThat(sizes).startsWith(rows, rows).endsWith(3, 3);
+    assertThat(IntStream.range(0, merged.size()).mapToObj(merged.totals(0)::narrow).sorted())
+        .hasSize(rows)
+        .endsWith(1L, 9_001L, 9_001L, 9_001L);
+  }
+
+  @Test
   void findingAddsNothing() {
     GroupTable table = new GroupTable(2, new int[0]);
     table.add(2, each(2, (key, row, into) -> into.addNumber(row * (key + 1L), 0)));
@@ -178,7 +251,7 @@ class GroupTableTest {
   @Test
   void eachLongValueCountsItsBytesOnce() {
     GroupTable table = new GroupTable(2, new int[0]);
-    List<String> texts = List.of("12345678", "1234567", "123456789", "12345678");
+    List<String> texts = List.of("abcdefgh", "abcdefg", "abcdefghi", "abcdefgh");
     table.add(4, each(4, (_, row, into) -> into.addString(Slice.of(texts.get(row)))));
     table.requireAtMost(3, 2 * 17);
     assertThatThrownBy(() -> table.requireAtMost(3, 2 * 17 - 1)).hasMessageContaining("33 bytes");

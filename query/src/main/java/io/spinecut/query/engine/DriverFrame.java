@@ -1,18 +1,26 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.operator.sink.Listing;
 import io.spinecut.query.operator.sink.Pairs;
 import io.spinecut.query.operator.sink.RowSource;
+import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Sink;
+import io.spinecut.tree.bits.Bits;
+import java.util.Arrays;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A frame whose rows are groups, all of a sink's or one partition's, or a constant's one row. */
 final class DriverFrame extends TilelessFrame {
   private final IntFunction<Object> results;
   private final LongSupplier firstGroup;
+  private int @Nullable [] chosenGroups;
 
   DriverFrame(
       Graph graph,
@@ -65,11 +73,60 @@ final class DriverFrame extends TilelessFrame {
       }
       int source = GroupSources.sourceOf(graph, id);
       rows = graph.sink(source).rowCount(results.apply(source));
+      if (rows > 0 && results.apply(source) instanceof GroupTable table && !usesRanks(graph)) {
+        Function<int[], Frame> frames = groups -> ofGroups(graph, results, groups, firstGroup);
+        if (choose(sink, table, frames) instanceof int[] groups) {
+          return groups.length == 0
+              ? sink.start()
+              : sink.collect(sink.start(), frames.apply(groups));
+        }
+      }
     }
     return rows == 0
         ? sink.start()
         : sink.collect(
             sink.start(), new DriverFrame(graph, results, new Scratch(), rows, firstGroup));
+  }
+
+  private static Frame ofGroups(
+      Graph graph, IntFunction<Object> results, int[] groups, LongSupplier firstGroup) {
+    var frame = new DriverFrame(graph, results, new Scratch(), groups.length, firstGroup);
+    frame.chosenGroups = groups;
+    return frame;
+  }
+
+  /** Whether groups may be found again by their rows, so that all frames must have the same. */
+  private static boolean usesRanks(Graph graph) {
+    for (int id = 0; id < graph.size(); id++) {
+      for (Operator<?> input : graph.operator(id).inputs()) {
+        if (input instanceof Listing && input.scope() == Operator.Scope.GROUPS) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** The groups that a sink is to be shown, or null if they all have to be sorted for it. */
+  private static int @Nullable [] choose(
+      Sink<?> sink, GroupTable table, Function<int[], Frame> frames) {
+    if (!(sink instanceof Listing listing)) {
+      return sink.takesAnyOrder() ? table.unsorted() : null;
+    }
+    int[] all = table.unsorted();
+    Frame frame = frames.apply(all);
+    int[] rows = frame.scratch().ints();
+    int count = Bits.list(listing.contenders(frame), all.length, rows);
+    // Of several checks that fail, the one with the earliest row gives the error.
+    boolean isRanked = count > 0 && listing.isSmall() && !listing.keepsBest();
+    return isRanked || count > all.length / 2
+        ? null
+        : table.sorted(Arrays.stream(rows, 0, count).map(row -> all[row]).toArray());
+  }
+
+  @Override
+  public int @Nullable [] chosenGroups() {
+    return chosenGroups;
   }
 
   @Override

@@ -144,6 +144,7 @@ public final class Sweep {
       throws IOException {
     Object[] partials = startPartials();
     Outboxes.Outbox outbox = outboxes.open(number);
+    Arrays.setAll(partials, at -> outbox.start(graph.sink(pass.collected()[at]), partials[at]));
     DataOutput counted = outboxes.isAgain() ? nowhere() : out;
     Claims claims = newClaims();
     Reading reading = Reading.NONE;
@@ -178,7 +179,7 @@ public final class Sweep {
     }
     for (int at = 0; at < partials.length; at++) {
       int id = pass.collected()[at];
-      partials[at] = outbox.finish(id, graph.sink(id), partials[at]);
+      partials[at] = outbox.finishAndSpare(id, graph.sink(id), partials[at]);
     }
     if (DiskUse.ifCold() instanceof DiskUse disk) {
       reading = reading.plus(Reading.ofDisk(disk.take()));

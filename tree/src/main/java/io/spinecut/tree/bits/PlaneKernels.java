@@ -2,12 +2,13 @@ package io.spinecut.tree.bits;
 
 /** The loops that read {@link Planes}. They work on whole words, past the last value too. */
 public interface PlaneKernels {
-  /** The Vector API where the module is there and the processor's vectors are wide enough. */
-  PlaneKernels BEST =
+  /** Whether this process has the Vector API, and a processor on which it pays. */
+  boolean HAS_VECTORS =
       ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
-              && VectorPlaneKernels.isWorthwhile()
-          ? new VectorPlaneKernels()
-          : new ScalarPlaneKernels();
+          && VectorPlaneKernels.isWorthwhile();
+
+  /** The Vector API where the module is there and the processor's vectors are wide enough. */
+  PlaneKernels BEST = HAS_VECTORS ? new VectorPlaneKernels() : new ScalarPlaneKernels();
 
   /** Writes the mask of the values in a closed range, whose ends must fit the planes. */
   void between(Planes planes, long low, long high, long[] into);

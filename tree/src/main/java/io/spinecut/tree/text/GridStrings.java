@@ -166,7 +166,12 @@ final class GridStrings extends StringList {
     int eights = Math.max(1, Math.ceilDiv(width, 8));
     byte[] spelled = pool.bytes(8 * eights * BLOCK_STRINGS);
     long[] words = pool.longs(eights * BLOCK_STRINGS);
-    byte[] text = pool.bytes(8 * eights);
+    byte[] text = pool.bytes(8 * eights * BLOCK_STRINGS);
+    int[] starts = pool.ints(BLOCK_STRINGS);
+    int[] lengths = pool.ints(BLOCK_STRINGS);
+    for (int string = Math.min(BLOCK_STRINGS, sieve.kept()) - 1; string >= 0; string--) {
+      starts[string] = 8 * eights * string;
+    }
     Arrays.fill(spelled, width * BLOCK_STRINGS, 8 * eights * BLOCK_STRINGS, (byte) 0);
     for (int block = 0; block * BLOCK_STRINGS < sieve.kept(); block++) {
       int count = Math.min(BLOCK_STRINGS, sieve.kept() - block * BLOCK_STRINGS);
@@ -176,26 +181,23 @@ final class GridStrings extends StringList {
       for (int eight = 0; eight < eights; eight++) {
         transpose(spelled, eight * BLOCK_STRINGS, count, words);
       }
-      handOver(words, eights, count, text, into);
+      if (width < Long.BYTES) {
+        handOver(words, count, into);
+        continue;
+      }
+      Arrays.fill(lengths, 0, count, 0);
+      for (int eight = 0; eight < eights; eight++) {
+        countBytes(words, eight * BLOCK_STRINGS, count, lengths, 0);
+        scatter(words, eight, count, starts, text);
+      }
+      into.addAll(text, starts, lengths, count);
     }
     pool.release(mark);
   }
 
-  private static void handOver(long[] words, int eights, int count, byte[] text, StringSink into) {
-    Slice value = new Slice();
+  private static void handOver(long[] words, int count, StringSink into) {
     for (int string = 0; string < count; string++) {
-      long first = words[string];
-      if (first >>> 56 == 0) {
-        into.addShort(first | 1L << 8 * bytesIn(first));
-        continue;
-      }
-      int length = 0;
-      for (int eight = 0; eight < eights; eight++) {
-        long word = words[eight * BLOCK_STRINGS + string];
-        Bytes.setLong(text, 8 * eight, word);
-        length += bytesIn(word);
-      }
-      into.add(value.set(text, 0, length));
+      into.addShort(words[string] | 1L << 8 * bytesIn(words[string]));
     }
   }
 
@@ -216,7 +218,7 @@ final class GridStrings extends StringList {
     Arrays.fill(starts, 0, count + 1, 0);
     for (int eight = 0; eight < eights; eight++) {
       transpose(spelled, eight * BLOCK_STRINGS, count, words);
-      countBytes(words, eight * BLOCK_STRINGS, count, starts);
+      countBytes(words, eight * BLOCK_STRINGS, count, starts, 1);
     }
     for (int string = 0, sum = 0; string < count; string++) {
       sum += starts[string + 1];
@@ -261,9 +263,9 @@ final class GridStrings extends StringList {
         | (long) Bytes.getInt(spelled, at + 4 * BLOCK_STRINGS) << Integer.SIZE;
   }
 
-  private static void countBytes(long[] words, int at, int count, int[] lengths) {
+  private static void countBytes(long[] words, int at, int count, int[] lengths, int first) {
     for (int string = 0; string < count; string++) {
-      lengths[string + 1] += bytesIn(words[at + string]);
+      lengths[first + string] += bytesIn(words[at + string]);
     }
   }
 

@@ -41,6 +41,13 @@ class Total<C, V> extends Sink<V> {
   }
 
   @Override
+  public boolean takesAnyOrder() {
+    return monoid instanceof SumMonoid
+        || monoid instanceof ExtremeMonoid
+        || monoid instanceof AnyMonoid;
+  }
+
+  @Override
   public boolean isSmall() {
     return true;
   }

@@ -36,6 +36,7 @@ final class Contenders {
   private final List<Ordering.Direction> directions;
   private final boolean inDocument;
   private final @Nullable RowSource grouping;
+  private boolean keepsTies;
 
   /** Rows that tie are in the order of their nodes. */
   Contenders(Frame frame, List<Output.Order> order) {
@@ -152,6 +153,12 @@ final class Contenders {
     keepBest(0, keep, scratch.copy(rows), rows);
   }
 
+  /** The same for rows in any order: those that tie with the last of the first stay too. */
+  void keepBestWithTies(int keep, long[] rows) {
+    keepsTies = true;
+    keepBest(keep, rows);
+  }
+
   /** Of some rows that tie on the keys before a level, clears all but the first few. */
   private void keepBest(int level, int keep, long[] tied, long[] rows) {
     if (scratch.count(tied) <= keep) {
@@ -160,7 +167,9 @@ final class Contenders {
     if (keep == 0) {
       drop(tied, rows);
     } else if (level == order.size()) {
-      keepEarliest(keep, tied, rows);
+      if (!keepsTies) {
+        keepEarliest(keep, tied, rows);
+      }
     } else {
       Ordering.Direction direction = directions.get(level);
       List<Stratum> strata = Stratum.of(frame, order.get(level).key(), tied);

@@ -42,6 +42,11 @@ final class Digests extends Partitioned {
   }
 
   @Override
+  public boolean takesAnyOrder() {
+    return true;
+  }
+
+  @Override
   public GroupTable start() {
     return Digest.table(Math.max(1, source.keys().size()));
   }

@@ -84,7 +84,9 @@ public final class Grouping extends Partitioned implements RowSource {
   /** The groups whose key has a type. NaN is a number that isn't valid. */
   public Operator<long[]> keyIs(int key, Answer.Type type) {
     return perGroup(
-        "key is", List.of(key, type), (frame, groups) -> groups.keyIs(key, type, frame.scratch()));
+        "key is",
+        List.of(key, type),
+        (frame, groups) -> groups.keyIs(key, type, order(frame), frame.scratch()));
   }
 
   /** The key as it prints, or for a number its {@linkplain Numbers#spell spelling}. */
@@ -94,9 +96,11 @@ public final class Grouping extends Partitioned implements RowSource {
         List.of(key),
         (frame, groups) ->
             new Texts(frame.scratch()) {
+              private final int[] order = order(frame);
+
               @Override
               public void read(int row, Slice into) {
-                int id = groups.value(key, groups.sorted()[row]);
+                int id = groups.value(key, order[row]);
                 groups.values(key).text(id, into);
                 if (groups.values(key).type(id) == Answer.Type.NUMBER) {
                   Numbers.respell(into);
@@ -105,7 +109,7 @@ public final class Grouping extends Partitioned implements RowSource {
 
               @Override
               public Numbers numbers(long[] rows) {
-                Numbers keys = groups.keyNumbers(key, scratch).where(rows);
+                Numbers keys = groups.keyNumbers(key, order, scratch).where(rows);
                 return scratch.isSame(keys.valid(), rows) ? keys : super.numbers(rows);
               }
             });
@@ -114,7 +118,9 @@ public final class Grouping extends Partitioned implements RowSource {
   /** Valid where the key is a number. */
   public Operator<Numbers> keyNumber(int key) {
     return perGroup(
-        "key number", List.of(key), (frame, groups) -> groups.keyNumbers(key, frame.scratch()));
+        "key number",
+        List.of(key),
+        (frame, groups) -> groups.keyNumbers(key, order(frame), frame.scratch()));
   }
 
   /** Valid where the group has a valid number, for sums too. */
@@ -122,7 +128,7 @@ public final class Grouping extends Partitioned implements RowSource {
     return perGroup(
         "group total",
         List.of(aggregate),
-        (frame, groups) -> groups.totals(aggregate).column(frame.scratch(), groups.sorted()));
+        (frame, groups) -> groups.totals(aggregate).column(frame.scratch(), order(frame)));
   }
 
   /** On the rows of a mask of any scope, a total of the group that has these keys. */
@@ -194,9 +200,14 @@ public final class Grouping extends Partitioned implements RowSource {
     GroupTable groups = frame.get(this);
     Datum[] data = new Datum[keys.size()];
     for (int key = 0; key < data.length; key++) {
-      data[key] = RowSource.key(groups, key, groups.sorted()[row]);
+      data[key] = RowSource.key(groups, key, order(frame)[row]);
     }
     return List.of(data);
+  }
+
+  /** The group of each of a frame's rows. */
+  private int[] order(Frame frame) {
+    return frame.chosenGroups() instanceof int[] chosen ? chosen : frame.get(this).sorted();
   }
 
   private <C> Operator<C> perGroup(
@@ -208,6 +219,11 @@ public final class Grouping extends Partitioned implements RowSource {
   @Override
   public Support support() {
     return Support.within(0);
+  }
+
+  @Override
+  public boolean takesAnyOrder() {
+    return true;
   }
 
   @Override

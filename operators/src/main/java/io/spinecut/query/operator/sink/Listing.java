@@ -202,6 +202,13 @@ public final class Listing extends Sink<Shortlist> {
     return scope() == Scope.GROUPS ? RowSource.under(this) : null;
   }
 
+  /** The rows that it could keep, were the frame's in another order. */
+  public long[] contenders(Frame frame) {
+    long[] rows = frame.among(frame.real(), part.rows());
+    new Contenders(frame, part.order(), false, null).keepBestWithTies(keep, rows);
+    return rows;
+  }
+
   /** A row, and its entry without values. */
   private record Candidate(int row, Entry entry) {}
 

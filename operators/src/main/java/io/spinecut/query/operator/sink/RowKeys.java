@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the keys of some rows. Where a column has codes, each code that occurs is read once. */
 final class RowKeys implements GroupTable.KeyReader {
+  /** To spell and read an entry of a dictionary costs as much as the numbers of so many rows. */
+  private static final int WORTH_SPELLING = 8;
+
   private final Frame frame;
   private final Scratch scratch;
   private final List<Field> fields;
@@ -137,7 +140,8 @@ final class RowKeys implements GroupTable.KeyReader {
     /** A long number is kept as it prints, so its spelling is the shorter way there. */
     private void readNumerals(Texts texts, long[] chosen) {
       Coded coded = texts.coded(chosen);
-      if (coded == null && texts.numbers(chosen) instanceof Narrow numbers) {
+      if ((coded == null || coded.bound() > scratch.count(chosen) / WORTH_SPELLING)
+          && texts.numbers(chosen).narrow() instanceof Narrow numbers) {
         readNumbers(numbers, chosen);
       } else {
         readTexts(texts, coded, chosen, values.numerals());

@@ -8,6 +8,7 @@ import static io.spinecut.tree.JsonType.OBJECT;
 
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.PlainNumerals;
+import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.lower.value.Atom.Truth;
@@ -160,9 +161,21 @@ public final class Keys {
     }
     Mask numbers = value.types().is(NUMBER);
     var spelling = value.text().whole(context.where(value.present()).where(numbers));
-    Text plain = value.text().derived(Strings.map("plain notation", spelling, Keys::respell));
+    Text plain = value.text().derived(Strings.map("plain notation", spelling, new PlainNotation()));
     return new Textual(
         Text.choose(numbers, plain, value.text()), value.present(), value.untyped(), value.types());
+  }
+
+  private record PlainNotation() implements TextChange {
+    @Override
+    public void apply(Slice text) {
+      respell(text);
+    }
+
+    @Override
+    public boolean keepsNumbers() {
+      return true;
+    }
   }
 
   private static void respell(Slice text) {
