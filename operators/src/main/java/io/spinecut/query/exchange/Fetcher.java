@@ -2,6 +2,7 @@ package io.spinecut.query.exchange;
 
 import io.spinecut.query.rows.Buckets;
 import io.spinecut.query.rows.RowBytes;
+import io.spinecut.query.rows.SentRows;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
@@ -89,7 +90,7 @@ public final class Fetcher {
             if (loss == null) {
               ask(unasked);
             }
-            receiver.add(rows, rows.length);
+            SentRows.read(rows, receiver);
             received.add(reply.part);
           } catch (LostInput e) {
             loss = loss != null ? loss : e;

@@ -5,6 +5,7 @@ import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.rows.BucketRun;
 import io.spinecut.query.rows.Buckets;
 import io.spinecut.query.rows.RowBytes;
+import io.spinecut.query.rows.SentRows;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
@@ -114,14 +115,18 @@ public final class RunStore implements AutoCloseable {
         "DISK_FULL", "the query's groups can't be written to disk: " + cause);
   }
 
-  /** The rows that a request names. Throws {@link LostInput#error} unless it has every run. */
+  /**
+   * The {@link SentRows} that a request names. Throws {@link LostInput#error} unless it has every
+   * run.
+   */
   public byte[] serve(byte[] request) {
     Fetch fetch = Wire.decode(request, Fetch::read);
     return Heap.within(() -> {
       List<Lot> lots = lots(fetch);
-      return fetch.mergedGroups() > 0 && lots.getFirst().kind instanceof TableKind kind
-          ? merged(fetch, kind)
-          : reading(() -> RowBytes.join(slices(lots, fetch.buckets())));
+      return SentRows.of(
+          fetch.mergedGroups() > 0 && lots.getFirst().kind instanceof TableKind kind
+              ? merged(fetch, kind)
+              : reading(() -> RowBytes.join(slices(lots, fetch.buckets()))));
     });
   }
 

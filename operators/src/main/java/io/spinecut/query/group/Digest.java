@@ -22,7 +22,13 @@ public final class Digest {
   /** About the most that a merged digest takes. */
   public static final long FULL_BYTES = 4L * Long.BYTES * Histogram.MAX_BUCKETS;
 
+  /** About what one takes besides its numbers. */
+  public static final int EMPTY_BYTES = 56;
+
   private static final int BATCH = 1 << 12;
+
+  /** Each batch makes a histogram, so a few groups share this much room for larger ones. */
+  private static final int ALL_BATCHES = 1 << 15;
 
   /** More are counted before they are sent. */
   private static final int MOST_SENT = 1 << 10;
@@ -53,25 +59,35 @@ public final class Digest {
 
   /** An empty table with a digest for each group. */
   public static GroupTable table(int keyCount) {
-    return GroupTable.of(keyCount, new GroupObjects<>(Digest::merge, CODEC, Digest::bytes));
+    return GroupTable.of(
+        keyCount, new GroupObjects<>(EMPTY_BYTES, Digest::merge, CODEC, Digest::bytes));
   }
 
   /** Adds the n-th of so many magnitudes to the n-th of the groups of such a table. */
   public static void addAll(
       GroupTable table, int[] groups, long[] magnitudes, int count, int places) {
     GroupObjects<Digest> digests = table.objects();
-    for (int at = 0; at < count; at++) {
+    boolean hasSeveral = table.size() > 1;
+    int batch = Math.max(BATCH, ALL_BATCHES / table.size());
+    for (int at = 0; at < count; ) {
       Digest digest = digests.get(groups[at]);
       if (digest == null) {
         digest = new Digest(0);
         digests.add(groups[at], digest);
       } else if (digest.size == digest.kept.length) {
         long before = digest.bytes();
-        digest.makeRoom();
+        digest.makeRoom(batch);
         digests.noteGrowth(digest.bytes() - before);
       }
       digest.places = Math.max(digest.places, places);
-      digest.kept[digest.size++] = magnitudes[at];
+      if (hasSeveral) {
+        digest.kept[digest.size++] = magnitudes[at++];
+      } else {
+        int taken = Math.min(count - at, digest.kept.length - digest.size);
+        System.arraycopy(magnitudes, at, digest.kept, digest.size, taken);
+        digest.size += taken;
+        at += taken;
+      }
     }
   }
 
@@ -79,12 +95,12 @@ public final class Digest {
     return (long) Long.BYTES * kept.length + (counted == null ? 0 : counted.bytes());
   }
 
-  private void makeRoom() {
-    if (size >= BATCH) {
+  private void makeRoom(int batch) {
+    if (size >= batch) {
       counted = withKept(kept);
       size = 0;
     } else {
-      int room = Math.min(BATCH, 4 * size);
+      int room = Math.min(batch, 4 * size);
       Heap.expect((long) Long.BYTES * room);
       kept = Arrays.copyOf(kept, room);
     }
@@ -108,7 +124,7 @@ public final class Digest {
     }
     for (int at = 0; at < other.size; at++) {
       if (size == kept.length) {
-        makeRoom();
+        makeRoom(BATCH);
       }
       kept[size++] = other.kept[at];
     }

@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A total for each group that is no number, such as a set or the least of some strings. */
 public final class GroupObjects<V> {
-  /** About what a total takes. */
-  static final int FOOTPRINT = 200;
+  /** About what a total takes, unless that is known. */
+  private static final int FOOTPRINT = 200;
+
+  private final int footprint;
 
   private final BinaryOperator<V> combine;
   private final Codec<V> codec;
@@ -25,6 +27,11 @@ public final class GroupObjects<V> {
 
   /** A total's growth is the heap that it takes beyond {@link #FOOTPRINT}. */
   public GroupObjects(BinaryOperator<V> combine, Codec<V> codec, ToLongFunction<V> growth) {
+    this(FOOTPRINT, combine, codec, growth);
+  }
+
+  GroupObjects(int footprint, BinaryOperator<V> combine, Codec<V> codec, ToLongFunction<V> growth) {
+    this.footprint = footprint;
     this.combine = combine;
     this.codec = codec;
     this.growth = growth;
@@ -52,7 +59,7 @@ public final class GroupObjects<V> {
       return;
     }
     while (totals.size() <= group) {
-      Heap.expect(FOOTPRINT);
+      Heap.expect(footprint);
       totals.add(null);
     }
     V total = totals.get(group);
@@ -72,8 +79,9 @@ public final class GroupObjects<V> {
     grownBytes += bytes;
   }
 
-  long grownBytes() {
-    return grownBytes;
+  /** About what the totals of so many groups take. */
+  long footprint(int groups) {
+    return (long) footprint * groups + grownBytes;
   }
 
   void write(int group, DataOutput out) throws IOException {

@@ -17,7 +17,6 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,7 +42,7 @@ public class GroupTable {
   private @Nullable GroupObjects<?> objects;
   private @Nullable Finder elsewhere;
   private boolean standIn;
-  private final Map<KeyIndex, Numbering> adding = new IdentityHashMap<>(2);
+  private final IdentityHashMap<KeyIndex, Numbering> adding = new IdentityHashMap<>(2);
   private int @Nullable [] sorted;
 
   /** Gives a key's values on some rows. */
@@ -423,7 +422,7 @@ public class GroupTable {
     long each = 16L * (keys.length + pairs.length) + (long) Long.BYTES * totals.length;
     long bytes = each * size();
     if (objects != null) {
-      bytes += (long) GroupObjects.FOOTPRINT * size() + objects.grownBytes();
+      bytes += objects.footprint(size());
     }
     for (KeyIndex key : keys) {
       bytes += key.values().longBytes();

@@ -17,6 +17,7 @@ final class KeyIndex {
   private static final int CACHED_VALUES = 1 << 15;
 
   private static final int LEAST_STREAMED = 1 << 14;
+  private static final int LEAST_UNCACHED = 1 << 18;
   private static final int STREAM_BITS = 13;
 
   /** To find a repeat costs about as much as to send and merge one row in so many. */
@@ -78,7 +79,7 @@ final class KeyIndex {
       insert(list, from, to, ids, missed);
       return;
     }
-    int misses = guess(list.words(), from, to, ids, missed);
+    int misses = guess(list.words(), from, to, adds, ids, missed);
     if (adds) {
       expect(size() + misses);
     }
@@ -127,7 +128,10 @@ final class KeyIndex {
    * random. The numbers of new values then differ from process to process.
    */
   int[] merge(KeyList list) {
-    if (list.size() < LEAST_STREAMED) {
+    if (size() == 0) {
+      expect(list.size());
+    }
+    if (list.size() < LEAST_STREAMED || size() + list.size() < LEAST_UNCACHED) {
       return number(list, true);
     }
     // Values in this order would crowd one end of a table that grew on the way.
@@ -214,16 +218,19 @@ final class KeyIndex {
   }
 
   /** Writes the number in each word's own slot, and lists those that may not be its value's. */
-  private int guess(long[] words, int from, int to, int[] ids, int[] missed) {
+  private int guess(long[] words, int from, int to, boolean adds, int[] ids, int[] missed) {
     for (int at = from; at < to; at++) {
       ids[at] = slots[firstSlot(words[at])] - 1;
     }
     long[] known = values.words();
     int misses = 0;
+    int seeksEmpty = adds ? 1 : 0;
     for (int at = from; at < to; at++) {
       long differs = known[ids[at] & ~(ids[at] >> 31)] ^ words[at];
       missed[misses] = at;
-      misses += (int) ((differs | -differs | words[at] | ids[at]) >>> 63);
+      int isEmpty = ids[at] >>> 31;
+      int isInDoubt = (int) ((differs | -differs | words[at]) >>> 63);
+      misses += (isEmpty & seeksEmpty) | (isInDoubt & ~isEmpty);
     }
     return misses;
   }

@@ -194,18 +194,20 @@ public final class KeyList implements StringSink {
   /** A list that is drained only points at them. */
   @Override
   public void addAll(byte[] text, int[] starts, int[] lengths, int count) {
-    if (drain == null || count > KeyIndex.BLOCK) {
+    if (drain == null) {
       StringSink.super.addAll(text, starts, lengths, count);
       return;
     }
     drain();
     byte[] own = bytes;
-    view(text, count);
-    for (int at = 0; at < count; at++) {
-      words[at] = stringWord(text, starts[at], lengths[at]);
-      spans[at] = span(starts[at], lengths[at]);
+    for (int from = 0; from < count; from += KeyIndex.BLOCK) {
+      view(text, Math.min(KeyIndex.BLOCK, count - from));
+      for (int at = 0; at < size; at++) {
+        words[at] = stringWord(text, starts[from + at], lengths[from + at]);
+        spans[at] = span(starts[from + at], lengths[from + at]);
+      }
+      drain();
     }
-    drain();
     bytes = own;
   }
 

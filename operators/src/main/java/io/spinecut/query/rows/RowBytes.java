@@ -19,9 +19,9 @@ public final class RowBytes {
   private static final int LONG = 0xFFFF;
 
   /** So many bytes are handed over at a time, which stay in the cache. */
-  private static final int BLOCK_BYTES = 32 << 10;
+  static final int BLOCK_BYTES = 32 << 10;
 
-  /** Takes whole rows. It must not keep the array. */
+  /** Takes whole rows. It must not keep or change the array. */
   @FunctionalInterface
   public interface Receiver {
     void add(byte[] rows, int length);

@@ -118,14 +118,19 @@ public abstract sealed class StringList permits GridStrings, BlockedStrings {
     forEachBlock(chosen, block -> list(borrow(block), chosen, into));
   }
 
-  private static void list(Block block, long[] chosen, StringSink into) {
-    Slice value = new Slice();
-    int end = block.first + block.count;
-    for (int index = Bits.next(chosen, block.first, end);
-        index >= 0 && index < end;
-        index = Bits.next(chosen, index + 1, end)) {
-      into.add(block.read(index, value));
+  private void list(Block block, long[] chosen, StringSink into) {
+    int mark = scratch.temporary.mark();
+    int[] starts = scratch.temporary.ints(block.count);
+    int[] lengths = scratch.temporary.ints(block.count);
+    int count = 0;
+    for (int at = 0; at < block.count; at++) {
+      int index = block.first + at;
+      starts[count] = block.starts[at];
+      lengths[count] = block.starts[at + 1] - block.starts[at];
+      count += (int) (chosen[index >>> 6] >>> index) & 1;
     }
+    into.addAll(block.bytes, starts, lengths, count);
+    scratch.temporary.release(mark);
   }
 
   /** Writes the mask of the chosen strings that pass a test. */

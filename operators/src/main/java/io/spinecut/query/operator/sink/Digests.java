@@ -33,7 +33,8 @@ final class Digests extends Partitioned {
 
   @Override
   public long mergedFootprint(long footprint, long groups, long distinctGroups) {
-    return Math.min(footprint, distinctGroups * Digest.FULL_BYTES);
+    long repeated = (groups - distinctGroups) * Digest.EMPTY_BYTES;
+    return Math.min(footprint - repeated, distinctGroups * Digest.FULL_BYTES);
   }
 
   @Override

@@ -1,0 +1,45 @@
+package io.spinecut.query.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SentRowsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "0, 30, 20, false",
+    "5000, 40, 2, false",
+    "5000, 60, 20, true",
+    "5000, 255, 255, true",
+    "5000, 256, 200, false",
+    "50, 70000, 200, false"
+  })
+  void rowsArriveAsTheyWere(int count, int longest, int alike, boolean shortened) {
+    Random random = new Random(longest);
+    char[] buckets = new char[count];
+    for (int row = 0; row < count; row++) {
+      buckets[row] = (char) (row % 9 == 0 ? -1 : random.nextInt());
+    }
+    int[] lengths = random.ints(count, 0, longest + 1).toArray();
+    byte[] run =
+        BucketRun.write(
+            buckets,
+            lengths,
+            (row, into, at) -> {
+              byte[] content = new byte[lengths[row]];
+              random.nextBytes(content);
+              Arrays.fill(content, 0, Math.min(alike, content.length), (byte) -1);
+              System.arraycopy(content, 0, into, at, content.length);
+            });
+    byte[] rows = BucketRun.rows(run, Buckets.ALL);
+    byte[] sent = SentRows.of(rows);
+    var arrived = new ByteArrayOutputStream();
+    SentRows.read(sent, (some, length) -> arrived.write(some, 0, length));
+    assertThat(arrived.toByteArray()).isEqualTo(rows);
+    assertThat(sent.length < rows.length).isEqualTo(shortened);
+  }
+}
