@@ -18,11 +18,15 @@ public interface Members {
   @SuppressWarnings("ArrayRecordComponent")
   record Found(Members source, long[] rows, int[] owners) {}
 
+  /** What has been found, and the owners that aren't known to have members beyond the tile. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Search(List<Found> found, long[] whole) {}
+
   /**
    * Adds the members of some valid rows, each with the owner given for its row. False if some
-   * aren't in this tile, or belong to two of the rows.
+   * belong to two of the rows.
    */
-  boolean find(long[] rows, int[] owners, List<Found> into);
+  boolean find(long[] rows, int[] owners, Search into);
 
   /** Those of the totals of two cells on each row. */
   static @Nullable Members ofBoth(Scratch scratch, Cells<?> left, Cells<?> right) {
@@ -33,16 +37,20 @@ public interface Members {
         : null;
   }
 
-  /** Those of the totals of some cells over an axis. */
-  static @Nullable Members over(Shape shape, Axis axis, Cells<?> cells) {
+  /** Those of the totals of some cells over an axis, on which some rows also see into the hole. */
+  static @Nullable Members over(Shape shape, Axis axis, Cells<?> cells, boolean inHole) {
     if (axis.looksOutside() || !(cells.members() instanceof Members below)) {
       return null;
     }
     Scratch scratch = shape.scratch();
-    return (rows, owners, into) -> {
-      long[] seen = shape.seeing(axis.inverse(), rows);
-      if (scratch.overlap(rows, shape.seeingBeyond(axis, false, true))
-          || (axis == Axis.DESCENDANT && scratch.overlap(rows, seen))) {
+    return (asked, owners, into) -> {
+      long[] open = scratch.and(asked, shape.seeingBeyond(axis, false, inHole));
+      for (int row = scratch.next(open, 0); row >= 0; row = scratch.next(open, row + 1)) {
+        Bits.clear(into.whole, owners[row]);
+      }
+      long[] rows = scratch.andNot(asked, open);
+      long[] seen = scratch.and(shape.seeing(axis.inverse(), rows), shape.real());
+      if (axis == Axis.DESCENDANT && scratch.overlap(rows, seen)) {
         return false;
       }
       long[] given = scratch.and(seen, cells.valid());

@@ -61,6 +61,17 @@ public final class AsciiSet {
     return found & (-1L >>> -count);
   }
 
+  /** The offset of the next byte that is no part of ASCII, or the end. */
+  static int nextOther(byte[] bytes, int from, int end) {
+    for (int at = from; at < end; at += Long.SIZE) {
+      long others = findOthers(bytes, at, end);
+      if (others != 0) {
+        return at + Long.numberOfTrailingZeros(others);
+      }
+    }
+    return end;
+  }
+
   private static boolean hasVector(byte[] bytes, int at) {
     return BYTES.length() >= NIBBLES && at + BYTES.length() <= bytes.length;
   }

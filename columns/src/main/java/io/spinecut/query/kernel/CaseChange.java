@@ -2,7 +2,6 @@ package io.spinecut.query.kernel;
 
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
-import io.spinecut.tree.bits.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import jdk.incubator.vector.ByteVector;
@@ -19,18 +18,13 @@ enum CaseChange implements TextChange {
   private static final int LETTERS = 26;
   private static final byte CASE_BIT = 0x20;
 
-  /** Its lower case depends on its neighbours. */
-  private static final Needle CAPITAL_SIGMA = new Needle(Slice.of("Σ"));
-
   @Override
   public void apply(Slice text) {
     Slice copy = new Slice().set(text.bytes(), text.start(), text.end());
-    if (this == UPPER || !CAPITAL_SIGMA.test(text)) {
-      var _ = TextChanges.detach(copy);
-      if (applyInPlace(copy)) {
-        text.set(copy.bytes(), copy.start(), copy.end());
-        return;
-      }
+    var _ = TextChanges.detach(copy);
+    if (changeInPlace(copy, /* heedsSigma= */ this == LOWER)) {
+      text.set(copy.bytes(), copy.start(), copy.end());
+      return;
     }
     TextChanges.viaString(text, 3, this::change);
   }
@@ -41,8 +35,13 @@ enum CaseChange implements TextChange {
 
   @Override
   public boolean applyInPlace(Slice text) {
+    return changeInPlace(text, /* heedsSigma= */ false);
+  }
+
+  /** The lower case of a capital sigma depends on its neighbours. */
+  private boolean changeInPlace(Slice text, boolean heedsSigma) {
     changeAscii(text, (byte) (this == UPPER ? 'a' : 'A'));
-    return text.codePoints() == text.length() || changeBeyondAscii(text);
+    return changeBeyondAscii(text, heedsSigma);
   }
 
   @Override
@@ -71,21 +70,21 @@ enum CaseChange implements TextChange {
   }
 
   /** False if some character becomes a longer or a shorter one. */
-  private boolean changeBeyondAscii(Slice text) {
+  private boolean changeBeyondAscii(Slice text, boolean heedsSigma) {
     byte[] bytes = text.bytes();
-    for (int at = Bytes.pastAscii(bytes, text.start(), text.end()); at < text.end(); ) {
+    for (int at = AsciiSet.nextOther(bytes, text.start(), text.end()); at < text.end(); ) {
       int character = Utf8.characterAt(bytes, at);
       int width = Utf8.width(bytes[at]);
       if (this == UPPER
           ? Character.isLowerCase(character) || Character.isTitleCase(character)
           : Character.toLowerCase(character) != character) {
         byte[] changed = change(Character.toString(character)).getBytes(StandardCharsets.UTF_8);
-        if (changed.length != width) {
+        if (changed.length != width || (heedsSigma && character == 'Σ')) {
           return false;
         }
         System.arraycopy(changed, 0, bytes, at, width);
       }
-      at = Bytes.pastAscii(bytes, at + width, text.end());
+      at = AsciiSet.nextOther(bytes, at + width, text.end());
     }
     return true;
   }

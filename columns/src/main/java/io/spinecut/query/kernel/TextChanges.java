@@ -33,6 +33,9 @@ public final class TextChanges {
   private static final int DELETED = -1;
 
   private static final int ASCII = 128;
+  private static final AsciiSet BLANKS = new AsciiSet(it -> Characters.isSpace((byte) it));
+  private static final AsciiSet ODD_BLANKS =
+      new AsciiSet(it -> it != ' ' && Characters.isSpace((byte) it));
 
   private TextChanges() {}
 
@@ -71,16 +74,29 @@ public final class TextChanges {
     if (hasOnlySingleSpaces(Utf8.trim(text, text))) {
       return;
     }
-    byte[] bytes = detach(text);
+    byte[] bytes = text.bytes();
+    byte[] result = Heap.bytes(text.length() + 2 * BYTES.length());
     int length = 0;
-    boolean afterBlank = false;
-    for (int at = 0; at < text.length(); at++) {
-      boolean blank = Characters.isSpace(bytes[at]);
-      bytes[length] = blank ? (byte) ' ' : bytes[at];
-      length += blank && afterBlank ? 0 : 1;
-      afterBlank = blank;
+    int from = text.start();
+    long before = 0;
+    for (int at = from; at < text.end(); at += Long.SIZE) {
+      long blanks = BLANKS.find(bytes, at, text.end());
+      long repeated = blanks & (blanks << 1 | before);
+      before = blanks >>> Long.SIZE - 1;
+      for (long odd = repeated | ODD_BLANKS.find(bytes, at, text.end()); odd != 0; odd &= odd - 1) {
+        int end = at + Long.numberOfTrailingZeros(odd);
+        if (end > from) {
+          System.arraycopy(bytes, from, result, length, end - from);
+          length += end - from;
+        }
+        if ((repeated & Long.lowestOneBit(odd)) == 0) {
+          result[length++] = ' ';
+        }
+        from = end + 1;
+      }
     }
-    text.set(bytes, 0, length);
+    System.arraycopy(bytes, from, result, length, text.end() - from);
+    text.set(result, 0, length + text.end() - from);
   }
 
   /** For a text that doesn't end in a blank. It may say no when it can't tell quickly. */

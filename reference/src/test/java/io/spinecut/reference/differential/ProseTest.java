@@ -103,6 +103,12 @@ class ProseTest {
   @ValueSource(
       strings = {
         "//t/translate(., 'ab, ', 'b')",
+        "//t/normalize-space()",
+        "/r/e/string-join(.//(n | f1 | f2), ', ')",
+        "//p/string-join(*, '')",
+        "/r/e/string-join(.//f1, '+')",
+        "//p/string-join(p/*/name(), 'é')",
+        "/r/e[p//p/n = p/n]/@id",
         "//e/count(distinct-values(.//n))",
         "/r/e/count(distinct-values(.//*/name()))",
         "//p/count(distinct-values(p/n/(. mod 3)))",

@@ -5,10 +5,10 @@ import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Frame;
 import java.util.List;
 
-/** The members of cells that are made of one field each: their own rows. */
-public record FieldMembers(Frame frame, Field field) implements Members {
+/** The members of cells that are made of the fields of a row: their own rows. */
+public record FieldMembers(Frame frame, List<Field> fields) implements Members {
   @Override
-  public boolean find(long[] rows, int[] owners, List<Found> into) {
-    return frame.scratch().isEmpty(rows) || into.add(new Found(this, rows, owners));
+  public boolean find(long[] rows, int[] owners, Search into) {
+    return frame.scratch().isEmpty(rows) || into.found().add(new Found(this, rows, owners));
   }
 }

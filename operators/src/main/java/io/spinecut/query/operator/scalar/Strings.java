@@ -184,6 +184,21 @@ public final class Strings {
         : new ChosenTexts(scratch, rows, frame.get(text), empty);
   }
 
+  /** Strings that are empty or start with a constant, without it. */
+  public static Operator<Texts> withoutStart(Operator<Texts> text, Operator<Texts> start) {
+    return Operator.local(
+            "drop the first separator",
+            List.of("text"),
+            List.of(text, start),
+            frame -> {
+              int bytes = Slice.of(frame.get(start).get(0)).length();
+              return frame
+                  .get(text)
+                  .map(it -> it.set(it.bytes(), Math.min(it.end(), it.start() + bytes), it.end()));
+            })
+        .costly();
+  }
+
   /** The characters between two offsets. */
   public static Operator<Texts> characters(Operator<Texts> text, int from, int to) {
     TextChange between = TextChanges.between(from, to);

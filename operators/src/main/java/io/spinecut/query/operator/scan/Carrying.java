@@ -265,12 +265,10 @@ public final class Carrying {
           long[] rows = rows(frame, mask);
           List<FieldReader> readers = FieldReader.all(frame, fields, rows);
           IntFunction<V> ofRow = row -> body.apply(FieldReader.readAll(readers, row));
-          return readers.size() == 1
-              ? new Cells<>(
-                  rows,
-                  readers.getFirst().onceEach(rows, ofRow),
-                  new FieldMembers(frame, fields.getFirst()))
-              : new Cells<>(rows, ofRow);
+          return new Cells<>(
+              rows,
+              readers.size() == 1 ? readers.getFirst().onceEach(rows, ofRow) : ofRow,
+              new FieldMembers(frame, fields));
         });
   }
 

@@ -65,7 +65,7 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
       return none(frame.scratch());
     }
     Shape shape = frame.shape();
-    Members members = Members.over(shape, axis, cells);
+    Members members = Members.over(shape, axis, cells, inside.isPresent());
     if (axis == Axis.CHILD
         && cells.values() instanceof CodedCells<V> coded
         && frame.scratch().and(cells.valid(), shape.real()) instanceof long[] fields

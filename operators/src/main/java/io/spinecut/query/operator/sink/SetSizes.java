@@ -9,6 +9,7 @@ import io.spinecut.query.column.Texts;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.FieldMembers;
+import io.spinecut.query.operator.item.OwnedRows;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.order.ValueSet;
 import io.spinecut.query.physical.Field;
@@ -34,28 +35,13 @@ public final class SetSizes {
         List.of(),
         List.of(sets),
         Support.within(0),
-        frame ->
-            sets.scope() == Operator.Scope.DOCUMENT
-                ? count(frame, frame.get(sets))
-                : Numbers.none(frame.scratch()));
+        frame -> count(frame.scratch(), OwnedRows.of(frame, sets)));
   }
 
-  private static Numbers count(Frame frame, Cells<ValueSet> sets) {
-    Scratch scratch = frame.scratch();
-    if (frame.owner() != null
-        || scratch.isEmpty(sets.valid())
-        || !(sets.members() instanceof Members members)) {
-      return Numbers.none(scratch);
-    }
-    long[] rows = scratch.and(sets.valid(), frame.real());
-    rows = frame.tile().hole() < 0 ? rows : scratch.andNot(rows, frame.shape().spine());
-    int[] owners = scratch.ints();
-    for (int row = 0; row < scratch.rows(); row++) {
-      owners[row] = row;
-    }
-    List<Members.Found> found = new ArrayList<>();
-    return members.find(rows, owners, found)
-            && count(scratch, rows, found) instanceof Narrow sizes
+  private static Numbers count(Scratch scratch, OwnedRows members) {
+    List<Members.Found> found = members.found();
+    return !scratch.isEmpty(members.owners())
+            && count(scratch, members.owners(), found) instanceof Narrow sizes
             && sizes.bound() <= ItemSet.MAX_ITEMS
             && found.stream()
                 .allMatch(it -> areShort(it, (int) (ItemSet.MAX_CHARACTERS / sizes.bound())))
@@ -70,7 +56,7 @@ public final class SetSizes {
     List<RowKeys> keys = new ArrayList<>();
     for (Members.Found some : found) {
       var source = (FieldMembers) some.source();
-      keys.add(new RowKeys(source.frame(), List.of(source.field()), some.rows()));
+      keys.add(new RowKeys(source.frame(), source.fields(), some.rows()));
     }
     int total = keys.stream().mapToInt(RowKeys::count).sum();
     Heap.expect(3L * Integer.BYTES * total);
@@ -106,7 +92,7 @@ public final class SetSizes {
   private static boolean areShort(Members.Found found, int characters) {
     var source = (FieldMembers) found.source();
     Frame frame = source.frame();
-    for (Field.Case each : source.field().cases()) {
+    for (Field.Case each : source.fields().getFirst().cases()) {
       long[] rows = frame.among(found.rows(), each.when());
       if (frame.scratch().isEmpty(rows) || frame.get(each.column()) instanceof Narrow) {
         continue;

@@ -1,5 +1,6 @@
 package io.spinecut.query.lower.function;
 
+import io.spinecut.query.column.Texts;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Carried;
 import io.spinecut.query.lower.path.Mask;
@@ -29,9 +30,12 @@ import io.spinecut.query.lower.value.Value.Members;
 import io.spinecut.query.lower.value.Value.Parted;
 import io.spinecut.query.lower.value.Words;
 import io.spinecut.query.operator.order.ItemSet;
-import io.spinecut.query.operator.scalar.RowFunctions;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.sink.Listing;
+import io.spinecut.query.operator.text.JoinsWithinTile;
 import io.spinecut.query.physical.Constant;
+import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Output;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,17 +128,25 @@ final class Joins {
           case Parted parted -> ofParts(context, parted, backward);
           default -> throw new IllegalArgumentException("not a row's own sequence");
         };
-    sets.checked(
-        context, "string-join", "take fewer, with [position() <= 10], or give each item a row");
-    var joined =
-        RowFunctions.text(
-            "drop the first separator",
-            List.of(sets.concatenated().whole(context), separator.whole(context)),
-            row -> {
-              String text = row.text(0);
-              return text.substring(Math.min(text.length(), row.text(1).length()));
-            });
-    return new Textual(Text.of(joined), sets.present(), false);
+    Mask done = Mask.NONE;
+    Operator<Texts> known = Strings.EMPTY;
+    if (!backward
+        && context.isInDocument()
+        && atoms instanceof Each each
+        && each.over().route().staysInside()) {
+      var quick = new JoinsWithinTile(Carrying.where(context.wanted().operator(), sets.cells()));
+      done = Mask.of(quick.rows());
+      known = quick.texts();
+    }
+    ItemSets rest =
+        new ItemSets(sets.union(), Carrying.where(done.not().operator(), sets.cells()))
+            .checked(
+                context,
+                "string-join",
+                "take fewer, with [position() <= 10], or give each item a row");
+    var joined = Strings.choose(done.operator(), known, rest.concatenated().whole(context));
+    return new Textual(
+        Text.of(Strings.withoutStart(joined, separator.whole(context))), sets.present(), false);
   }
 
   private ItemSets inOrder(Context context, Each each, List<SortKey> order, boolean backward) {

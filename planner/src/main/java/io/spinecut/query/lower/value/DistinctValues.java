@@ -119,19 +119,23 @@ public final class DistinctValues {
     if (KeyedValues.of(small, atoms) instanceof KeyedValues values) {
       return grouped.orElse(values.countDistinct());
     }
-    ValueSets sets = ValueSets.ofWanted(small, Dates.comparable(small, atoms));
-    Amounts known = grouped.orElse(sets.sizeWithinTile());
-    // This makes the check wait for the pass that counts, so that no set is made twice.
-    return known.orElse(
-        sets.where(known.valid().not()).checked(small, "distinct-values", ADVICE).size());
+    return sizesBeside(small, grouped, ValueSets.ofWanted(small, Dates.comparable(small, atoms)));
   }
 
   private static Amounts countBySets(Context context, Value atoms) {
     if (KeyedValues.of(context, atoms) instanceof KeyedValues values) {
       return values.countDistinct();
     }
-    return ValueSets.of(context, Dates.comparable(context, atoms))
-        .checked(context, "distinct-values", ADVICE)
-        .size();
+    ValueSets sets = ValueSets.of(context, Dates.comparable(context, atoms));
+    return context.isInDocument() && atoms instanceof Each each && each.over().route().staysInside()
+        ? sizesBeside(context, Amounts.NONE, sets.where(context.wanted()))
+        : sets.checked(context, "distinct-values", ADVICE).size();
+  }
+
+  /** The check on the sets that are left waits for the pass that counts, so none is made twice. */
+  private static Amounts sizesBeside(Context context, Amounts others, ValueSets sets) {
+    Amounts known = others.orElse(sets.sizeWithinTile());
+    return known.orElse(
+        sets.where(known.valid().not()).checked(context, "distinct-values", ADVICE).size());
   }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PathComparisons {
   private final Context context;
+  private final boolean onFewRows;
 
   /** A side, and whether it is known that no cheaper form of it is left to try. */
   private record Side(Value atoms, boolean crowded) {
@@ -26,12 +27,13 @@ final class PathComparisons {
     }
   }
 
-  private PathComparisons(Context context) {
+  private PathComparisons(Context context, boolean onFewRows) {
+    this.onFewRows = onFewRows;
     this.context = context;
   }
 
   static Mask compare(Context context, Relation relation, Value left, Value right) {
-    return new PathComparisons(context)
+    return new PathComparisons(context, false)
         .compare(relation, new Side(left, false), new Side(right, false));
   }
 
@@ -95,8 +97,14 @@ final class PathComparisons {
       return null;
     }
     Side several = new Side(new Each(over.along(over.route().keep(crowded)), body), true);
-    return compare(relation, left, new Side(only(right), false))
-        .or(compare(relation, left, several));
+    Mask one = compare(relation, left, new Side(only(right), false));
+    if (relation == Relation.EQUAL && areOwn(left.atoms) && !isChildren(left.atoms)) {
+      Mask rows = Sequences.exists(context, several.atoms);
+      return one.or(
+          rows.and(
+              new PathComparisons(context.where(rows), true).compare(relation, left, several)));
+    }
+    return one.or(compare(relation, left, several));
   }
 
   private Atom only(Side side) {
@@ -151,12 +159,18 @@ final class PathComparisons {
         && KeyedValues.of(context, withoutNan(right)) instanceof KeyedValues others) {
       return own.meets(others);
     }
-    ValueSets first = ValueSets.of(context, withoutNan(left));
-    ValueSets second = ValueSets.of(context, withoutNan(right));
+    ValueSets first = sets(left);
+    ValueSets second = sets(right);
     String advice = "compare with one node, as in ancestor::a[1]/@id, or use 'group by'";
     first.checked(context.where(second.present()), "'=' with a path", advice);
     second.checked(context.where(first.present()), "'=' with a path", advice);
     return first.meets(second);
+  }
+
+  private ValueSets sets(Value atoms) {
+    return onFewRows && areOwn(atoms)
+        ? ValueSets.ofWanted(context, withoutNan(atoms))
+        : ValueSets.of(context, withoutNan(atoms));
   }
 
   /** NaN equals nothing, and so is left out. */
