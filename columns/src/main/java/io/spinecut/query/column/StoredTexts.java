@@ -4,6 +4,7 @@ import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
+import io.spinecut.tree.TextRange;
 import io.spinecut.tree.Timestamps;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.ZonedTimes;
@@ -80,10 +81,25 @@ public final class StoredTexts extends Texts {
   public void retain(Predicate<Slice> test, long[] rows) {
     long[] absent = test.test(new Slice()) ? scratch.andNot(rows, present()) : scratch.none();
     Bits.and(rows, present(), rows, scratch.rows());
-    if (column != null && !scratch.isEmpty(rows)) {
+    if (column != null
+        && test instanceof TextRange range
+        && range.isOneString()
+        && range.test(new Slice())) {
+      retainEmpty(column, rows);
+    } else if (column != null && !scratch.isEmpty(rows)) {
       column.retain(test, rows);
     }
     Bits.or(rows, absent, rows, scratch.rows());
+  }
+
+  private void retainEmpty(ValueColumn values, long[] rows) {
+    if (values.mayHaveBlanks() && !scratch.isEmpty(rows)) {
+      int[] lengths = scratch.ints();
+      values.lengths(rows, lengths);
+      scratch.retain(rows, row -> lengths[row] == 0);
+    } else {
+      Bits.clearAll(rows, scratch.rows());
+    }
   }
 
   @Override

@@ -14,9 +14,6 @@ public interface RankRange<S> {
   /** How many of a part's marked rows come before its hole. */
   long beforeHole(S summary);
 
-  /** How many marks a part has in all. */
-  long marks(S summary);
-
   /** The first rank past the range. */
   long end();
 }

@@ -11,17 +11,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves a look-up its last passes. A page in document order takes one pass to count each tile's
- * rows, and at least one more to read those that turn out to be first. A piece that has counted
- * only a few reads them at once. If that gives the driver all rows of the result, it stops there.
+ * Saves a look-up its last passes. A page takes one pass to count its rows, and often more: to read
+ * those that turn out to be first, or the text of the best nodes. A task that has counted only a
+ * few reads them at once. If that gives the driver all rows of the result, it stops there.
  *
  * @param passes those of the plan
  * @param pass the index of the one that counts
  * @param sink the listing of those rows
- * @param range the page's {@link io.spinecut.query.physical.RankRange}, and {@code ranks} its scan
- * @param few the most rows that a piece lists
+ * @param count the sink that counts them
+ * @param few the most rows that a task lists
  */
-record EarlyPage(List<Pass> passes, int pass, int sink, int range, int ranks, int few) {
+record EarlyPage(List<Pass> passes, int pass, int sink, int count, int few) {
   /** Every task may send its rows in vain, so those have to be small. */
   private static final int CHARACTERS_A_ROW = 4_000;
 
@@ -37,46 +37,35 @@ record EarlyPage(List<Pass> passes, int pass, int sink, int range, int ranks, in
       List<Operator<?>> roots,
       Operator<Shortlist> ranked,
       Listing unranked,
+      Operator<?> total,
       int rankedPasses,
       int limit) {
     int sink = graph.id(unranked);
-    int range = graph.confines().range(graph.id(ranked));
+
     List<Operator<?>> instead = new ArrayList<>(roots);
     instead.set(roots.indexOf(ranked), unranked);
     BitSet needed = graph.neededFor(instead);
     BitSet added = graph.neededFor(List.of(unranked));
     added.andNot(graph.neededFor(roots));
     if (shortcuts.fewRows() == 0
-        || range == Confines.NO_RANGE
         || !added.get(sink)
         || added.stream()
             .anyMatch(id ->
                 id != sink && (graph.isSink(id) || graph.isScan(id) && !shortcuts.covers(id)))) {
       return null;
     }
-    int ranks = graph.id(graph.range(range).ranks());
+    int count = graph.inputs(graph.id(total)).getFirst();
     List<Pass> passes = Schedule.of(graph, shortcuts);
     int last = passes.size() - 1;
     while (last > 0 && Arrays.stream(passes.get(last).targets()).noneMatch(needed::get)) {
       last--;
     }
     return passes.size() == rankedPasses
-            && Arrays.binarySearch(passes.get(last).summarized(), ranks) >= 0
+            && last < rankedPasses - 1
+            && Arrays.binarySearch(passes.get(last).collected(), count) >= 0
             && Arrays.binarySearch(passes.get(last).collected(), sink) >= 0
-        ? new EarlyPage(passes, last, sink, range, ranks, Math.min(limit, shortcuts.fewRows()))
+        ? new EarlyPage(passes, last, sink, count, Math.min(limit, shortcuts.fewRows()))
         : null;
-  }
-
-  /** The tiles that have rows, given their summaries for the ranks, or none if those are many. */
-  BitSet tilesToList(Graph graph, Object[] summaries) {
-    BitSet tiles = new BitSet();
-    long rows = 0;
-    for (int part = 0; part < summaries.length && rows <= few; part++) {
-      long own = graph.range(range).marks(summaries[part]);
-      tiles.set(part, own > 0);
-      rows += own;
-    }
-    return rows <= few ? tiles : Demand.NONE;
   }
 
   /** A task's partial result, or an empty one in place of one that is too large to send. */

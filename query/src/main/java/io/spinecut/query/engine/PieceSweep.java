@@ -1,7 +1,5 @@
 package io.spinecut.query.engine;
 
-import static java.util.Objects.requireNonNull;
-
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.model.Reading;
@@ -16,6 +14,7 @@ import io.spinecut.tree.disk.ReadPlan;
 import io.spinecut.tree.format.v3.Footprint;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -60,6 +59,11 @@ final class PieceSweep {
   private final int[] worldsByChildren;
 
   private Reading reading = Reading.NONE;
+
+  /** For an {@link EarlyPage}: the tiles that have rows, and how many the task has so far. */
+  private final BitSet countedTiles = new BitSet();
+
+  private long counted;
 
   /** Null unless the footprint is to learn from the open tile. */
   private @Nullable DiskUse learning;
@@ -258,7 +262,12 @@ final class PieceSweep {
           for (int at = 0; at < partials.length; at++) {
             int id = pass.collected()[at];
             if (work.of(id).get(part)) {
+              Object before = partials[at];
               partials[at] = collector.collect(id, partials[at]);
+              if (plan.early() instanceof EarlyPage early && id == early.count()) {
+                counted = ((BigDecimal) partials[at]).longValue();
+                countedTiles.set(part, counted > ((BigDecimal) before).longValue());
+              }
             }
           }
           for (int at = 0; at < summarized.length; at++) {
@@ -290,13 +299,12 @@ final class PieceSweep {
 
   /** Once it has run, adds the piece's rows to an early page's partial result, if they are few. */
   Object listEarly(EarlyPage early, Object partial) {
-    BitSet tiles = early.tilesToList(graph, requireNonNull(kept.get(early.ranks())).byPart());
-    if (tiles.isEmpty()) {
+    if (countedTiles.isEmpty() || counted > early.few()) {
       return partial;
     }
     int sink = early.sink();
     work = new TileWork(graph, pass, skeleton, origins, new byte[pass.targets().length]);
-    work.collect(sink, tiles);
+    work.collect(sink, countedTiles);
     unsettled.replaceAll(
         (id, scan) -> new Unsettled(kept.getOrDefault(id, scan.had), scan.boundary));
     findWork(/* mayAsk= */ false);

@@ -106,7 +106,7 @@ public final class Plan {
       roots.add(part.total);
     }
     spools.forEach(roots::addAll);
-    Listing unranked = parts.isEmpty() ? null : parts.getFirst().unranked;
+    Listing unranked = parts.size() == 1 && page.offset() == 0 ? parts.getFirst().unranked : null;
     graph = new Graph(roots, unranked, mayOccur);
     shortcuts = findShortcuts.apply(graph);
     BitSet needed = graph.neededFor(roots);
@@ -120,6 +120,7 @@ public final class Plan {
                 roots,
                 parts.getFirst().listing,
                 unranked,
+                parts.getFirst().total,
                 ranked.size(),
                 page.limit());
     passes = early == null ? ranked : early.passes();
@@ -159,10 +160,7 @@ public final class Plan {
       Listing listing = new Listing(onlyOn(window, part), page.limit());
       parts.add(
           new Listed(
-              listing,
-              Totals.count(part.rows()),
-              page.offset(),
-              page.offset() == 0 ? new Listing(part, page.limit()) : null));
+              listing, Totals.count(part.rows()), page.offset(), new Listing(part, page.limit())));
     } else if (end <= Listing.MAX_ROWS) {
       list(run, (int) end);
     } else {
@@ -193,7 +191,9 @@ public final class Plan {
             isNarrowed ? new Listing(narrowed.getFirst(), keep) : FirstRows.of(narrowed, keep),
             total,
             0,
-            null));
+            run.size() == 1 && run.getFirst().rows().scope().isSpread()
+                ? new Listing(run.getFirst(), keep)
+                : null));
   }
 
   private static Output.Part onlyOn(Operator<long[]> rows, Output.Part part) {

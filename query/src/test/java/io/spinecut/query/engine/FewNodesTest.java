@@ -78,6 +78,10 @@ class FewNodesTest {
         .hasSize(rows)
         .isSortedAccordingTo(Comparator.comparing(Integer::valueOf));
     assertThat(result.supersteps()).isEqualTo(supersteps);
+    Query.Result sorted =
+        run("for $a in //a[" + test + "] order by -$a/@w return string($a/@w)", Page.FIRST);
+    assertThat(texts(sorted)).isEqualTo(texts(result).reversed());
+    assertThat(sorted.supersteps()).isEqualTo(supersteps);
   }
 
   @Test

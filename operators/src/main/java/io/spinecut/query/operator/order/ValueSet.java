@@ -5,6 +5,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.item.FieldMembers;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
@@ -156,7 +157,15 @@ public final class ValueSet {
 
   /** The valid rows whose set is past the limits. */
   public static Operator<long[]> areTooLarge(Operator<Cells<ValueSet>> sets) {
-    return Carrying.test("too many", sets, ValueSet::tooLarge, SlidingSet::tooLarge);
+    return Carrying.test(
+        "too many",
+        sets,
+        ValueSet::tooLarge,
+        (scratch, cells, rows) ->
+            cells.members() instanceof FieldMembers own
+                    && own.areShort(rows, ItemSet.MAX_CHARACTERS)
+                ? scratch.none()
+                : SlidingSet.tooLarge(scratch, cells, rows));
   }
 
   /** Each valid row's {@link #size}. */

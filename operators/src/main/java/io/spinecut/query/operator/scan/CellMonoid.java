@@ -20,6 +20,7 @@ import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -76,14 +77,18 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
     long[] given = scratch.and(cells.valid(), shape.real());
     long[] seeingOutside = shape.seeingBeyond(axis, outside.isPresent(), false);
     long[] seeingInside = shape.seeingBeyond(axis, false, inside.isPresent());
-    var all = new Lazy<>(() -> sweep(shape, axis, cells, outside, inside));
+    var all =
+        new Lazy<>(() ->
+            axis == Axis.CHILD
+                ? byChildren(shape, given, cells, inside.orElse(null))
+                : sweep(shape, axis, cells, outside, inside).values());
     // A summary often asks about the hole's parent or a root, and about no other row.
     int[] alone = {axis == Axis.PARENT || axis == Axis.CHILD ? FEW_ROWS : 0};
     return new Cells<>(
         scratch.or(shape.seeing(axis, given), scratch.or(seeingOutside, seeingInside)),
         row -> {
           if (alone[0] == 0) {
-            return all.get().values().apply(row);
+            return all.get().apply(row);
           }
           alone[0]--;
           long[] seen = scratch.and(given, shape.seeing(axis.inverse(), scratch.only(row)));
@@ -95,6 +100,33 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
               combiner.merge(combiner.total(scratch, cells, seen), beyond));
         },
         members);
+  }
+
+  /** Chains each row's children, and totals only those of the rows that are asked about. */
+  private IntFunction<V> byChildren(Shape shape, long[] given, Cells<V> cells, @Nullable V inside) {
+    Scratch scratch = shape.scratch();
+    char[] depths = shape.depths();
+    int[] byDepth = scratch.ints();
+    int[] first = scratch.ints();
+    int[] next = scratch.ints();
+    Arrays.fill(byDepth, 0, shape.height() + 2, -1);
+    for (int row = shape.rows() - 1; row >= 0; row--) {
+      first[row] = byDepth[depths[row] + 1];
+      byDepth[depths[row] + 1] = -1;
+      if (row == shape.hole() ? inside != null : Bits.get(given, row)) {
+        next[row] = byDepth[depths[row]];
+        byDepth[depths[row]] = row;
+      }
+    }
+    List<@Nullable V> totals = Cells.slots(shape.rows());
+    return row -> {
+      V total = totals.get(row);
+      for (int child = total == null ? first[row] : -1; child >= 0; child = next[child]) {
+        total = combiner.merge(total, child == shape.hole() ? inside : cells.values().apply(child));
+      }
+      totals.set(row, total);
+      return Objects.requireNonNull(total);
+    };
   }
 
   private Cells<V> sweep(

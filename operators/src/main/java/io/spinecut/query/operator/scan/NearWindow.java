@@ -44,7 +44,7 @@ final class NearWindow extends Operator<long[]> implements RankRange<Summary<Big
     long before = boundary.outside().inward().longValue();
     long inside = boundary.inside().outward().longValue();
     long first = beforeHole(summary);
-    long all = marks(summary);
+    long all = summary.outward().longValue();
     return Math.max(before, from) < Math.min(before + first, to)
         || Math.max(before + first + inside, from) < Math.min(before + inside + all, to);
   }
@@ -52,11 +52,6 @@ final class NearWindow extends Operator<long[]> implements RankRange<Summary<Big
   @Override
   public long beforeHole(Summary<BigDecimal> summary) {
     return summary.inward().longValue();
-  }
-
-  @Override
-  public long marks(Summary<BigDecimal> summary) {
-    return summary.outward().longValue();
   }
 
   @Override

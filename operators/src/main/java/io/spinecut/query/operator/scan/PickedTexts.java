@@ -18,9 +18,12 @@ import io.spinecut.tree.StringSink;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +73,19 @@ final class PickedTexts extends Texts {
       long[] passing = scratch.copy(pairing.targetsOf(rows));
       known.texts.retain(test, passing);
       Bits.copy(pairing.startsOf(passing), rows, scratch.rows());
+    } else if (known != null) {
+      int[] picked = scratch.ints();
+      long[] passing = findSources(known, rows, picked);
+      if (!scratch.isEmpty(passing)) {
+        known.texts.retain(test, passing);
+      }
+      List<Boolean> visitors =
+          Arrays.stream(known.visitors)
+              .mapToObj(at -> test.test(picks.lookup().apply(at).text()))
+              .toList();
+      scratch.retain(
+          rows,
+          row -> picked[row] < 0 ? visitors.get(~picked[row]) : Bits.get(passing, picked[row]));
     } else {
       super.retain(test, rows);
     }
@@ -97,14 +113,7 @@ final class PickedTexts extends Texts {
     }
     int[] listed = scratch.ints();
     int count = Bits.list(valid, scratch.rows(), listed);
-    long[] local = scratch.emptyMask();
-    for (int at = 0; at < count; at++) {
-      int source = known.rows.applyAsInt(listed[at]);
-      into[listed[at]] = source;
-      if (source >= 0) {
-        Bits.set(local, source);
-      }
-    }
+    long[] local = findSources(known, valid, into);
     int[] codes = scratch.ints();
     int bound = known.texts.codes(local, codes);
     if (bound < 0) {
@@ -159,6 +168,51 @@ final class PickedTexts extends Texts {
       }
       Bits.set(local, source);
       last = source;
+    }
+    return local;
+  }
+
+  @Override
+  public Numbers lengths(long[] rows) {
+    return measure(Texts::lengths, Slice::codePoints, rows);
+  }
+
+  @Override
+  public Numbers count(ToIntFunction<Slice> counter, long[] rows) {
+    return measure((texts, own) -> texts.count(counter, own), counter, rows);
+  }
+
+  /** Measures each picked string once, in its column. */
+  private Numbers measure(
+      BiFunction<Texts, long[], Numbers> ofColumn, ToIntFunction<Slice> ofOne, long[] rows) {
+    if (scratch.isEmpty(rows)
+        || !scratch.isWithin(rows, picks.valid())
+        || !(sources() instanceof Sources known)) {
+      return super.count(ofOne, rows);
+    }
+    if (known.rows.equals(Picks.Provenance.OWN_ROW)) {
+      return ofColumn.apply(known.texts, rows);
+    }
+    int[] picked = scratch.ints();
+    Numbers own = ofColumn.apply(known.texts, findSources(known, rows, picked));
+    List<@Nullable BigDecimal> visitors = new ArrayList<>();
+    for (long position : known.visitors) {
+      visitors.add(BigDecimal.valueOf(ofOne.applyAsInt(picks.lookup().apply(position).text())));
+    }
+    Numbers gathered = NumberMath.gather(own, visitors, rows, row -> picked[row]);
+    return gathered == null ? super.count(ofOne, rows) : gathered;
+  }
+
+  /** Writes the sources of some valid rows, and returns those that are rows too. */
+  private long[] findSources(Sources known, long[] rows, int[] into) {
+    int[] listed = scratch.ints();
+    long[] local = scratch.emptyMask();
+    for (int at = 0, count = Bits.list(rows, scratch.rows(), listed); at < count; at++) {
+      int source = known.rows.applyAsInt(listed[at]);
+      into[listed[at]] = source;
+      if (source >= 0) {
+        Bits.set(local, source);
+      }
     }
     return local;
   }

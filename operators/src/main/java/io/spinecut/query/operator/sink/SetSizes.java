@@ -5,15 +5,12 @@ import io.spinecut.query.column.Members;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
-import io.spinecut.query.column.Texts;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.FieldMembers;
 import io.spinecut.query.operator.item.OwnedRows;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.order.ValueSet;
-import io.spinecut.query.physical.Field;
-import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
 import io.spinecut.tree.memory.Heap;
@@ -44,7 +41,9 @@ public final class SetSizes {
             && count(scratch, members.owners(), found) instanceof Narrow sizes
             && sizes.bound() <= ItemSet.MAX_ITEMS
             && found.stream()
-                .allMatch(it -> areShort(it, (int) (ItemSet.MAX_CHARACTERS / sizes.bound())))
+                .allMatch(it ->
+                    ((FieldMembers) it.source())
+                        .areShort(it.rows(), (int) (ItemSet.MAX_CHARACTERS / sizes.bound())))
         ? sizes
         : Numbers.none(scratch);
   }
@@ -86,24 +85,5 @@ public final class SetSizes {
           }
           return size;
         });
-  }
-
-  /** Whether no value has more than so many characters, which a long's digits never are. */
-  private static boolean areShort(Members.Found found, int characters) {
-    var source = (FieldMembers) found.source();
-    Frame frame = source.frame();
-    for (Field.Case each : source.fields().getFirst().cases()) {
-      long[] rows = frame.among(found.rows(), each.when());
-      if (frame.scratch().isEmpty(rows) || frame.get(each.column()) instanceof Narrow) {
-        continue;
-      }
-      if (frame.get(each.column()) instanceof Texts texts) {
-        texts.retainLongerThan(characters, rows);
-      }
-      if (!frame.scratch().isEmpty(rows) && !(each instanceof Field.BooleanCase)) {
-        return false;
-      }
-    }
-    return true;
   }
 }
