@@ -10,7 +10,7 @@ those that are first in the next. A node with children took two more, for the st
 | **A piece counts, and then sweeps again over just the tiles that have its rows, if those are few** | Built: `EarlyPage` |
 
 The driver stops if it has as many rows as were counted, so no task has to say that it gave up. *Few* is 1,024 ÷ the number of chunks, from 2 to 64, so that
-what is read in vain is about one more page, or two rows a piece. A task drops rows that average over 4,000 characters for each one allowed.
+what is read in vain is about one more page, or two rows a task. A task drops rows that average over 4,000 characters for each one allowed.
 The plan has the listing only if that adds no pass and no summary across pieces. A look-up that returns `ancestor::thread/@list` still takes two passes where threads span chunks.
 
 **Gain.** One thread, 200 MB, chunks of 32 MiB. CPU time was the same within the noise, so the gain is in round trips. It wasn't timed on a cluster.
@@ -20,7 +20,10 @@ The plan has the listing only if that adds no pass and no summary across pieces.
 | the six look-ups | 2 | 1 |
 | `//PubmedArticle[.//PMID = …]`, as a node | 4 | 1 |
 | `/posts/row[@Score = max(/posts/row/@Score)]/@Id` | 3 | 2 |
+| ten rows in order of date, with the default page of 1,000 | 2 | 1 |
 | a page of 575 rows | 2 | 2 |
+
+At first it took each tile's count from the scan that ranks a page. Taking it from the sink that counts the result serves sorted pages too.
 
 **A mistake.** The unused listing made a page's scans over ancestors look wanted everywhere, and `FewNodesTest` failed on the bytes read. `Confines` now leaves it out.
 

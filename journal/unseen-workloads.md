@@ -84,7 +84,7 @@ Two questions make half of the mean: a group by `issued/date-parts/_[1]/_[1]`, a
 
 ## Sets 4 and 5, and their busy hour
 
-Set 2 has been spent: it was profiled. Sets 3 to 5 are unseen. Don't open `Reviews`, `Discogs` or `Traces` (set 4), `Contracts`, `LegalEntities` or `TalkPages` (set 5).
+Set 2 has been spent: it was profiled. Before that it cost a mean of 431 task ms a GB, and a geometric mean of 163: see [the first gains](first-gains-and-costs.md). Sets 3 to 5 are unseen. Don't open `Reviews`, `Discogs` or `Traces` (set 4), `Contracts`, `LegalEntities` or `TalkPages` (set 5).
 
 Their author had read the round's brief, the targets, the style notes, the interface's "To add", `docs/queries.md` (with most of its section on cost), `docs/benchmarks.md`, this page with its table of set 1,
 the `analysts` package's shared classes, `HackerNews` and single lines of the other dumps, the busy hour's sources, and the generator's and client's types that those use. Not the engine, its design or the pages on performance.
