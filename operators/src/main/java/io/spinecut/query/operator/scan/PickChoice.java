@@ -11,6 +11,7 @@ import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.PathFrame;
 import io.spinecut.tree.bits.Bits;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +33,14 @@ public final class PickChoice {
         last ? "later pick" : "earlier pick",
         List.of(),
         List.of(left, right, best, fromLeft),
-        frame -> between(frame.scratch(), frame.get(fromLeft), frame.get(left), frame.get(right)));
+        frame -> {
+          Picks chosen =
+              between(frame.scratch(), frame.get(fromLeft), frame.get(left), frame.get(right));
+          // Among rows and fields, values on their own rows are taken to be of one lane.
+          return frame instanceof PathFrame
+              ? chosen
+              : new Picks(chosen.valid(), chosen.positions(), chosen.lookup());
+        });
   }
 
   /** The left picks on some of their valid rows, and the right ones elsewhere. */

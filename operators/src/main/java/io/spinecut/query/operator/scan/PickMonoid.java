@@ -165,7 +165,7 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
       return new Picks(children.starts(), positions, lookup, provenance.with(visitors, sources));
     }
     // Where a row sees only one other, it takes over that row's source, whatever the order.
-    boolean inOrder = provenance.isInOrder();
+    boolean inOrder = provenance.isInOrder() && !isAmongPaths(frame, outside);
     int firstVisitor = provenance.visitors().length;
     IntUnaryOperator sourceOf = seen -> seen < 0 ? seen - firstVisitor : held.applyAsInt(seen);
     if (axis == Axis.CHILD
@@ -203,6 +203,12 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
               source < 0 || source == rows ? ~0 : source == hole ? ~insideIndex : source);
         };
     return new Picks(picked.valid(), positions, lookup, provenance.with(visitors, sources));
+  }
+
+  /** The rows of a path may pick nodes below them, and so may those above the tile. */
+  private static boolean isAmongPaths(Frame frame, Optional<Picked> visitor) {
+    long rank = visitor.map(Picked::position).orElse(-1L) - frame.origin().start();
+    return frame instanceof PathFrame && rank >= 0 && rank < frame.extent().before();
   }
 
   @Override
