@@ -189,21 +189,19 @@ final class TileFrame extends MemoFrame {
       paths.forgetVisits();
       for (int at = 0; serves && mayBeIn(world) && at < targets.length; at++) {
         int id = targets[at];
-        if (graph.isSink(id)
-            ? lacksPrerequisite(id, askableFirst(id)) || isOfTile(id)
-            : graph.scan(id).isBlank(this)) {
+        int read = graph.isSink(id) ? id : inputByPaths(id);
+        if (read < 0) {
+          serves = graph.scan(id).isBlank(this);
+          continue;
+        }
+        if (lacksPrerequisite(read, askableFirst(read)) || (graph.isSink(id) && isOfTile(id))) {
           continue;
         }
         if (!isOpen) {
           paths.open(tile().paths());
           isOpen = true;
         }
-        serves =
-            graph.isSink(id)
-                ? paths.serve(id) || lacksPrerequisite(id, -1)
-                : graph.scan(id) instanceof FollowsPaths scan
-                    && scan.summarizesByPaths()
-                    && paths.serve(graph.inputs(id).getFirst());
+        serves = paths.serve(read) || lacksPrerequisite(read, -1);
       }
       serves &= !isSparse(paths.cells());
     }
@@ -216,14 +214,25 @@ final class TileFrame extends MemoFrame {
     return relevance.support(sink) instanceof Support.StoredRows;
   }
 
+  /** The input of a scan whose summary is made path by path, or -1. */
+  private int inputByPaths(int scan) {
+    return graph.scan(scan) instanceof FollowsPaths follower && follower.summarizesByPaths()
+        ? graph.inputs(scan).getFirst()
+        : -1;
+  }
+
   /** A scan's summary of the tile. */
   Object summarize(int id) {
     Homomorphism<Object, ?> scan = graph.scan(id);
-    if (!isByPaths || scan.isBlank(this)) {
+    int input = isByPaths ? inputByPaths(id) : -1;
+    if (input < 0) {
       return scan.summarize(this);
     }
     Object summary = scan.empty();
-    for (Frame path : paths.having(graph.inputs(id).getFirst())) {
+    if (isIdle(id)) {
+      return summary;
+    }
+    for (Frame path : paths.having(input)) {
       summary = scan.beside(summary, scan.summarize(path));
     }
     return summary;
@@ -344,6 +353,10 @@ final class TileFrame extends MemoFrame {
   }
 
   private boolean isIdle(int target) {
+    int input = isByPaths && !graph.isSink(target) ? inputByPaths(target) : -1;
+    if (input >= 0) {
+      return (needs()[input] & unmet) != 0 || paths.having(input).isEmpty();
+    }
     return graph.isSink(target)
         ? lacksPrerequisite(target) || isAbsent(target)
         : graph.scan(target).isBlank(this);

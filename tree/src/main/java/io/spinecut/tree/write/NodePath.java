@@ -10,21 +10,21 @@ final class NodePath {
 
   /** Those of a path's nodes that have one label. */
   static final class Branch {
-    final short number;
+    final int number;
     final NodePath path;
-    final NodePath above;
+
     int label;
     int values;
 
-    /** The last of its cells, from which {@link PathFinder#earlierCells} leads to the others. */
+    /** The last of its cells, from which {@link PathSorter#earlierCells} leads to the others. */
     int lastCell = -1;
 
     long[] rows = NO_ROWS;
     long[] rowsWithValues = NO_ROWS;
 
-    Branch(short number, NodePath path, int label) {
+    Branch(int number, NodePath path, int label) {
       this.number = number;
-      this.above = path.parent;
+
       this.path = path;
       this.label = label;
     }
@@ -54,18 +54,12 @@ final class NodePath {
   /** How many paths of elements it is the parent of. */
   int children;
 
-  /** How many nodes the parent had when this path got its last. */
-  int parentsNodes;
-
   /** The path whose nodes are this one's rows: itself, or one above it. */
   NodePath level = this;
 
   long[] holders = NO_ROWS;
   long[] firsts = NO_ROWS;
   long[] parents = NO_ROWS;
-
-  /** While masks are filled, for a level: the row of its latest node. */
-  private int row = -1;
 
   /** What lies above the roots. */
   NodePath() {
@@ -100,7 +94,7 @@ final class NodePath {
 
   /** How many words {@link #makeMasks} takes at most. */
   long words() {
-    return Bits.words(parent.rows()) + (long) Bits.words(rows()) * (2 + 2 * branches.size());
+    return Bits.words(parent.rows()) + (long) Bits.words(rows()) * (2 + 3 * branches.size());
   }
 
   void makeMasks() {
@@ -112,18 +106,5 @@ final class NodePath {
       branch.rows = new long[words];
       branch.rowsWithValues = new long[branch.values > 0 ? words : 0];
     }
-  }
-
-  /** Returns the row of its next node. */
-  int advance() {
-    if (repeats) {
-      int above = parent.level.row;
-      row++;
-      firsts[row >>> 6] |= (~holders[above >>> 6] >>> above & 1) << row;
-      Bits.set(holders, above);
-    } else if (depth == 0) {
-      row++;
-    }
-    return level.row;
   }
 }

@@ -21,7 +21,7 @@ import java.util.function.IntFunction;
 final class PathEncoder {
   private record SetKey(int rows, int members, int checksum) {}
 
-  private final PathFinder found;
+  private final PathSorter found;
   private final CodedRows tile;
   private final LabelEncoder labels;
   private final TileColumns columns;
@@ -32,7 +32,7 @@ final class PathEncoder {
   private ByteWriter body = new ByteWriter();
   private int[] hashOfColumn = {};
 
-  PathEncoder(PathFinder found, CodedRows tile, LabelEncoder labels, TileColumns columns) {
+  PathEncoder(PathSorter found, CodedRows tile, LabelEncoder labels, TileColumns columns) {
     this.found = found;
     this.tile = tile;
     this.labels = labels;

@@ -28,7 +28,7 @@ final class TileEncoder {
   private final AppendixEncoder appendix = new AppendixEncoder(tile);
   private final TileColumns columns = new TileColumns(tile, lanes, appendix);
   private final PathFinder paths = new PathFinder();
-  private final PathEncoder pathEncoder = new PathEncoder(paths, tile, labels, columns);
+  private final PathEncoder pathEncoder = new PathEncoder(paths.sorter, tile, labels, columns);
   private final PackedColumns depthColumn = new PackedColumns();
   private final Outlines outlines = new Outlines();
   private Function<ByteWriter, Blob> file = _ -> new Blob(0, 0, 0);

@@ -139,7 +139,7 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> implements Fol
 
   @Override
   public boolean summarizesByPaths() {
-    return true;
+    return axis.looksInside();
   }
 
   /** A field sees the row that owns it, and what that row sees above itself. */
