@@ -9,7 +9,7 @@
 #   HOST     this machine's name. It runs a catalog node if it is in CATALOG
 #   ROLE     worker; workers=N, which share the cores; or coordinator, which serves the API on port 7402
 #
-# $SPINECUT is the command to run, by default this checkout's.
+# $SPINECUT is the command to run, by default this checkout's. $RACK is this machine's rack, if it has one.
 set -euo pipefail
 if (($# < 4)); then
   sed -n '5,12s/^# \{0,1\}//p' "$0" >&2
@@ -30,7 +30,7 @@ configure() {
   local id=$1 role=$2
   shift 2
   printf '%s\n' "role = $role" "id = $id" "dir = $dir/$id" "secrets = $secrets" "catalog = $voters" \
-    "machine = $host" "$@" >"$dir/$id.properties"
+    "machine = $host" ${RACK:+"rack = $RACK"} "$@" >"$dir/$id.properties"
 }
 
 start() {
