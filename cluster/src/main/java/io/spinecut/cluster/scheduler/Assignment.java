@@ -21,8 +21,8 @@ final class Assignment {
 
   /** The run has all its slots, and each share its first call, unless a chunk has no copy. */
   static SuperstepRun of(
-      Job job, Superstep superstep, Function<String, WorkerState> workers, long now) {
-    SuperstepRun run = new SuperstepRun(job, superstep, now);
+      Job job, Superstep superstep, Function<String, WorkerState> workers, WarmCopies warm, long now) {
+    SuperstepRun run = new SuperstepRun(job, superstep, warm, now);
     var copiesByHolders = new IdentityHashMap<List<Locations.Holder>, Share[]>();
     Function<List<Locations.Holder>, Share[]> shares = holders -> shares(run, holders, workers);
     for (int index = 0; index < run.slots.length; index++) {
@@ -32,6 +32,7 @@ final class Assignment {
         run.fail(slot.outOfReach(Duration.ZERO), now);
         return run;
       }
+      slot.findWarm(warm);
       slot.prefer(job.lastWorker(slot.chunk));
       run.slots[index] = slot;
     }

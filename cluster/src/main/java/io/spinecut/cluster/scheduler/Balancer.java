@@ -46,12 +46,20 @@ final class Balancer {
     if (from.load <= limit) {
       return false;
     }
-    int best = slot.bestUntried();
-    Share to = slot.copies[best];
-    double gain = from.load - slot.finishOn(to);
-    if (gain <= Math.max(slack, 0.25) * slot.cost * from.pace) {
+    double latest = from.load - Math.max(slack, 0.25) * slot.cost * from.pace;
+    int best = -1;
+    for (int copy = 0; copy < slot.copies.length; copy++) {
+      Share share = slot.copies[copy];
+      if (share.distrust() <= from.distrust()
+          && slot.finishOn(share) < latest
+          && (best < 0 || slot.isBetter(copy, best))) {
+        best = copy;
+      }
+    }
+    if (best < 0) {
       return false;
     }
+    Share to = slot.copies[best];
     from.load -= slot.cost * from.pace;
     to.load = slot.finishOn(to);
     slot.chosen = best;

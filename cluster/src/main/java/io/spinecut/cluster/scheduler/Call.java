@@ -9,6 +9,8 @@ public final class Call {
   /** From best to worst; see {@link HedgePolicy}. */
   enum Lateness {
     ON_TIME,
+    /** It is sound, but others have ended their share. */
+    BEHIND,
     /** Its tasks themselves are slow or stuck. */
     SLOW,
     SILENT,
@@ -50,7 +52,7 @@ public final class Call {
   int awaited;
 
   int reported;
-  int backedUp;
+  int relieved;
   long awaitedCost;
   long doneCost;
 
@@ -103,13 +105,9 @@ public final class Call {
     return median != null && now - sentNanos > LAG_FACTOR * median.callNanos() + LAG_MARGIN_NANOS;
   }
 
-  /**
-   * The time left of work that was to take this long as of the latest result. A call that is
-   * overdue may be as long again.
-   */
-  double nanosToDo(double workNanos, long now) {
-    long since = now - progressNanos;
-    return Math.max(workNanos - since, (double) (since - batchNanos()));
+  /** By its tasks' own times, since a wait in line says nothing about its speed. */
+  double workNanos(long cost) {
+    return cost * share.meanNanosPerCost() / share.threads;
   }
 
   public String worker() {

@@ -2,25 +2,60 @@ package io.spinecut.cluster.scheduler;
 
 import io.spinecut.cluster.scheduler.Call.Lateness;
 
-/** Judges how late a call is, and whether another copy should take one of its tasks. */
+/**
+ * Decides which tasks also go to another copy. There is one rule: a task goes to the copy that
+ * would end it clearly sooner than its own worker. How late its call is says only who may be asked:
+ * idle workers if it is behind, busy ones too if it is slow, and anyone if it is silent.
+ *
+ * <p>journal/hedging.md has the reasons for the numbers.
+ */
 final class Hedging {
   /** With this many calls open, slowness is queueing, and hedges would only add to it. */
   private static final long BACKLOG_BATCH_NANOS = 4_000 * Scheduler.NANOS_PER_BATCH;
+
+  private static final int FEW_RUNNING = 4;
+
+  /** A call is overdue after this many times the median one's time, if most have ended. */
+  private static final double PATIENCE = 1.2;
+
+  /** The same where most wait for their disks. A helper would only begin to wait for its own. */
+  private static final double COLD_PATIENCE = 2;
 
   /** Tasks that take this many times their worker's usual time are not just sharing their cores. */
   private static final double SICK_FACTOR = 3;
 
   private static final int LEAST_SAMPLE = 3;
 
+  /**
+   * A helper takes on what it can do in this share of the time left. Its caches are cold, and
+   * others will soon be idle too.
+   */
+  private static final double SHARE_OF_TIME_LEFT = 0.6;
+
+  /** Larger outputs cost more to move and merge twice than a moment's wait is worth. */
+  private static final int SMALL_OUTPUT_BYTES = 16 << 10;
+
   private final HedgePolicy policy;
   private final HedgeBudget budget;
+  private final HedgeBudget reliefBudget;
 
   /** The usual time between a call's batches. It grows when the whole cluster is starved. */
   private long usualGapNanos;
 
-  Hedging(HedgePolicy policy, HedgeBudget budget) {
+  Hedging(HedgePolicy policy) {
     this.policy = policy;
-    this.budget = budget;
+    this.budget = new HedgeBudget(policy.budget());
+    this.reliefBudget = new HedgeBudget(policy.reliefBudget());
+  }
+
+  void earn(int tasks) {
+    budget.earn(tasks);
+    reliefBudget.earn(tasks);
+  }
+
+  void fadeDebts(long nanos) {
+    budget.fade(nanos);
+    reliefBudget.fade(nanos);
   }
 
   /** A batch has come. */
@@ -32,7 +67,8 @@ final class Hedging {
     call.everHeard = true;
   }
 
-  Lateness judge(Call call, long now) {
+  /** {@code running} is how many supersteps the coordinator has. */
+  Lateness judge(Call call, int running, long now) {
     long silence = call.silentNanos(now);
     long usual = Math.max(usualGapNanos, call.batchNanos());
     if (now - call.heardNanos > policy.giveUp().toNanos()) {
@@ -45,69 +81,153 @@ final class Hedging {
         && silence > 1.5 * call.share.worker.longestGapNanos(now)) {
       return Lateness.SILENT;
     }
-    return call.batchNanos() > BACKLOG_BATCH_NANOS ? Lateness.ON_TIME : judgePace(call, now);
+    if (waitsLikeTheOthers(call, now)) {
+      return Lateness.ON_TIME;
+    }
+    if (call.batchNanos() <= BACKLOG_BATCH_NANOS && isSlow(call, now)) {
+      return Lateness.SLOW;
+    }
+    return isBehind(call, running, now) ? Lateness.BEHIND : Lateness.ON_TIME;
   }
 
-  private Lateness judgePace(Call call, long now) {
-    boolean stalled = call.stalledNanos > policy.stalled().toNanos();
+  private boolean waitsLikeTheOthers(Call call, long now) {
+    SuperstepRun.Median median = call.run.median;
+    return call.share.cold
+        && call.run.isCold()
+        && !isStalled(call)
+        && (median == null || now - call.sentNanos < COLD_PATIENCE * median.callNanos());
+  }
+
+  private boolean isStalled(Call call) {
+    return call.stalledNanos > policy.stalled().toNanos();
+  }
+
+  private boolean isSlow(Call call, long now) {
     SuperstepRun.Median median = call.run.median;
     if (median == null) {
-      return stalled ? Lateness.SLOW : Lateness.ON_TIME;
+      return isStalled(call);
     }
-    double projected = now - call.sentNanos + nanosToDo(call, call.awaitedCost, now);
-    double late = policy.slowFactor() * median.callNanos() + policy.slowMargin().toNanos();
     boolean sick =
         call.share.measuredTasks >= LEAST_SAMPLE
             && call.share.nanosPerCostAtMedianSpeed() > SICK_FACTOR * median.taskNanosPerCost();
-    return (stalled || sick) && projected > late ? Lateness.SLOW : Lateness.ON_TIME;
+    return (sick || isStalled(call))
+        && now - call.sentNanos + nanosToDo(call, call.awaitedCost, now)
+            > policy.slowFactor() * median.callNanos() + policy.slowMargin().toNanos();
   }
 
-  /** How long the call will take over this much more. */
-  private static double nanosToDo(Call call, long cost, long now) {
-    // Results come in batches, so the rate is taken as of the latest one that had any.
-    double atItsRate =
-        call.doneCost == 0
-            ? 0
-            : (double) (call.progressNanos - call.sentNanos) * cost / call.doneCost;
-    return call.nanosToDo(atItsRate, now);
+  private boolean isBehind(Call call, int running, long now) {
+    SuperstepRun run = call.run;
+    boolean costlyToSend = run.superstep.shared().length > Parcels.INLINE_BYTES;
+    if (policy.reliefBudget() == 0 || costlyToSend || run.completedFirstCalls == 0) {
+      return false;
+    }
+    boolean inLine = running > 1 || call.share.worker.busy;
+    if (call.first && call.doneCost > 0 && (call.lags(now) || !(inLine || run.isMerged()))) {
+      return true;
+    }
+    // In a backlog, calls seem overdue because their batches wait to be read.
+    return (running <= FEW_RUNNING || run.batchNanos == TaskService.BATCH_NANOS)
+        && isOverdue(call, now);
   }
 
   /**
-   * Whether to send a late task to {@code helper} too. If so, it is paid for.
-   *
-   * @param costUpTo of the call's tasks that nobody else has taken, up to and with this one
-   * @param isolated whether few workers are silent. Their tasks then need no budget: they are so
-   *     small a share of the work, and each query in line needs them at once
+   * Among many workers one is always held up for a moment, by its collector, its host or the
+   * network, and in a short superstep no batch has told of it.
    */
-  boolean allows(Call call, Slot slot, Share helper, long costUpTo, boolean isolated, long now) {
-    Lateness lateness = slot.lateness();
-    if (helper.worker.suspect) {
-      // It may be back by now, but is worth a try only when the alternative is to give up.
-      return lateness.compareTo(Lateness.LOST) >= 0
-          && (lateness == Lateness.HOPELESS
-              || call.silentNanos(now) > policy.giveUp().toNanos() / 4);
+  static boolean isOverdue(Call call, long now) {
+    SuperstepRun run = call.run;
+    SuperstepRun.Median median = run.median;
+    if (median == null || run.retried > 0 || call.lags(now)) {
+      // Those that stand in for a lost worker have more to do than the median one.
+      return call.lags(now);
     }
-    if (helper.avoided) {
-      return lateness.compareTo(Lateness.LOST) >= 0
-          || call.stalledNanos > policy.giveUp().toNanos();
+    long handover = run.handoverNanos();
+    if (!call.first) {
+      return now - call.sentNanos > median.callNanos() / 2 + 2 * handover;
     }
-    int tasks = call.run.slots.length;
-    return switch (lateness) {
-      case ON_TIME -> false;
-      case SLOW -> isSooner(call, slot, helper, costUpTo, now) && budget.spend(tasks, false);
-      case SILENT -> isolated || budget.spend(tasks, true);
-      case LOST, HOPELESS -> true;
-    };
+    double work = call.workNanos(call.awaitedCost);
+    boolean aboutToEnd =
+        call.doneCost > 0 && work < 2 * handover && now - call.progressNanos < work + handover;
+    return run.firstCalls - run.completedFirstCalls <= Math.max(1, run.firstCalls / 4)
+        && run.largestOutputBytes < SMALL_OUTPUT_BYTES
+        && !run.isMerged()
+        && now - call.sentNanos > PATIENCE * median.callNanos()
+        && !aboutToEnd;
   }
 
-  /** Whether the helper would end the task clearly before the call's own worker. */
-  private boolean isSooner(Call call, Slot slot, Share helper, long costUpTo, long now) {
-    SuperstepRun.Median median = call.run.median;
-    double nanosPerCost =
-        helper.measuredTasks > 0 || median == null
-            ? helper.nanosPerCost()
-            : median.taskNanosPerCost();
-    return helper.costUntilEndOf(slot) * nanosPerCost + policy.slowMargin().toNanos() / 2.0
-        < nanosToDo(call, costUpTo, now);
+  /**
+   * How long the call will take over this much more. If its next result is late, that may be as
+   * long again.
+   */
+  private static double nanosToDo(Call call, long cost, long now) {
+    long since = now - call.progressNanos;
+    return Math.max(call.workNanos(cost) - since, (double) (since - call.batchNanos()));
+  }
+
+  /**
+   * The copy to send a late call's task to, or -1. If there is one, it is paid for.
+   *
+   * @param costUpTo of the call's tasks that nobody else has taken, up to and with this one
+   */
+  int helper(Call call, Slot slot, long costUpTo, long now) {
+    Lateness lateness = slot.lateness();
+    int helper =
+        lateness.compareTo(Lateness.SILENT) >= 0 || call.stalledNanos > policy.giveUp().toNanos()
+            ? anyOther(call, slot, now)
+            : soonest(call, slot, costUpTo, now);
+    return helper >= 0 && pay(lateness, call.run) ? helper : -1;
+  }
+
+  private int anyOther(Call call, Slot slot, long now) {
+    int best = slot.bestUntried();
+    if (best < 0 || slot.copies[best].distrust() == 0) {
+      return best;
+    }
+    // A suspect may be back by now, but is worth a try only when the alternative is to give up.
+    Lateness lateness = slot.lateness();
+    boolean lastResort =
+        lateness == Lateness.HOPELESS
+            || (lateness == Lateness.LOST && call.silentNanos(now) > policy.giveUp().toNanos() / 4);
+    return (slot.copies[best].worker.suspect ? lastResort : lateness != Lateness.SILENT) ? best : -1;
+  }
+
+  private static int soonest(Call call, Slot slot, long costUpTo, long now) {
+    SuperstepRun run = call.run;
+    SuperstepRun.Median median = run.median;
+    double limit = SHARE_OF_TIME_LEFT * (nanosToDo(call, costUpTo, now) - run.handoverNanos());
+    // Nothing says when an overdue call will end, so a helper takes a little and comes back.
+    double portion = median != null && isOverdue(call, now) ? median.callNanos() / 4.0 : 0;
+    boolean slow = slot.lateness() == Lateness.SLOW;
+    int best = -1;
+    for (int copy = 0; copy < slot.copies.length; copy++) {
+      Share share = slot.copies[copy];
+      boolean free = slow ? share.isSound() : call.lags(now) ? share.isDone() : share.isIdle();
+      double nanosPerCost =
+          share.measuredTasks > 0 || median == null
+              ? share.meanNanosPerCost()
+              : median.taskNanosPerCost();
+      if (free
+          && slot.attempts[copy] == null
+          && (share.costUntilEndOf(slot) * nanosPerCost < limit
+              || (portion > 0 && share.load * nanosPerCost < portion))
+          && (best < 0 || slot.isBetter(copy, best))) {
+        best = copy;
+      }
+    }
+    return best;
+  }
+
+  /**
+   * The tasks of a few silent workers need no budget: they are so small a share of the work, and
+   * each query in line needs them at once.
+   */
+  private boolean pay(Lateness lateness, SuperstepRun run) {
+    return switch (lateness) {
+      case ON_TIME -> false;
+      case BEHIND -> reliefBudget.spend(run.slots.length, false);
+      case SLOW -> budget.spend(run.slots.length, false);
+      case SILENT -> run.fewAreSuspect || budget.spend(run.slots.length, true);
+      case LOST, HOPELESS -> true;
+    };
   }
 }

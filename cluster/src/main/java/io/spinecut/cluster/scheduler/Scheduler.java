@@ -1,5 +1,7 @@
 package io.spinecut.cluster.scheduler;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.spinecut.cluster.scheduler.Call.Lateness;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.model.Superstep;
@@ -37,17 +39,15 @@ public final class Scheduler {
   /** Batches are spaced so that all open calls together send one in this time, 25,000 a second. */
   static final long NANOS_PER_BATCH = 40_000;
 
-  private static final int FEW_RUNNING = 4;
+  private static final int REMEMBERED_VERSIONS = 64;
   private static final long LONGEST_BATCH_NANOS = 400_000_000;
 
   private final LongSupplier clock;
   private final Network network;
   private final HedgePolicy policy;
-  private final HedgeBudget budget;
-  private final HedgeBudget reliefBudget;
   private final Hedging hedging;
-  private final Relief relief;
-  private final Backups backups;
+  private final Cache<String, WarmCopies> warmCopies =
+      Caffeine.newBuilder().maximumSize(REMEMBERED_VERSIONS).executor(Runnable::run).build();
   private final Map<String, WorkerState> workers = new ConcurrentHashMap<>();
   private final Set<SuperstepRun> running = new LinkedHashSet<>();
   private final Map<Share, Call> unsent = new LinkedHashMap<>();
@@ -58,17 +58,14 @@ public final class Scheduler {
     this.clock = clock;
     this.network = network;
     this.policy = policy;
-    this.budget = new HedgeBudget(policy.budget());
-    this.reliefBudget = new HedgeBudget(policy.reliefBudget());
-    this.hedging = new Hedging(policy, budget);
-    this.relief = new Relief(reliefBudget);
-    this.backups = new Backups(reliefBudget);
+    this.hedging = new Hedging(policy);
     this.tickNanos = clock.getAsLong();
   }
 
   /** Chooses each task's worker. Unlike the other methods, any thread may call it at any time. */
   public SuperstepRun assign(Job job, Superstep superstep) {
-    return Assignment.of(job, superstep, this::worker, clock.getAsLong());
+    WarmCopies warm = warmCopies.get(job.locations().upload(), _ -> new WarmCopies());
+    return Assignment.of(job, superstep, this::worker, warm, clock.getAsLong());
   }
 
   /** Sends each worker one call with all the tasks that it was assigned. */
@@ -82,8 +79,7 @@ public final class Scheduler {
     }
     run.batchNanos = batchNanos(run);
     running.add(run);
-    budget.earn(run.slots.length);
-    reliefBudget.earn(run.slots.length);
+    hedging.earn(run.slots.length);
     for (Share share : run.shares.values()) {
       Call call = share.firstCall;
       if (call != null) {
@@ -106,6 +102,7 @@ public final class Scheduler {
       return;
     }
     call.stalledNanos = batch.stalledNanos();
+    run.noteDisk(call.share, batch.cold());
     call.reported += batch.outcomes().size();
     for (Outcome outcome : batch.outcomes()) {
       call.progressNanos = now;
@@ -120,8 +117,9 @@ public final class Scheduler {
         fill(call, slot, outcome, now);
       }
     }
-    if (call.awaited == 0) {
-      relieve(run, now);
+    if (call.awaited == 0 && !run.result().isDone() && run.hasRested(now) && now - tickNanos <= STANDSTILL_NANOS) {
+      judge(run, now);
+      hedge(run, now);
     }
     settle(run, now);
   }
@@ -162,22 +160,9 @@ public final class Scheduler {
       running.forEach(run -> run.open.forEach(call -> excuse(call, gap, now)));
     }
     List<SuperstepRun> runs = running.stream().filter(run -> run.isDueForJudging(now)).toList();
+    runs.forEach(run -> judge(run, now));
     for (SuperstepRun run : runs) {
-      run.judgedNanos = now;
-      run.open.forEach(call -> call.lateness = hedging.judge(call, now));
-      run.excuseMassSilence();
-      for (Call call : run.open) {
-        call.share.wasSlow |= call.lateness == Lateness.SLOW;
-        call.share.worker.suspect |= call.lateness.compareTo(Lateness.SILENT) >= 0;
-      }
-    }
-    for (SuperstepRun run : runs) {
-      for (Call call : List.copyOf(run.open)) {
-        if (call.lateness != Lateness.ON_TIME && !run.result().isDone()) {
-          hedge(call, now);
-        }
-      }
-      relieve(run, now);
+      hedge(run, now);
       settle(run, now);
     }
   }
@@ -240,8 +225,7 @@ public final class Scheduler {
   }
 
   private void fadeDebts(long now) {
-    budget.fade(now - tickNanos);
-    reliefBudget.fade(now - tickNanos);
+    hedging.fadeDebts(now - tickNanos);
     tickNanos = now;
   }
 
@@ -275,6 +259,7 @@ public final class Scheduler {
     slot.outcome = run.keep(outcome, now);
     run.filled++;
     run.job.setLastWorker(slot.chunk, share.worker);
+    run.warmCopies.add(slot.chunk, share.worker);
     if (call.first && call.awaited == 0) {
       run.completedFirstCalls++;
       if (run.median == null && 2 * run.completedFirstCalls >= run.firstCalls) {
@@ -287,7 +272,7 @@ public final class Scheduler {
     slot.fail(copy, cause);
     call.share.stats.setFailures(call.share.stats.getFailures() + 1);
     release(call, slot, now);
-    if (slot.lateness() == Lateness.ON_TIME || slot.isInDoubt(now)) {
+    if (slot.lateness().compareTo(Lateness.SLOW) < 0 || slot.isInDoubt(now)) {
       return;
     }
     int next = slot.bestUntried();
@@ -316,8 +301,8 @@ public final class Scheduler {
       call.share.worker.openCalls--;
       if (call.reported == 0) {
         // It was not merely late.
-        call.run.relieved -= call.backedUp;
-        call.run.hedged += call.backedUp;
+        call.run.relieved -= call.relieved;
+        call.run.hedged += call.relieved;
       }
       if (call.reported < call.slots.size()) {
         // Others did its work before its silence could be judged. A ping soon clears a sound one.
@@ -335,91 +320,59 @@ public final class Scheduler {
     call.sentNanos = Math.min(now, call.sentNanos + gap);
   }
 
-  /** Starts from the call's last task, so that a slow worker and its helpers meet in the middle. */
+  private void judge(SuperstepRun run, long now) {
+    run.judgedNanos = now;
+    run.open.forEach(call -> call.lateness = hedging.judge(call, running.size(), now));
+    run.excuseMassSilence();
+    for (Call call : run.open) {
+      call.share.wasSlow |= call.lateness == Lateness.SLOW;
+      call.share.worker.suspect |= call.lateness.compareTo(Lateness.SILENT) >= 0;
+    }
+    run.countSuspects();
+  }
+
+  private void hedge(SuperstepRun run, long now) {
+    for (Call call : run.open) {
+      if (call.lateness != Lateness.ON_TIME && !run.result().isDone()) {
+        hedge(call, now);
+      }
+    }
+  }
+
+  /** Starts from the call's last task, so that a late worker and its helpers meet in the middle. */
   private void hedge(Call call, long now) {
     SuperstepRun run = call.run;
+    // A task with several attempts is judged by the most promising.
     List<Slot> late =
         call.slots.stream()
-            .filter(slot -> slot.outcome == null && slot.lateness() != Lateness.ON_TIME)
+            .filter(slot -> slot.outcome == null && slot.lateness() == call.lateness)
             .toList();
-    boolean isolated = !late.isEmpty() && run.hasFewSuspects();
     long costUpTo = late.stream().mapToLong(slot -> slot.cost).sum();
     List<Integer> taken = new ArrayList<>();
     for (Slot slot : late.reversed()) {
-      int next = slot.bestUntried();
-      if (next < 0 && slot.lateness() == Lateness.HOPELESS) {
+      if (call.lateness == Lateness.HOPELESS && slot.bestUntried() < 0) {
         run.giveUpOn(slot, policy.giveUp(), now);
         return;
       }
-      if (next >= 0
-          && !slot.isInDoubt(now)
-          && hedging.allows(call, slot, slot.copies[next], costUpTo, isolated, now)) {
-        taken.add(takeOver(run, slot, next, now));
-        run.hedged++;
+      int helper = slot.isInDoubt(now) ? -1 : hedging.helper(call, slot, costUpTo, now);
+      if (helper >= 0) {
+        SuperstepStats.Worker.Builder stats = attempt(run, slot, helper, now);
+        stats.setHedges(stats.getHedges() + 1);
+        taken.add(slot.index);
+        costUpTo -= slot.cost;
       }
-      costUpTo -= slot.cost;
     }
-    defer(call, taken);
-  }
-
-  /** Gives workers that are done the last tasks of those that are still at it. */
-  private void relieve(SuperstepRun run, long now) {
-    boolean costlyToSend = run.superstep.shared().length > Parcels.INLINE_BYTES;
-    if (policy.reliefBudget() == 0
-        || costlyToSend
-        || run.result().isDone()
-        || !run.takeTurnAtHelping(now)) {
+    if (taken.isEmpty()) {
       return;
     }
-    for (Call call : relief.lateCalls(run, running.size() == 1, now)) {
-      List<Slot> own = call.slots.stream().filter(slot -> slot.restsOn(call)).toList();
-      long ownCost = own.stream().mapToLong(slot -> slot.cost).sum();
-      List<Integer> taken = new ArrayList<>();
-      for (Slot slot : own.reversed()) {
-        int helper = relief.helper(call, slot, ownCost, now);
-        if (helper >= 0) {
-          taken.add(takeOver(run, slot, helper, now));
-          ownCost -= slot.cost;
-        }
-      }
+    if (call.lateness == Lateness.BEHIND) {
       run.relieved += taken.size();
-      defer(call, taken);
+      call.relieved += taken.size();
+      call.share.wasOverdue |= call.first && Hedging.isOverdue(call, now);
+    } else {
+      run.hedged += taken.size();
     }
-    // Calls then seem overdue because their batches wait to be read.
-    boolean backlog = running.size() > FEW_RUNNING && run.batchNanos > TaskService.BATCH_NANOS;
-    for (Call call : run.open) {
-      if (!backlog && backups.isOverdue(call, now)) {
-        backUp(call, now);
-      }
-    }
-  }
-
-  private void backUp(Call call, long now) {
-    List<Integer> taken = new ArrayList<>();
-    for (Slot slot : call.slots.reversed()) {
-      int helper =
-          slot.awaitedCopy(call) < 0 || slot.isInDoubt(now) ? -1 : backups.helper(call, slot, now);
-      if (helper >= 0) {
-        taken.add(takeOver(call.run, slot, helper, now));
-        call.share.wasBackedUp |= call.first;
-      }
-    }
-    call.backedUp += taken.size();
-    call.run.relieved += taken.size();
-    defer(call, taken);
-  }
-
-  /** Returns the slot's index. */
-  private int takeOver(SuperstepRun run, Slot slot, int helper, long now) {
-    SuperstepStats.Worker.Builder stats = attempt(run, slot, helper, now);
-    stats.setHedges(stats.getHedges() + 1);
-    return slot.index;
-  }
-
-  private void defer(Call call, List<Integer> taken) {
-    if (!taken.isEmpty()) {
-      network.defer(call, taken);
-    }
+    network.defer(call, taken);
   }
 
   /** Ends an event: sends the calls that it made, or winds the superstep up. */

@@ -155,7 +155,7 @@ final class SentCall {
       giveUp(full);
       return;
     }
-    Batch decoded = new Batch(outcomes, batch.getBusy(), batch.getStalledNanos());
+    Batch decoded = new Batch(outcomes, batch.getBusy(), batch.getStalledNanos(), batch.getCold());
     dispatcher.run(scheduler -> scheduler.received(call, decoded));
   }
 

@@ -292,6 +292,7 @@ final class ServedCall {
     pool.with(queue -> {
       if (entry != null) {
         batch.setBusy(queue.isBusyBeside(entry));
+        batch.setCold(entry.isCold(System.nanoTime()));
         batch.setStalledNanos(queue.stalledNanos(entry, System.nanoTime()));
       }
     });

@@ -28,7 +28,11 @@ final class Share {
   private long measuredCost;
   private double sumOfLogs;
   boolean wasSlow;
-  boolean wasBackedUp;
+  boolean wasOverdue;
+  boolean heard;
+
+  /** Whether any of its batches was {@linkplain Batch cold}. */
+  boolean cold;
 
   Share(WorkerState worker, int threads, boolean avoided, long now) {
     this.worker = worker;
@@ -38,14 +42,18 @@ final class Share {
     stats.setId(worker.id);
   }
 
-  /** Whether backups beat it though it had no other work, as when its host takes its cores. */
+  /** Whether helpers beat it though it had no other work, as when its host takes its cores. */
   boolean wasOvertaken() {
-    return wasBackedUp && !worker.busy && stats.getResults() < stats.getTasks();
+    return wasOverdue && !worker.busy && stats.getResults() < stats.getTasks();
+  }
+
+  boolean isSound() {
+    return worker.canHelp() && !avoided;
   }
 
   /** Whether it is sound, and has nothing of this superstep left. */
   boolean isDone() {
-    return openCalls == 0 && worker.canHelp() && !avoided;
+    return openCalls == 0 && isSound();
   }
 
   /** Whether it is sound, and has nothing of any superstep left. */

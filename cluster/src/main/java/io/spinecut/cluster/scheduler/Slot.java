@@ -19,6 +19,9 @@ final class Slot {
   /** A JVM that crashes falls silent at once, and its connections close within about this time. */
   private static final long DYING_NANOS = 3_000_000_000L;
 
+  /** A task is taken to need this many times as long on a copy that is not in memory. */
+  private static final double COLD_FACTOR = 4;
+
   final int index;
   final int chunk;
   final long cost;
@@ -37,6 +40,9 @@ final class Slot {
    * How many workers died with it, one after another, up to two. One that blamed it counts as two.
    */
   volatile int losses;
+
+  /** A bit for each copy. */
+  private int warm;
 
   private boolean isBlamed;
 
@@ -106,6 +112,12 @@ final class Slot {
     return inTurn && dying && !isSuspect() && lateness().compareTo(Call.Lateness.SILENT) >= 0;
   }
 
+  void findWarm(WarmCopies known) {
+    for (int copy = 0; copy < copies.length; copy++) {
+      warm |= known.has(chunk, copies[copy].worker) ? 1 << copy : 0;
+    }
+  }
+
   /** Chooses this worker's copy, if it has one. */
   void prefer(@Nullable WorkerState worker) {
     for (int copy = 0; worker != null && copy < copies.length; copy++) {
@@ -156,7 +168,7 @@ final class Slot {
   int bestUntried() {
     int best = -1;
     for (int copy = 0; copy < copies.length; copy++) {
-      if (attempts[copy] == null && (best < 0 || isBetter(copies[copy], copies[best]))) {
+      if (attempts[copy] == null && (best < 0 || isBetter(copy, best))) {
         best = copy;
       }
     }
@@ -212,8 +224,13 @@ final class Slot {
     return failures == null ? null : failures[copy];
   }
 
-  private boolean isBetter(Share one, Share other) {
-    int order = Integer.compare(one.distrust(), other.distrust());
-    return order == 0 ? finishOn(one) < finishOn(other) : order < 0;
+  private double finishWithReading(int copy) {
+    Share share = copies[copy];
+    return share.load + cost * share.pace * ((warm >> copy & 1) == 0 ? COLD_FACTOR : 1);
+  }
+
+  boolean isBetter(int copy, int other) {
+    int order = Integer.compare(copies[copy].distrust(), copies[other].distrust());
+    return order == 0 ? finishWithReading(copy) < finishWithReading(other) : order < 0;
   }
 }

@@ -45,6 +45,7 @@ public final class SuperstepRun {
   final Job job;
   final Superstep superstep;
   final long startNanos;
+  final WarmCopies warmCopies;
   final Bundles bundles;
   final Slot[] slots;
   final Map<String, Share> shares = new LinkedHashMap<>();
@@ -54,7 +55,12 @@ public final class SuperstepRun {
   long batchNanos = TaskService.BATCH_NANOS;
 
   long judgedNanos;
-  private long relievedNanos;
+
+  /** Whether silence is a machine's fault, and no sign that all are starved. */
+  boolean fewAreSuspect;
+
+  private int heardShares;
+  private int coldShares;
   int filled;
   int retried;
   int hedged;
@@ -74,12 +80,12 @@ public final class SuperstepRun {
   /** The calls that broke off with the task for which it found no copy. */
   List<Call> brokenOff = List.of();
 
-  SuperstepRun(Job job, Superstep superstep, long now) {
+  SuperstepRun(Job job, Superstep superstep, WarmCopies warmCopies, long now) {
     this.job = job;
     this.superstep = superstep;
     this.startNanos = now;
     this.judgedNanos = now;
-    this.relievedNanos = now;
+    this.warmCopies = warmCopies;
     this.bundles = Bundles.of(superstep.tasks(), job.locations());
     this.slots = new Slot[bundles.count()];
   }
@@ -116,13 +122,21 @@ public final class SuperstepRun {
     return HANDOVER_NANOS + firstCalls * Scheduler.NANOS_PER_BATCH;
   }
 
-  /** Whether to look for work for those that are done. If so, the next look is not due at once. */
-  boolean takeTurnAtHelping(long now) {
-    if (completedFirstCalls == 0 || now - relievedNanos < handoverNanos() / 4) {
-      return false;
-    }
-    relievedNanos = now;
-    return shares.values().stream().anyMatch(Share::isDone);
+  /** Whether the end of a call is worth a look at the others, ahead of the next tick. */
+  boolean hasRested(long now) {
+    return now - judgedNanos >= handoverNanos() / 4;
+  }
+
+  void noteDisk(Share share, boolean cold) {
+    heardShares += share.heard ? 0 : 1;
+    coldShares += cold && !share.cold ? 1 : 0;
+    share.heard = true;
+    share.cold |= cold;
+  }
+
+  /** Whether most of the workers have had to wait for their disks. */
+  boolean isCold() {
+    return 2 * coldShares > heardShares;
   }
 
   /** Calls that report less often, or have long been in line, are looked at less often. */
@@ -149,10 +163,9 @@ public final class SuperstepRun {
     }
   }
 
-  /** Whether silence is a machine's fault, and no sign that the whole cluster is starved. */
-  boolean hasFewSuspects() {
+  void countSuspects() {
     long suspects = shares.values().stream().filter(share -> share.worker.suspect).count();
-    return suspects <= Math.max(1, shares.size() / 8);
+    fewAreSuspect = suspects <= Math.max(1, shares.size() / 8);
   }
 
   /** Hands over the results, or the error of the first task that has one. */
@@ -233,7 +246,8 @@ public final class SuperstepRun {
       double slowness = share.nanosPerCost() / median.nanosPerCost();
       if (share.wasOvertaken() || (share.wasSlow && share.measuredTasks == 0)) {
         share.worker.observe(Math.max(slowness, 2 * share.worker.slowness(now)), now);
-      } else if (share.measuredTasks > 0) {
+      } else if (share.measuredTasks > 0 && share.cold == isCold()) {
+        // One that alone had to read will be warm next time, if it keeps its chunks.
         share.worker.observe(slowness, now);
       }
     }

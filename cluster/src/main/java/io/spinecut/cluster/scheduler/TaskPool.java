@@ -1,5 +1,7 @@
 package io.spinecut.cluster.scheduler;
 
+import io.spinecut.tree.disk.DiskUse;
+import java.util.Objects;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -16,8 +18,8 @@ final class TaskPool implements AutoCloseable {
   TaskPool(int threads, RightOfWay rightOfWay) {
     this.rightOfWay = rightOfWay;
     this.queue = new TaskQueue<>(threads);
-    for (int i = 0; i <= threads; i++) {
-      Thread.ofPlatform().daemon().name("task-" + i).start(this::work);
+    for (int i = 0; i < queue.mostTurns(); i++) {
+      new TaskThread("task-" + i).start();
     }
   }
 
@@ -38,9 +40,25 @@ final class TaskPool implements AutoCloseable {
     }
   }
 
-  private void work() {
-    for (var turn = take(null, 0); turn != null; ) {
-      turn = take(turn, turn.entry().call.run(turn));
+  private final class TaskThread extends Thread implements DiskUse.Waiter {
+    private TaskQueue.@Nullable Turn<ServedCall> turn;
+
+    TaskThread(String name) {
+      super(name);
+      setDaemon(true);
+    }
+
+    @Override
+    public void run() {
+      for (turn = take(null, 0); turn != null; ) {
+        turn = take(turn, turn.entry().call.run(turn));
+      }
+    }
+
+    @Override
+    public void setWaiting(boolean isWaiting) {
+      TaskQueue.Entry<ServedCall> entry = Objects.requireNonNull(turn).entry();
+      with(_ -> queue.setReading(entry, isWaiting, System.nanoTime()));
     }
   }
 

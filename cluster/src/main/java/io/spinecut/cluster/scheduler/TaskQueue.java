@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * fifth of the worker, whoever its user is.
  *
  * <p>A task can't be preempted. So while every thread is held by a long task, one more may run the
- * tasks of calls that aren't known to be long.
+ * tasks of calls that aren't known to be long. And a task that waits for the disk lends its place
+ * to calls whose data is in memory.
  */
 final class TaskQueue<C> {
   static final long LONG_TASK_NANOS = 20_000_000;
@@ -60,6 +61,9 @@ final class TaskQueue<C> {
     private int ended;
     private long spentNanos;
     private long firstStartNanos;
+    private int reading;
+    private long readingSinceNanos;
+    private long readNanos;
 
     private Entry(C call, Usage user, int tasks, long sinceNanos) {
       this.call = call;
@@ -109,6 +113,11 @@ final class TaskQueue<C> {
       started -= to - from;
     }
 
+    /** See {@link Batch}. */
+    boolean isCold(long now) {
+      return 2 * (readNanos + reading * (now - readingSinceNanos)) > spentNanos;
+    }
+
     private boolean isLong(long now) {
       return taskNanos(now) >= LONG_TASK_NANOS;
     }
@@ -133,6 +142,10 @@ final class TaskQueue<C> {
   private final List<Entry<C>> waiting = new ArrayList<>();
   private final List<Turn<C>> running = new ArrayList<>();
   private final Map<String, Usage> users = new HashMap<>();
+
+  /** How many of the running turns wait for the disk. */
+  private int reading;
+
   private long movedNanos;
   private long forgotNanos;
 
@@ -141,6 +154,19 @@ final class TaskQueue<C> {
 
   TaskQueue(int threads) {
     this.threads = threads;
+  }
+
+  /** How many turns may run at once, with those that wait for the disk. */
+  int mostTurns() {
+    return 2 * threads + 2;
+  }
+
+  /** A running task begins to wait for the disk, or has ended that. */
+  void setReading(Entry<C> entry, boolean isReading, long now) {
+    entry.readNanos += entry.reading * (now - entry.readingSinceNanos);
+    entry.readingSinceNanos = now;
+    entry.reading += isReading ? 1 : -1;
+    reading += isReading ? 1 : -1;
   }
 
   /** {@code tasks} is at least 1. */
@@ -177,7 +203,6 @@ final class TaskQueue<C> {
     if (!hasThread(now)) {
       return null;
     }
-    boolean onlyShort = isFull();
     Entry<C> best = null;
     Entry<C> oldest = null;
     double leastExcess = Double.POSITIVE_INFINITY;
@@ -190,7 +215,7 @@ final class TaskQueue<C> {
         oldest = entry;
       }
       double excess = entry.user.excess(now);
-      if (excess > leastExcess || (onlyShort && entry.isLong(now))) {
+      if (excess > leastExcess || !hasThreadFor(entry, now)) {
         continue;
       }
       double rank = rank(entry, now);
@@ -222,7 +247,7 @@ final class TaskQueue<C> {
   /** New calls can keep every thread by way of the extra one, so it may need that for itself. */
   private boolean isOwed(Entry<C> oldest, long now) {
     boolean isRunning = oldest.started > oldest.ended;
-    return passedNanos > FREE_PASSING_NANOS && !(isFull() && isRunning && oldest.isLong(now));
+    return passedNanos > FREE_PASSING_NANOS && (!isRunning || hasThreadFor(oldest, now));
   }
 
   /** {@code done} of the turn's tasks have run. A thread gives up the rest if they prove slow. */
@@ -259,7 +284,17 @@ final class TaskQueue<C> {
   }
 
   private boolean hasThread(long now) {
-    return running.size() < threads || (running.size() == threads && isHeldByLongTasks(now));
+    return !isFull() || canLend() || isHeldByLongTasks(now);
+  }
+
+  private boolean hasThreadFor(Entry<C> entry, long now) {
+    return !isFull()
+        || (canLend() && entry.reading == 0 && !entry.isCold(now))
+        || (!entry.isLong(now) && isHeldByLongTasks(now));
+  }
+
+  private boolean canLend() {
+    return running.size() - reading < threads && running.size() < mostTurns();
   }
 
   /** See {@link Batch}. */
@@ -296,6 +331,6 @@ final class TaskQueue<C> {
         return false;
       }
     }
-    return true;
+    return running.size() == threads;
   }
 }

@@ -337,7 +337,7 @@ class SchedulerTest {
     SuperstepRun run = scheduler.start(scheduler.assign(new Job("q", document, 0), superstep));
     for (int copy = 0; copy < 3; copy++) {
       scheduler.received(
-          calls.get(copy), new Batch(List.of(new Outcome.Failed(0, Heap.full())), false, 0));
+          calls.get(copy), new Batch(List.of(new Outcome.Failed(0, Heap.full())), false, 0, false));
     }
     assertThat(run.result().exceptionNow())
         .isInstanceOfSatisfying(
@@ -358,7 +358,7 @@ class SchedulerTest {
       scheduler.ended(calls.get(0), reset);
       assertThat(calls.get(1).followsALoss).isTrue();
       if (inTurn) {
-        scheduler.received(calls.get(1), new Batch(List.of(), false, 0));
+        scheduler.received(calls.get(1), new Batch(List.of(), false, 0, false));
       }
       scheduler.ended(calls.get(1), reset);
       assertThat(calls).hasSize(3);
@@ -380,7 +380,7 @@ class SchedulerTest {
     while (calls.size() < 3 && now.addAndGet(10 * MILLIS) < 60_000 * MILLIS) {
       for (Call call : List.copyOf(calls)) {
         if (!call.everHeard) {
-          scheduler.received(call, new Batch(List.of(), false, 0));
+          scheduler.received(call, new Batch(List.of(), false, 0, false));
         } else if (now.get() - call.sentNanos
             > (call.first ? firstDiesAfterMillis : 1_000) * MILLIS) {
           scheduler.ended(call, SpinecutException.unavailable("NODE_UNREACHABLE", "reset"));
@@ -403,7 +403,7 @@ class SchedulerTest {
     var reset = SpinecutException.unavailable("NODE_UNREACHABLE", "reset");
     scheduler.ended(calls.get(0), reset);
     scheduler.setReachable(calls.get(0).worker(), true);
-    scheduler.received(calls.get(1), new Batch(List.of(), false, 0));
+    scheduler.received(calls.get(1), new Batch(List.of(), false, 0, false));
     scheduler.ended(calls.get(1), reset);
     assertThat(run.slots[0].isSuspect()).isFalse();
   }
@@ -420,7 +420,7 @@ class SchedulerTest {
     scheduler.ended(calls.get(0), reset);
     scheduler.setBoot(calls.get(0).worker(), 2);
     scheduler.setReachable(calls.get(0).worker(), true);
-    scheduler.received(calls.get(1), new Batch(List.of(), false, 0));
+    scheduler.received(calls.get(1), new Batch(List.of(), false, 0, false));
     scheduler.ended(calls.get(1), reset);
     assertThat(run.slots[0].isSuspect()).isTrue();
   }
@@ -432,7 +432,7 @@ class SchedulerTest {
     String avoided = startAvoidingThePreferredCopy(scheduler);
     var full = new Outcome.Failed(0, SpinecutException.unavailable("DISK_FULL", "full"));
     for (int copy = 0; copy < 2; copy++) {
-      scheduler.received(calls.get(copy), new Batch(List.of(full), false, 0));
+      scheduler.received(calls.get(copy), new Batch(List.of(full), false, 0, false));
     }
     assertThat(calls).hasSize(3).last().extracting(Call::worker).isEqualTo(avoided);
   }
@@ -445,7 +445,7 @@ class SchedulerTest {
     String avoided = startAvoidingThePreferredCopy(scheduler);
     while (calls.size() < 3 && now.addAndGet(10 * MILLIS) < 60_000 * MILLIS) {
       for (Call call : List.copyOf(calls)) {
-        scheduler.received(call, new Batch(List.of(), false, now.get() - call.sentNanos));
+        scheduler.received(call, new Batch(List.of(), false, now.get() - call.sentNanos, false));
       }
       scheduler.tick();
     }
@@ -489,7 +489,7 @@ class SchedulerTest {
     for (Call call : calls.reversed()) {
       for (int slot : call.tasks()) {
         var error = SpinecutException.invalid("LIMIT", "task " + slot);
-        scheduler.received(call, new Batch(List.of(new Outcome.Failed(slot, error)), false, 0));
+        scheduler.received(call, new Batch(List.of(new Outcome.Failed(slot, error)), false, 0, false));
       }
     }
     assertThat(calls).hasSize(2);

@@ -51,6 +51,9 @@ final class SimulatedCluster implements Network {
 
   long firstAttempts;
 
+  /** The one document that starts in no worker's memory. */
+  @Nullable Document onDisk;
+
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::time).thenComparingLong(Event::order));
   private final Map<Call, Served> served = new HashMap<>();
@@ -327,7 +330,7 @@ final class SimulatedCluster implements Network {
       sent = now;
       Batch message =
           new Batch(
-              outcomes, worker.queue.isBusyBeside(queued), worker.queue.stalledNanos(queued, now));
+              outcomes, worker.queue.isBusyBeside(queued), worker.queue.stalledNanos(queued, now), queued.isCold(now));
       for (int times = random.nextDouble() < duplicates ? 2 : 1; times > 0; times--) {
         toCoordinator(() -> {
           read += outcomes.size();
@@ -406,6 +409,14 @@ final class SimulatedCluster implements Network {
     long cutUntil;
 
     long busyNanos;
+
+    /** The time to read a chunk of a document that is {@link #onDisk}. */
+    long readNanos = 10 * MILLIS;
+
+    /** When each chunk that has been asked for is in memory. */
+    final Map<Integer, Long> cached = new HashMap<>();
+
+    private long diskFreeNanos;
     private final List<Served> calls = new ArrayList<>();
     private final TaskQueue<Served> queue;
 
@@ -440,17 +451,35 @@ final class SimulatedCluster implements Network {
       }
     }
 
+    /** The disk reads one chunk at a time, and up to eight ahead of the task. */
+    private long read(Served serving, int task) {
+      for (int next = task; next < Math.min(serving.tasks.length, task + 8); next++) {
+        cached.computeIfAbsent(serving.tasks[next], _ -> {
+          long nanos = (long) (readNanos * random.nextExponential());
+          diskFreeNanos = Math.max(now, diskFreeNanos) + nanos;
+          return diskFreeNanos;
+        });
+      }
+      return Math.max(0, cached.getOrDefault(serving.tasks[task], now) - now);
+    }
+
     private void startTasks() {
       for (var turn = queue.next(now); turn != null; turn = queue.next(now)) {
         TaskQueue.Turn<Served> started = turn;
         Served serving = turn.entry().call;
         long end = now;
+        long wait = serving.call.job().locations().equals(onDisk) ? read(serving, turn.task()) : 0;
+        if (wait > 0) {
+          queue.setReading(started.entry(), true, now);
+          at(now + wait, () -> queue.setReading(started.entry(), false, now));
+        }
         for (int task = turn.task(); task < turn.task() + turn.count(); task++) {
           serving.started++;
           int slot = serving.tasks[task];
           long cost = serving.call.job().locations().cost(slot);
-          long nanos = (long) (cost * slowness * (0.9 + 0.2 * random.nextDouble()));
-          busyNanos += nanos;
+          long work = (long) (cost * slowness * (0.9 + 0.2 * random.nextDouble()));
+          long nanos = work + (task == turn.task() ? wait : 0);
+          busyNanos += work;
           end += nanos;
           boolean last = task == turn.task() + turn.count() - 1;
           at(end, () -> whenAwake(() -> endTask(started, slot, nanos, last)));

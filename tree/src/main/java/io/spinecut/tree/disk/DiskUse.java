@@ -24,6 +24,11 @@ public final class DiskUse {
     }
   }
 
+  /** A thread that has other work for its core while it waits for the disk. */
+  public interface Waiter {
+    void setWaiting(boolean isWaiting);
+  }
+
   private record Reader(DiskUse use, boolean isTask) {}
 
   private static final ThreadLocal<@Nullable Reader> OF_THREAD = new ThreadLocal<>();
@@ -104,7 +109,13 @@ public final class DiskUse {
       use.cold = true;
       use.whenCold.run();
     }
-    pages.await(offset, length);
+    Waiter waiter = Thread.currentThread() instanceof Waiter own ? own : _ -> {};
+    waiter.setWaiting(true);
+    try {
+      pages.await(offset, length);
+    } finally {
+      waiter.setWaiting(false);
+    }
     if (isTask) {
       use.waitedNanos.addAndGet(System.nanoTime() - start);
     }
