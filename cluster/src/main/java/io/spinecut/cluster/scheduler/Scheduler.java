@@ -186,10 +186,10 @@ public final class Scheduler {
 
   /** Tells a worker that has started again from one whose connection broke. */
   public void setBoot(String worker, long boot) {
-    worker(worker).boot = boot;
+    worker(worker).setBoot(boot, clock.getAsLong());
   }
 
-  /** A worker that is warming up gets tasks only where no other copy is warm. */
+  /** A worker that is warming up gets tasks only where no other copy is warm or further along. */
   public void setWarming(String worker, boolean warming) {
     worker(worker).setWarming(warming, clock.getAsLong());
   }

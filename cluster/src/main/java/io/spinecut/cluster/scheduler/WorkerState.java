@@ -22,6 +22,14 @@ final class WorkerState {
    */
   private static final double COLD_SLOWNESS = 1e6;
 
+  /**
+   * The logarithm of how much slower again a process is that has just started, and how that fades.
+   * Its first tasks take seconds, and half a minute later tens of milliseconds.
+   */
+  private static final double LOG_YOUNG_SLOWNESS = 12;
+
+  private static final double YOUNG_FADE_NANOS = 15e9;
+
   /** Real documents still take it through some code that the warm-up left cold. */
   private static final double FRESH_SLOWNESS = 3;
 
@@ -44,6 +52,7 @@ final class WorkerState {
 
   private long answeredNanos;
   private volatile boolean warming;
+  private volatile long warmingSinceNanos;
   private volatile boolean wasWarming;
   private volatile long warmedNanos;
   private volatile double logSlowness;
@@ -60,7 +69,8 @@ final class WorkerState {
   /** Its time for a unit of cost on one thread, where the median worker takes 1. */
   double slowness(long now) {
     if (warming) {
-      return COLD_SLOWNESS;
+      double youth = Math.exp((warmingSinceNanos - now) / YOUNG_FADE_NANOS);
+      return COLD_SLOWNESS * Math.exp(LOG_YOUNG_SLOWNESS * youth);
     }
     double log = logSlowness(now);
     if (wasWarming) {
@@ -84,8 +94,17 @@ final class WorkerState {
     if (warming) {
       warmedNanos = now;
       wasWarming = true;
+    } else {
+      warmingSinceNanos = now;
     }
     warming = isWarming;
+  }
+
+  void setBoot(long latest, long now) {
+    if (latest != boot) {
+      warmingSinceNanos = now;
+    }
+    boot = latest;
   }
 
   boolean isWarming() {

@@ -3,11 +3,14 @@ package io.spinecut.cluster.storage;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.GroupChange;
+import io.spinecut.cluster.catalog.proto.GroupOrBuilder;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.storage.proto.Target;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -31,6 +34,11 @@ final class PlacementPlanner {
    */
   private static final double NEGLIGIBLE = 0.005;
 
+  /** A worker is given up to this many moves in a pass, while it has less than this to copy. */
+  private static final int MOST_MOVES = 64;
+
+  private static final long MOST_PROMISED_BYTES = 8L << 30;
+
   private final CatalogView view;
   private final Survey survey;
   private final Setbacks setbacks;
@@ -38,7 +46,9 @@ final class PlacementPlanner {
   private final Loads overall;
   private final long racks;
 
-  /** Those that have not been given a move in this pass: one each keeps rebalancing gentle. */
+  private final Map<Long, Integer> moves = new HashMap<>();
+
+  /** Those that may be given another move in this pass. */
   private final Set<Member> idle;
 
   /**
@@ -62,6 +72,7 @@ final class PlacementPlanner {
     this.overall = new Loads(assignments);
     this.racks = racks(survey.receivers());
     this.idle = new LinkedHashSet<>(receivers.trusted(survey.receivers()));
+    idle.removeIf(this::hasEnoughToCopy);
   }
 
   Plan plan(Assignment assignment) {
@@ -87,6 +98,11 @@ final class PlacementPlanner {
       }
     }
     return plan;
+  }
+
+  private boolean hasEnoughToCopy(Member worker) {
+    return moves.getOrDefault(worker.getDiskId(), 0) >= MOST_MOVES
+        || receivers.promised(worker) >= MOST_PROMISED_BYTES;
   }
 
   private static long racks(List<Member> workers) {
@@ -165,7 +181,7 @@ final class PlacementPlanner {
               || view.holder(disk).filter(worker -> !MemberStates.isDead(worker)).isEmpty());
     }
 
-    private boolean stays(Member worker, Group.Builder group) {
+    private boolean stays(Member worker, GroupOrBuilder group) {
       return !MemberStates.isDraining(worker) && worker.getDiskId() != group.getLeaving();
     }
 
@@ -235,7 +251,16 @@ final class PlacementPlanner {
       return survey
           .report(disk)
           .map(report -> state.isComplete(disk) || report.acceptsData())
-          .orElseGet(() -> setbacks.stillExpects(disk, state.copies()));
+          .orElseGet(() -> setbacks.stillExpects(disk, state.copies()) || isWorthAwaiting(state, disk));
+    }
+
+    /** A copy that was whole is awaited for the time of a reboot, if two others are there to stay. */
+    private boolean isWorthAwaiting(GroupState state, long disk) {
+      return setbacks.mayBeRebooting(disk)
+          && state.group().getDisksList().contains(disk)
+          && !state.group().getDamagedList().contains(disk)
+          && Spread.machines(state.complete().stream().filter(it -> stays(it, state.group())).toList())
+              >= Conventions.COPIES - 1;
     }
 
     private List<Member> unassigned(Collection<Member> workers, Group.Builder group) {
@@ -289,8 +314,11 @@ final class PlacementPlanner {
         boolean better =
             gain > 0 || gain == 0 && evensLoad(from, loads.of(to), overall.of(to), next.getBytes());
         if (better) {
-          idle.remove(to);
           assign(to, next);
+          moves.merge(to.getDiskId(), 1, Integer::sum);
+          if (hasEnoughToCopy(to)) {
+            idle.remove(to);
+          }
           next.setLeaving(from.getDiskId());
           account(from, -next.getBytes());
           findLeast();

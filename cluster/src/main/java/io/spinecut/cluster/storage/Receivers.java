@@ -56,9 +56,13 @@ final class Receivers {
     promisedBytes.merge(disk, bytes, Long::sum);
   }
 
+  long promised(Member worker) {
+    return promisedBytes.getOrDefault(worker.getDiskId(), 0L);
+  }
+
   boolean hasRoom(Member worker, long bytes) {
     long free = survey.report(worker.getDiskId()).map(Survey.Report::freeBytes).orElse(0L);
-    return free - promisedBytes.getOrDefault(worker.getDiskId(), 0L) >= bytes;
+    return free - promised(worker) >= bytes;
   }
 
   /** Those that have not lately failed to take a copy. */

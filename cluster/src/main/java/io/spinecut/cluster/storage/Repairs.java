@@ -24,13 +24,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The copying of one pass: has workers fill the holdings that lack files. All workers copy at once,
- * each at a limited rate, and the groups with the fewest copies first.
+ * each at a limited rate, and the groups with the fewest copies first. The limit is there to spare
+ * the senders, so it is higher where few workers copy from many.
  */
 final class Repairs {
   private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
 
   /** A small group's time goes to calls and syncs, so a worker takes up to this many at once. */
   private static final int GROUPS_AT_ONCE = 8;
+
+  /** A worker's rate is multiplied by the senders that it has to itself, up to this many. */
+  private static final int MOST_SENDERS = 16;
 
   private record Repair(GroupState state, Member worker, long copies, List<FileName> files) {
     Target target() {
@@ -116,14 +120,16 @@ final class Repairs {
   }
 
   /** Returns whether any holding was filled. */
-  boolean run(Fills fills) {
+  boolean run(Fills fills, Survey survey) {
     setbacks.retain(incomplete);
     Map<Long, Supplier<Boolean>> jobs = new LinkedHashMap<>();
-    queues.forEach((disk, queue) -> jobs.put(disk, () -> run(queue)));
+    int senders = survey.reports().size() / Math.max(1, queues.size()) - 1;
+    long rate = peers.settings().repairBytesPerSecond() * Math.clamp(senders, 1, MOST_SENDERS);
+    queues.forEach((disk, queue) -> jobs.put(disk, () -> run(queue, rate)));
     return fills.run(jobs);
   }
 
-  private boolean run(List<Repair> queue) {
+  private boolean run(List<Repair> queue, long rate) {
     queue.sort(
         Comparator.comparingLong(Repair::copies)
             .thenComparing(repair -> setbacks.hasFailed(repair.target())));
@@ -134,11 +140,11 @@ final class Repairs {
     while (next < queue.size()
         && !workerFailed
         && peers.concurrency().nanoTime() - start <= Fills.PASS_NANOS) {
-      List<Repair> batch = firstBatch(queue.subList(next, queue.size()));
+      List<Repair> batch = firstBatch(queue.subList(next, queue.size()), rate);
       next += batch.size();
       double bytes = batch.stream().mapToLong(Repair::bytes).sum();
       List<Outcome> outcomes =
-          peers.concurrency().map(batch, GROUPS_AT_ONCE, it -> tryToFill(it, it.bytes() / bytes));
+          peers.concurrency().map(batch, GROUPS_AT_ONCE, it -> tryToFill(it, it.bytes() / bytes * rate));
       filled |= outcomes.contains(Outcome.FILLED);
       workerFailed = outcomes.contains(Outcome.WORKER_FAILED);
     }
@@ -154,8 +160,7 @@ final class Repairs {
   }
 
   /** The first group, and those as urgent that fit into a second's copying beside it. */
-  private List<Repair> firstBatch(List<Repair> queue) {
-    long rate = peers.settings().repairBytesPerSecond();
+  private static List<Repair> firstBatch(List<Repair> queue, long rate) {
     long room = rate == 0 ? Long.MAX_VALUE : rate - queue.getFirst().bytes();
     int count = 1;
     while (count < Math.min(queue.size(), GROUPS_AT_ONCE)
@@ -166,10 +171,10 @@ final class Repairs {
     return queue.subList(0, count);
   }
 
-  private Outcome tryToFill(Repair repair, double shareOfRate) {
+  private Outcome tryToFill(Repair repair, double rate) {
     long start = peers.concurrency().nanoTime();
     try {
-      fill(repair, (long) Math.ceil(shareOfRate * peers.settings().repairBytesPerSecond()));
+      fill(repair, (long) Math.ceil(rate));
       setbacks.forgive(repair.target());
       return Outcome.FILLED;
     } catch (SpinecutException e) {

@@ -18,9 +18,13 @@ final class Setbacks {
 
   private static final int MOST_DOUBLINGS = 8;
 
+  /** Only a reboot is worth a longer wait. */
+  private static final long LONGEST_DELAY_NANOS = 20_000_000_000L;
+
   private record Doubt(long untilNanos, int doublings) {}
 
   private final Concurrency clock;
+  private final long rebootNanos;
   private final long delayNanos;
   private final Map<Target, Long> failingSinceNanos = new ConcurrentHashMap<>();
   private final Map<Long, Doubt> doubts = new ConcurrentHashMap<>();
@@ -28,7 +32,8 @@ final class Setbacks {
 
   Setbacks(Peers peers) {
     clock = peers.concurrency();
-    delayNanos = peers.settings().repairDelay().toNanos();
+    rebootNanos = peers.settings().repairDelay().toNanos();
+    delayNanos = Math.min(rebootNanos, LONGEST_DELAY_NANOS);
   }
 
   void noteAbsences(List<Member> members, Survey survey) {
@@ -45,6 +50,12 @@ final class Setbacks {
   /** Tells a worker that is restarting from one that is gone. */
   boolean stillExpects(long disk, long copiesInSight) {
     return !hasWaited(absentSinceNanos.getOrDefault(disk, clock.nanoTime()), copiesInSight);
+  }
+
+  /** Whether an absent worker's machine may still come back with its disk. */
+  boolean mayBeRebooting(long disk) {
+    long now = clock.nanoTime();
+    return now - absentSinceNanos.getOrDefault(disk, now) < rebootNanos;
   }
 
   /** Files that are down to one copy wait a quarter as long. */

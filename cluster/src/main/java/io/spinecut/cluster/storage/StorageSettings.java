@@ -8,8 +8,8 @@ import java.time.Duration;
  *
  * @param callTimeout how long a call to a worker may take, plus an allowance for its bytes
  * @param healInterval the time between two passes of the healer, when nothing has changed
- * @param repairDelay how long a dead worker has to come back before its copies are made anew
- * @param repairBytesPerSecond what one worker may receive in repair and rebalancing
+ * @param repairDelay how long a dead worker has to come back before its copies are made anew, while two others remain
+ * @param repairBytesPerSecond what one worker may receive in repair and rebalancing, for each that is free to send
  * @param scrubInterval the least time between two readings of every file
  * @param scrubBytesPerSecond how fast a worker reads them
  * @param reserveBytes the free space that a worker leaves unused
@@ -38,7 +38,7 @@ public record StorageSettings(
     return new StorageSettings(
         Duration.ofMillis(number("callTimeoutMillis", 10_000)),
         Duration.ofMillis(number("healIntervalMillis", 5_000)),
-        Duration.ofMillis(number("repairDelayMillis", 20_000)),
+        Duration.ofMillis(number("repairDelayMillis", 300_000)),
         number("repairBytesPerSecond", 100 << 20),
         Duration.ofMillis(number("scrubIntervalMillis", 30_000)),
         number("scrubBytesPerSecond", 20 << 20),
