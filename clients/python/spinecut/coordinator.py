@@ -99,6 +99,8 @@ class Coordinator:
                 raise HTTPException(_UNFRAMED) from garbled
             message = f"{self._address} sent HTTP {status}, and not a reply of the API"
             refusal = SpinecutError("BAD_REPLY", message, status >= 500, status)
+        with suppress(ValueError):
+            refusal.retry_after = int(response.getheader("Retry-After", "0"))
         raise refusal
 
     def _connect(self, timeout: float = _PROBE_TIMEOUT_SECONDS) -> HTTPConnection:

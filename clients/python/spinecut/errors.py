@@ -10,6 +10,8 @@ class SpinecutError(Exception):
         self.message = message
         self.retryable = retryable
         self.status = status
+        self.retry_after = 0
+        """For how many seconds the coordinator asked to be left alone."""
 
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"

@@ -49,6 +49,7 @@ class Failover:
         index = self._current
         failures = 0
         deadline = 0.0
+        rests_until = [0.0] * count
         while True:
             _require_time(request)
             try:
@@ -57,6 +58,7 @@ class Failover:
                 # The deadline is the caller's own, and a retry would start it afresh.
                 if not error.retryable or error.code == "DEADLINE_EXCEEDED":
                     raise
+                rests_until[index] = time.monotonic() + error.retry_after * random.uniform(1, 1.5)
                 index = self._current = (index + 1) % count
                 _require_time(request)
                 if isinstance(error.__cause__, TimeoutError):
@@ -73,7 +75,8 @@ class Failover:
                         raise
             if failures >= count:
                 pause = random.uniform(0.5, 1) * min(0.05 * failures, _LONGEST_PAUSE_SECONDS)
-                time.sleep(request.within_deadline(pause))
+                rest = min(rests_until[index], deadline) - time.monotonic()
+                time.sleep(request.within_deadline(max(pause, rest)))
 
 
 def _require_time(request: Request) -> None:

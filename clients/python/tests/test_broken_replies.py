@@ -82,6 +82,16 @@ class SmallFile(io.RawIOBase):
 
 
 class BrokenRepliesTest(unittest.TestCase):
+    def test_a_refusal_is_repeated_only_after_its_retry_after(self) -> None:
+        error = {"code": "TOO_MANY_QUERIES", "message": "full", "retryable": True}
+        body = json.dumps({"error": error}).encode()
+        head = b"HTTP/1.1 429 Full\r\nRetry-After: 1\r\nContent-Length: %d\r\n\r\n"
+        with serving(SIZED) as server:
+            server.planned.append(head % len(body) + body)
+            start = time.monotonic()
+            self.assertEqual(Client(server.url, "token").documents(), [])
+            self.assertGreaterEqual(time.monotonic() - start, 1)
+
     def test_only_an_id_of_its_own_is_replaced_after_a_restore(self) -> None:
         error = {"code": "ID_PREDATES_RESTORE", "message": "start with 'r17-'.", "retryable": False}
         body = json.dumps({"error": error}).encode()

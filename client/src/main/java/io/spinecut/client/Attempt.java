@@ -31,6 +31,7 @@ final class Attempt {
   private volatile boolean readingSource;
   private volatile long version;
   private volatile @Nullable String resume;
+  private volatile int retryAfterSeconds;
   private volatile long movedNanos = startNanos;
   private final AtomicLong sentBytes = new AtomicLong();
 
@@ -56,6 +57,7 @@ final class Attempt {
       movedNanos = System.nanoTime();
       replying = true;
       if (status / 100 != 2) {
+        retryAfterSeconds = http.getHeaderFieldInt("Retry-After", 0);
         throw refusal(http, status);
       }
       if (http.getHeaderField("Spinecut-Ask-Again") != null) {
@@ -208,6 +210,11 @@ final class Attempt {
 
   @Nullable String resume() {
     return resume;
+  }
+
+  /** For how long its refusal asked not to be repeated, or 0. */
+  int retryAfterSeconds() {
+    return retryAfterSeconds;
   }
 
   long sentBytes() {

@@ -155,6 +155,7 @@ final class Transport {
     private final BlockingQueue<Outcome<T>> outcomes = new LinkedBlockingQueue<>();
     private final List<Attempt> running = new ArrayList<>();
     private final Set<Attempt> lost = new HashSet<>();
+    private final Map<Endpoint, Long> restsUntilNanos = new HashMap<>();
     private final boolean isJson;
     private final long silentAfterNanos;
     long workBytes;
@@ -189,6 +190,7 @@ final class Transport {
               return result;
             } catch (ApiException e) {
               fail(outcome.attempt(), e);
+              rest(outcome.attempt());
               backOff();
             }
           }
@@ -287,6 +289,9 @@ final class Transport {
       if (failure != null && System.nanoTime() - troubleNanos >= settings.patience().toNanos()) {
         throw failure;
       }
+      if (failure != null && endpoints.stream().allMatch(this::rests)) {
+        return;
+      }
       if (failure != null && System.nanoTime() - troubleNanos >= DELAYED_AFTER_NANOS) {
         settings.onDelay().accept(failure);
       }
@@ -317,7 +322,7 @@ final class Transport {
       Endpoint fallback = null;
       for (int step = 0; step < endpoints.size(); step++) {
         Endpoint endpoint = endpoints.get(Math.floorMod(position++, endpoints.size()));
-        if (isRunningOn(endpoint)) {
+        if (isRunningOn(endpoint) || rests(endpoint)) {
           continue;
         }
         if (!endpoint.suspect()) {
@@ -337,6 +342,16 @@ final class Transport {
         }
       }
       return false;
+    }
+
+    /** Up to half as long again as it asked, so that a crowd doesn't come back together. */
+    private void rest(Attempt refused) {
+      double seconds = refused.retryAfterSeconds() * ThreadLocalRandom.current().nextDouble(1, 1.5);
+      restsUntilNanos.put(refused.endpoint, System.nanoTime() + (long) (seconds * 1e9));
+    }
+
+    private boolean rests(Endpoint endpoint) {
+      return restsUntilNanos.get(endpoint) instanceof Long until && until - System.nanoTime() > 0;
     }
 
     /** The first retry goes at once; later ones wait longer and longer, at random. */

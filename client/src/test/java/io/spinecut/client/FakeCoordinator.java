@@ -26,6 +26,7 @@ final class FakeCoordinator implements AutoCloseable {
   final List<Seen> requests = new CopyOnWriteArrayList<>();
   final Semaphore probes = new Semaphore(0);
   volatile boolean invites;
+  volatile int retryAfterSeconds;
   private final HttpServer server;
 
   FakeCoordinator(Script script) throws IOException {
@@ -50,6 +51,7 @@ final class FakeCoordinator implements AutoCloseable {
     String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
     Seen seen = new Seen(exchange.getRequestMethod(), exchange.getRequestURI().toString(), body);
     requests.add(seen);
+    exchange.getResponseHeaders().add("Retry-After", Integer.toString(retryAfterSeconds));
     if (invites) {
       exchange.getResponseHeaders().add("Spinecut-Ask-Again", "1");
     }

@@ -96,6 +96,18 @@ class TransportTest {
   }
 
   @Test
+  void aCoordinatorIsNotAskedAgainBeforeItsRetryAfter() throws IOException {
+    try (var one = new FakeCoordinator((_, _) -> error(429, "OVERLOADED", true));
+        var other = new FakeCoordinator((_, _) -> error(429, "OVERLOADED", true))) {
+      one.retryAfterSeconds = 3_600;
+      var settings = ClientSettings.of(List.of(one.url(), other.url()), "token");
+      var transport = new Transport(settings.withPatience(Duration.ofSeconds(1)));
+      assertThatExceptionOfType(ApiException.class).isThrownBy(() -> transport.call(request()));
+      assertThat(one.requests).hasSizeLessThan(2);
+    }
+  }
+
+  @Test
   void patienceMayBeEndless() throws IOException {
     try (var server =
         new FakeCoordinator(

@@ -53,6 +53,10 @@ public final class HealerCommand extends BaseCommand {
     archive.register(workers + 1);
     report(table, "a worker is added", trial);
     report(table, "it is being filled", trial);
+    trial.settle();
+    archive.view().members().stream().limit(Math.max(1, workers / 50)).forEach(trial::callDead);
+    trial.settle();
+    report(table, "one in 50 is rebooting", trial);
     table.print(terminal);
   }
 

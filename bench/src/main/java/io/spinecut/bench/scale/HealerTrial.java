@@ -73,6 +73,10 @@ final class HealerTrial implements Concurrency {
     archive.catalog().removeMember(worker.getId());
   }
 
+  void callDead(Member worker) {
+    archive.catalog().setMemberState(worker.getId(), worker.getDiskId(), Member.State.DEAD);
+  }
+
   long chunksAtRisk() {
     archive.view().refresh();
     return Health.of(archive.view(), _ -> true).underReplicated();

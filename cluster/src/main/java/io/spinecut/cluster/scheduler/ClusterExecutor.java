@@ -203,7 +203,7 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
     job.user = user;
   }
 
-  /** Lets the queries that start within this time after it go first. */
+  /** Lets the queries that start within this time after it go first. It may be negative. */
   public void yieldFor(Duration setback) {
     job.setbackNanos = setback.toNanos();
   }

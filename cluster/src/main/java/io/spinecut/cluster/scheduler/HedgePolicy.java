@@ -13,7 +13,7 @@ import java.time.Duration;
  * @param slowFactor a call is late if it looks set to take this many times the median call's time
  * @param slowMargin and this much more
  * @param budget hedges as a share of tasks, in the long run
- * @param reliefBudget the same for tasks that idle workers {@linkplain Relief take over}; 0 is none
+ * @param reliefBudget the same for tasks that idle workers take over; 0 is none
  * @param learnsSpeeds whether slower workers are given less
  */
 public record HedgePolicy(

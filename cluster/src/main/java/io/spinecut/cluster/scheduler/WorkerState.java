@@ -26,9 +26,9 @@ final class WorkerState {
    * The logarithm of how much slower again a process is that has just started, and how that fades.
    * Its first tasks take seconds, and half a minute later tens of milliseconds.
    */
-  private static final double LOG_YOUNG_SLOWNESS = 12;
+  private static final double LOG_YOUNG_SLOWNESS = 9;
 
-  private static final double YOUNG_FADE_NANOS = 15e9;
+  private static final double YOUNG_FADE_NANOS = 20e9;
 
   /** Real documents still take it through some code that the warm-up left cold. */
   private static final double FRESH_SLOWNESS = 3;
@@ -69,7 +69,7 @@ final class WorkerState {
   /** Its time for a unit of cost on one thread, where the median worker takes 1. */
   double slowness(long now) {
     if (warming) {
-      double youth = Math.exp((warmingSinceNanos - now) / YOUNG_FADE_NANOS);
+      double youth = Math.exp(-Math.pow((now - warmingSinceNanos) / YOUNG_FADE_NANOS, 2));
       return COLD_SLOWNESS * Math.exp(LOG_YOUNG_SLOWNESS * youth);
     }
     double log = logSlowness(now);

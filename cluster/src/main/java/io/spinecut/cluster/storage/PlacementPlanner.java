@@ -177,11 +177,10 @@ final class PlacementPlanner {
     private boolean mayBeWhole(long disk) {
       return survey.report(disk).isEmpty()
           && !survey.hasFailed(disk)
-          && (setbacks.stillExpects(disk, Conventions.COPIES)
-              || view.holder(disk).filter(worker -> !MemberStates.isDead(worker)).isEmpty());
+          && !setbacks.staysMute(disk);
     }
 
-    private boolean stays(Member worker, GroupOrBuilder group) {
+    private boolean stays(Member worker, Group.Builder group) {
       return !MemberStates.isDraining(worker) && worker.getDiskId() != group.getLeaving();
     }
 
@@ -259,8 +258,8 @@ final class PlacementPlanner {
       return setbacks.mayBeRebooting(disk)
           && state.group().getDisksList().contains(disk)
           && !state.group().getDamagedList().contains(disk)
-          && Spread.machines(state.complete().stream().filter(it -> stays(it, state.group())).toList())
-              >= Conventions.COPIES - 1;
+          && state.copies() >= Conventions.COPIES - 1
+          && state.complete().stream().noneMatch(MemberStates::isDraining);
     }
 
     private List<Member> unassigned(Collection<Member> workers, Group.Builder group) {

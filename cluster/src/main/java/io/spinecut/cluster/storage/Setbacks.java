@@ -1,5 +1,7 @@
 package io.spinecut.cluster.storage;
 
+import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.storage.proto.Target;
 import java.util.HashMap;
@@ -30,6 +32,9 @@ final class Setbacks {
   private final Map<Long, Doubt> doubts = new ConcurrentHashMap<>();
   private Map<Long, Long> absentSinceNanos = Map.of();
 
+  /** The same, counted afresh when a worker that was called dead is back. */
+  private Map<Long, Long> muteSinceNanos = Map.of();
+
   Setbacks(Peers peers) {
     clock = peers.concurrency();
     rebootNanos = peers.settings().repairDelay().toNanos();
@@ -39,12 +44,22 @@ final class Setbacks {
   void noteAbsences(List<Member> members, Survey survey) {
     long now = clock.nanoTime();
     Map<Long, Long> absent = new HashMap<>();
+    Map<Long, Long> mute = new HashMap<>();
     for (Member member : members) {
       if (survey.report(member.getDiskId()).isEmpty()) {
         absent.put(member.getDiskId(), absentSinceNanos.getOrDefault(member.getDiskId(), now));
+        if (!MemberStates.isDead(member)) {
+          mute.put(member.getDiskId(), muteSinceNanos.getOrDefault(member.getDiskId(), now));
+        }
       }
     }
     absentSinceNanos = absent;
+    muteSinceNanos = mute;
+  }
+
+  /** Whether a worker has long failed to tell of its disk, though nobody calls it dead. */
+  boolean staysMute(long disk) {
+    return muteSinceNanos.get(disk) instanceof Long since && hasWaited(since, Conventions.COPIES);
   }
 
   /** Tells a worker that is restarting from one that is gone. */

@@ -139,6 +139,16 @@ class SchedulerTest {
   }
 
   @Test
+  void ofWarmingWorkersTheOneThatHasJustStartedGetsNothing() {
+    cluster.workers.keySet().forEach(id -> cluster.scheduler.setWarming(id, true));
+    cluster.at(30_000 * MILLIS, () -> cluster.scheduler.setBoot("w2", 2));
+    SimulatedQuery query = cluster.submit(35_000 * MILLIS, document, 1);
+    cluster.runToEnd();
+
+    assertThat(tasksOf(stats(query, 0), "w2")).isZero();
+  }
+
+  @Test
   void aSmallQueryInALineOfLargeOnesIsHedgedAsSoonAsTheyAre() {
     cluster.worker(2).pausedUntil = 5_000 * MILLIS;
     Document large = cluster.document(1_600, MILLIS / 50);
