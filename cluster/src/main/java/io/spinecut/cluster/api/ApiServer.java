@@ -217,7 +217,9 @@ public final class ApiServer implements AutoCloseable {
       // There is one certificate, and it is for the client to match it with the host's name.
       http.addCustomizer(new SecureRequestCustomizer(false));
     }
-    ServerConnector connector = new PacedConnector(server, tls, new HttpConnectionFactory(http), PacedConnector.MOST_CONNECTIONS);
+    ServerConnector connector =
+        new PacedConnector(
+            server, tls, new HttpConnectionFactory(http), PacedConnector.MOST_CONNECTIONS);
     connector.setHost(listener.host());
     connector.setPort(listener.port());
     connector.setIdleTimeout(IDLE_MILLIS);

@@ -21,10 +21,10 @@ import java.util.function.Supplier;
 
 /**
  * Bounds how many queries run and wait, and their bytes, and shares all three among users. A free
- * place goes to the user with the fewest running, and then to the one who will have had least when his query has run. One user
- * never holds more than three quarters of the places, so another's query need not wait behind a
- * batch of long ones. When the line is full, the newest query of the user with the most waiting is
- * refused.
+ * place goes to the user with the fewest running, and then to the one who will have had least when
+ * his query has run. One user never holds more than three quarters of the places, so another's
+ * query need not wait behind a batch of long ones. When the line is full, the newest query of the
+ * user with the most waiting is refused.
  *
  * <p>Under {@linkplain Pressure overload} there are fewer places and a shorter line. A quiet user,
  * who is among those who ask for least, then passes the line to places that the others can't have.
@@ -59,7 +59,8 @@ final class Admission {
     private boolean running;
     private boolean passed;
 
-    private Ticket(User user, Room.Place bytes, QueryCosts.Kind kind, double expectedNanos, long now) {
+    private Ticket(
+        User user, Room.Place bytes, QueryCosts.Kind kind, double expectedNanos, long now) {
       this.kind = kind;
       this.expectedNanos = expectedNanos;
       this.user = user;
@@ -353,7 +354,9 @@ final class Admission {
   private Rank rank(User user, double expected) {
     return isQuiet(user, expected)
         ? new Rank(false, user.demand.asked(now) + expected)
-        : new Rank(true, user.demand.had(now) + LEAST_WORK_NANOS + (pressure.isOverloaded() ? expected : 0));
+        : new Rank(
+            true,
+            user.demand.had(now) + LEAST_WORK_NANOS + (pressure.isOverloaded() ? expected : 0));
   }
 
   private void shed() {

@@ -21,7 +21,11 @@ final class Assignment {
 
   /** The run has all its slots, and each share its first call, unless a chunk has no copy. */
   static SuperstepRun of(
-      Job job, Superstep superstep, Function<String, WorkerState> workers, WarmCopies warm, long now) {
+      Job job,
+      Superstep superstep,
+      Function<String, WorkerState> workers,
+      WarmCopies warm,
+      long now) {
     SuperstepRun run = new SuperstepRun(job, superstep, warm, now);
     var copiesByHolders = new IdentityHashMap<List<Locations.Holder>, Share[]>();
     Function<List<Locations.Holder>, Share[]> shares = holders -> shares(run, holders, workers);

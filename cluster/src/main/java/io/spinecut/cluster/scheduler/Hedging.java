@@ -188,7 +188,9 @@ final class Hedging {
     boolean lastResort =
         lateness == Lateness.HOPELESS
             || (lateness == Lateness.LOST && call.silentNanos(now) > policy.giveUp().toNanos() / 4);
-    return (slot.copies[best].worker.suspect ? lastResort : lateness != Lateness.SILENT) ? best : -1;
+    return (slot.copies[best].worker.suspect ? lastResort : lateness != Lateness.SILENT)
+        ? best
+        : -1;
   }
 
   private static int soonest(Call call, Slot slot, long costUpTo, long now) {
@@ -197,24 +199,32 @@ final class Hedging {
     double limit = SHARE_OF_TIME_LEFT * (nanosToDo(call, costUpTo, now) - run.handoverNanos());
     // Nothing says when an overdue call will end, so a helper takes a little and comes back.
     double portion = median != null && isOverdue(call, now) ? median.callNanos() / 4.0 : 0;
-    boolean slow = slot.lateness() == Lateness.SLOW;
     int best = -1;
     for (int copy = 0; copy < slot.copies.length; copy++) {
       Share share = slot.copies[copy];
-      boolean free = slow ? share.isSound() : call.lags(now) ? share.isDone() : share.isIdle();
       double nanosPerCost =
           share.measuredTasks > 0 || median == null
               ? share.meanNanosPerCost()
               : median.taskNanosPerCost();
-      if (free
+      if (mayAsk(share, call, now)
           && slot.attempts[copy] == null
           && (share.costUntilEndOf(slot) * nanosPerCost < limit
-              || (portion > 0 && share.load * nanosPerCost < portion))
+              || (portion > 0 && share.load / share.pace / share.threads * nanosPerCost < portion))
           && (best < 0 || slot.isBetter(copy, best))) {
         best = copy;
       }
     }
     return best;
+  }
+
+  private static boolean mayAsk(Share helper, Call call, long now) {
+    if (!helper.isSound()) {
+      // Workers that are warming up have each compiled other code so far.
+      return helper.distrust() == 0 && call.share.worker.isWarming() && call.lags(now);
+    }
+    return call.lateness == Lateness.SLOW
+        || helper.isIdle()
+        || (call.lags(now) && helper.openCalls == 0);
   }
 
   /**

@@ -117,7 +117,10 @@ public final class Scheduler {
         fill(call, slot, outcome, now);
       }
     }
-    if (call.awaited == 0 && !run.result().isDone() && run.hasRested(now) && now - tickNanos <= STANDSTILL_NANOS) {
+    if (call.awaited == 0
+        && !run.result().isDone()
+        && run.hasRested(now)
+        && now - tickNanos <= STANDSTILL_NANOS) {
       judge(run, now);
       hedge(run, now);
     }

@@ -51,11 +51,6 @@ final class Share {
     return worker.canHelp() && !avoided;
   }
 
-  /** Whether it is sound, and has nothing of this superstep left. */
-  boolean isDone() {
-    return openCalls == 0 && isSound();
-  }
-
   /** Whether it is sound, and has nothing of any superstep left. */
   boolean isIdle() {
     return worker.isIdle() && !avoided;

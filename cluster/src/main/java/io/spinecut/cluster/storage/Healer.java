@@ -117,7 +117,7 @@ public final class Healer {
       repairs.consider(after, plan, survey);
     }
     new Sweeper(peers, survey, placements).run();
-    changed |= repairs.run(fills, survey);
+    changed |= repairs.run(fills);
     OpenFiles open = peers.census().take(members, survey, peers);
     return new OpenFileRepairs(peers, survey, setbacks, receivers).run(open, openFileFills)
         || changed;

@@ -21,6 +21,10 @@ final class Loads {
     return bytes.getOrDefault(worker.getDiskId(), 0L);
   }
 
+  long most() {
+    return bytes.values().stream().mapToLong(each -> each).max().orElse(0);
+  }
+
   long least(Collection<Member> workers) {
     return workers.stream().mapToLong(this::of).min().orElse(0);
   }

@@ -3,20 +3,19 @@ package io.spinecut.cluster.storage;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.GroupChange;
-import io.spinecut.cluster.catalog.proto.GroupOrBuilder;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.storage.proto.Target;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -113,18 +112,28 @@ final class PlacementPlanner {
   private final class Version {
     private final Loads loads;
     private final Set<Target> replaced;
+
+    /** The idle workers that are far below some other. Only they can even a load. */
+    private final List<Member> underused;
+
     private long leastLoad;
     private long leastOverall;
 
     Version(Assignment assignment, Set<Target> replaced) {
       this.replaced = replaced;
       loads = new Loads(List.of(assignment));
+      long most = loads.most();
+      long mostOverall = overall.most();
+      underused = new ArrayList<>(idle);
+      underused.removeIf(
+          it -> !isFarAbove(most, loads.of(it), 0) && !isFarAbove(mostOverall, overall.of(it), 0));
       findLeast();
     }
 
     private void findLeast() {
-      leastLoad = loads.least(idle);
-      leastOverall = overall.least(idle);
+      underused.retainAll(idle);
+      leastLoad = loads.least(underused);
+      leastOverall = overall.least(underused);
     }
 
     /** False if no worker could be worth a move, which saves a search through all of them. */
@@ -138,8 +147,13 @@ final class PlacementPlanner {
     }
 
     private boolean mayGiveUp(Member from, List<Member> holders, long bytes) {
-      boolean crowded = Spread.rackMates(from, holders) > 0 && racks(holders) < racks;
-      return !idle.isEmpty() && (crowded || evensLoad(from, leastLoad, leastOverall, bytes));
+      return isCrowded(from, holders)
+          ? !idle.isEmpty()
+          : !underused.isEmpty() && evensLoad(from, leastLoad, leastOverall, bytes);
+    }
+
+    private boolean isCrowded(Member holder, List<Member> holders) {
+      return Spread.rackMates(holder, holders) > 0 && racks(holders) < racks;
     }
 
     Group.Builder next(GroupState state) {
@@ -175,9 +189,7 @@ final class PlacementPlanner {
      * answering pings would otherwise count for ever.
      */
     private boolean mayBeWhole(long disk) {
-      return survey.report(disk).isEmpty()
-          && !survey.hasFailed(disk)
-          && !setbacks.staysMute(disk);
+      return survey.report(disk).isEmpty() && !survey.hasFailed(disk) && !setbacks.staysMute(disk);
     }
 
     private boolean stays(Member worker, Group.Builder group) {
@@ -250,10 +262,13 @@ final class PlacementPlanner {
       return survey
           .report(disk)
           .map(report -> state.isComplete(disk) || report.acceptsData())
-          .orElseGet(() -> setbacks.stillExpects(disk, state.copies()) || isWorthAwaiting(state, disk));
+          .orElseGet(
+              () -> setbacks.stillExpects(disk, state.copies()) || isWorthAwaiting(state, disk));
     }
 
-    /** A copy that was whole is awaited for the time of a reboot, if two others are there to stay. */
+    /**
+     * A copy that was whole is awaited for the time of a reboot, if two others are there to stay.
+     */
     private boolean isWorthAwaiting(GroupState state, long disk) {
       return setbacks.mayBeRebooting(disk)
           && state.group().getDisksList().contains(disk)
@@ -301,7 +316,7 @@ final class PlacementPlanner {
         List<Member> others = holders.stream().filter(worker -> !worker.equals(from)).toList();
         boolean hasColdCopy = others.stream().anyMatch(survey::isWarming);
         List<Member> roomy =
-            unassigned(idle, next).stream()
+            unassigned(isCrowded(from, holders) ? idle : underused, next).stream()
                 .filter(worker -> !(hasColdCopy && survey.isWarming(worker)))
                 .filter(worker -> receivers.hasRoom(worker, Receivers.space(next)))
                 .toList();

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The copying of one pass: has workers fill the holdings that lack files. All workers copy at once,
  * each at a limited rate, and the groups with the fewest copies first. The limit is there to spare
- * the senders, so it is higher where few workers copy from many.
+ * the senders, so it follows how many there are for each receiver.
  */
 final class Repairs {
   private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
@@ -33,8 +33,10 @@ final class Repairs {
   /** A small group's time goes to calls and syncs, so a worker takes up to this many at once. */
   private static final int GROUPS_AT_ONCE = 8;
 
-  /** A worker's rate is multiplied by the senders that it has to itself, up to this many. */
-  private static final int MOST_SENDERS = 16;
+  /** A worker's rate is multiplied by the senders' cores that it has to itself, within these. */
+  private static final double LEAST_CORES = 0.1;
+
+  private static final double MOST_CORES = 16;
 
   private record Repair(GroupState state, Member worker, long copies, List<FileName> files) {
     Target target() {
@@ -56,6 +58,7 @@ final class Repairs {
   private final Manifests manifests;
   private final Setbacks setbacks;
   private final Set<Target> incomplete = new HashSet<>();
+  private final Map<Long, Integer> sendersCores = new HashMap<>();
   private final Map<Long, List<Repair>> queues = new LinkedHashMap<>();
 
   Repairs(Peers peers, Manifests manifests, Setbacks setbacks) {
@@ -97,6 +100,7 @@ final class Repairs {
     }
     for (Repair repair : needed) {
       queues.computeIfAbsent(repair.worker.getDiskId(), _ -> new ArrayList<>()).add(repair);
+      repair.state.complete().forEach(it -> sendersCores.put(it.getDiskId(), it.getCores()));
     }
   }
 
@@ -120,13 +124,17 @@ final class Repairs {
   }
 
   /** Returns whether any holding was filled. */
-  boolean run(Fills fills, Survey survey) {
+  boolean run(Fills fills) {
     setbacks.retain(incomplete);
     Map<Long, Supplier<Boolean>> jobs = new LinkedHashMap<>();
-    int senders = survey.reports().size() / Math.max(1, queues.size()) - 1;
-    long rate = peers.settings().repairBytesPerSecond() * Math.clamp(senders, 1, MOST_SENDERS);
+    long rate = (long) (peers.settings().repairBytesPerSecond() * sendingCoresForEach());
     queues.forEach((disk, queue) -> jobs.put(disk, () -> run(queue, rate)));
     return fills.run(jobs);
+  }
+
+  private double sendingCoresForEach() {
+    double cores = sendersCores.values().stream().mapToInt(each -> Math.max(1, each)).sum();
+    return Math.clamp(cores / Math.max(1, queues.size()), LEAST_CORES, MOST_CORES);
   }
 
   private boolean run(List<Repair> queue, long rate) {
@@ -144,7 +152,9 @@ final class Repairs {
       next += batch.size();
       double bytes = batch.stream().mapToLong(Repair::bytes).sum();
       List<Outcome> outcomes =
-          peers.concurrency().map(batch, GROUPS_AT_ONCE, it -> tryToFill(it, it.bytes() / bytes * rate));
+          peers
+              .concurrency()
+              .map(batch, GROUPS_AT_ONCE, it -> tryToFill(it, it.bytes() / bytes * rate));
       filled |= outcomes.contains(Outcome.FILLED);
       workerFailed = outcomes.contains(Outcome.WORKER_FAILED);
     }

@@ -1,8 +1,8 @@
 package io.spinecut.cluster.storage;
 
+import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
-import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.storage.proto.Target;
 import java.util.HashMap;
 import java.util.List;

@@ -8,8 +8,9 @@ import java.time.Duration;
  *
  * @param callTimeout how long a call to a worker may take, plus an allowance for its bytes
  * @param healInterval the time between two passes of the healer, when nothing has changed
- * @param repairDelay how long a dead worker has to come back before its copies are made anew, while two others remain
- * @param repairBytesPerSecond what one worker may receive in repair and rebalancing, for each that is free to send
+ * @param repairDelay how long a dead worker has to come back before its copies are made anew, while
+ *     two others remain
+ * @param repairBytesPerSecond what each core of a worker may send in repair and rebalancing
  * @param scrubInterval the least time between two readings of every file
  * @param scrubBytesPerSecond how fast a worker reads them
  * @param reserveBytes the free space that a worker leaves unused

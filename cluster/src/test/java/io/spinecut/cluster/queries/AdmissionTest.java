@@ -171,6 +171,9 @@ class AdmissionTest {
       } catch (SpinecutException refused) {
         assertThat(refused.code()).isEqualTo("TOO_MANY_QUERIES");
       }
+      List<Ticket> evicted = open.stream().filter(each -> each.eviction.isDone()).toList();
+      open.removeAll(evicted);
+      evicted.forEach(ticket -> admission.leave(ticket, 0));
       if (step % 100 == 99) {
         endOldest(open, SECOND / 5);
       }

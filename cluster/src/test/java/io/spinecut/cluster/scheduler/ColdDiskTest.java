@@ -64,11 +64,21 @@ class ColdDiskTest {
         cluster.at(time, () -> worker.slowness = slowness);
       }
       String away = "w" + cluster.random.nextInt(16);
-      cluster.at(time, () -> cluster.workers.keySet().forEach(id -> cluster.scheduler.setReachable(id, !id.equals(away))));
+      cluster.at(
+          time,
+          () ->
+              cluster
+                  .workers
+                  .keySet()
+                  .forEach(id -> cluster.scheduler.setReachable(id, !id.equals(away))));
       cluster.submit(time, cold, 1);
     }
     cluster.runToEnd();
-    System.out.println("FIG warm " + cluster.queries.stream().mapToDouble(q -> q.waitMillis()).average() + " " + chunksRead());
+    System.out.println(
+        "FIG warm "
+            + cluster.queries.stream().mapToDouble(q -> q.waitMillis()).average()
+            + " "
+            + chunksRead());
 
     assertThat(chunksRead()).isLessThan(3 * CHUNKS);
   }

@@ -499,7 +499,8 @@ class SchedulerTest {
     for (Call call : calls.reversed()) {
       for (int slot : call.tasks()) {
         var error = SpinecutException.invalid("LIMIT", "task " + slot);
-        scheduler.received(call, new Batch(List.of(new Outcome.Failed(slot, error)), false, 0, false));
+        scheduler.received(
+            call, new Batch(List.of(new Outcome.Failed(slot, error)), false, 0, false));
       }
     }
     assertThat(calls).hasSize(2);

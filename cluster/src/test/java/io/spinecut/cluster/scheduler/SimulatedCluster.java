@@ -330,7 +330,10 @@ final class SimulatedCluster implements Network {
       sent = now;
       Batch message =
           new Batch(
-              outcomes, worker.queue.isBusyBeside(queued), worker.queue.stalledNanos(queued, now), queued.isCold(now));
+              outcomes,
+              worker.queue.isBusyBeside(queued),
+              worker.queue.stalledNanos(queued, now),
+              queued.isCold(now));
       for (int times = random.nextDouble() < duplicates ? 2 : 1; times > 0; times--) {
         toCoordinator(() -> {
           read += outcomes.size();
@@ -454,11 +457,13 @@ final class SimulatedCluster implements Network {
     /** The disk reads one chunk at a time, and up to eight ahead of the task. */
     private long read(Served serving, int task) {
       for (int next = task; next < Math.min(serving.tasks.length, task + 8); next++) {
-        cached.computeIfAbsent(serving.tasks[next], _ -> {
-          long nanos = (long) (readNanos * random.nextExponential());
-          diskFreeNanos = Math.max(now, diskFreeNanos) + nanos;
-          return diskFreeNanos;
-        });
+        cached.computeIfAbsent(
+            serving.tasks[next],
+            _ -> {
+              long nanos = (long) (readNanos * random.nextExponential());
+              diskFreeNanos = Math.max(now, diskFreeNanos) + nanos;
+              return diskFreeNanos;
+            });
       }
       return Math.max(0, cached.getOrDefault(serving.tasks[task], now) - now);
     }

@@ -3,12 +3,12 @@ package io.spinecut.cluster.storage.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.catalog.proto.Member;
-import io.spinecut.synthetic.Notation;
-import io.spinecut.synthetic.Shape;
 import io.spinecut.cluster.storage.Healer;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.StorageSettings;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.synthetic.Shape;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -30,7 +30,8 @@ final class RebootTest {
     healer =
         new Healer(
             "c0",
-            new Peers(usual.catalog(), usual.view(), usual.network(), usual.concurrency(), defaults),
+            new Peers(
+                usual.catalog(), usual.view(), usual.network(), usual.concurrency(), defaults),
             new Manifests(usual.view(), usual.network(), usual.concurrency()));
   }
 
