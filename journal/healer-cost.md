@@ -38,3 +38,26 @@ calls and syncs of the last. The rate limit, which was meant to set the pace, wa
 A worker now takes up to eight equally urgent groups at once, as long as they fit into a second at its rate. They share that rate by their bytes, so they end together and the limit holds. Groups of real size still go alone.
 In the simulation, a drain of 42 files took 320 ms in place of 453, with its surveys and deletions. The two weren't timed in turn on real processes. A throttle that all of a worker's fills share would need no batches,
 but the worker would have to know which of them are rebalancing.
+
+## Reboots, and the pace of filling
+
+A worker that was away for 20 s had all its groups copied, which at full size is 180 GB for every reboot. The wait is now five minutes while two copies are in sight. Every other wait is as it was.
+A worker that is back is called alive a moment before it can list its disk, and that moment would have marked all its copies as damaged, so its silence is counted afresh.
+
+The price is that two absences overlap more often, and the groups that they share are down to one copy for 5 s and the time to copy them. [On real machines](constant-failure.md) that case set the p99.
+
+A new worker got one group a pass, at 50 MiB/s. It now gets up to 64, and the rate is what the senders' cores can spare: 100 MiB/s each, shared among the receivers. One new worker among many may take 800 MiB/s,
+and 210 that join 30 one-core workers get 7 MiB/s each, where they used to ask for 350 of each sender.
+
+With 64 moves the new worker stayed a candidate for the whole pass, and each group searched all 500 workers: `bench healer` didn't end in two minutes. Only workers that are far below another are searched now.
+
+`bench healer --workers 500 --documents 40 --chunks 64000`, one run on a busy host. Passes are 5 s apart at rest.
+
+| A pass | CPU ms | KB received | groups copied |
+|---|---|---|---|
+| at rest | 132 | 669 | 0 |
+| ten workers are rebooting | 391 | 656 | 0 |
+| a worker is lost, and 40 manifests are loaded | 1,487 | 53,818 | 960 |
+| a worker is added | 163 | 668 | 64 |
+
+Heartbeats were not changed or timed. A coordinator sends at most 500 pings a second.

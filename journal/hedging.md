@@ -148,3 +148,35 @@ of this kind. A call now yields only in proportion to the time that it has reall
 To spare an overloaded coordinator, we tried asking for batches up to 80 ms apart once it ran over four queries. Relief then learned of a lagging
 worker too late: with wandering speeds the simulated p99 was 413 ms, against 507 with no relief at all, and `HedgePolicyTest` failed. It was dropped.
 Only calls that wait in line, and so have no progress to tell of, report less often.
+
+## One policy
+
+`Hedging`, `Relief` and `Backups` had three estimates of the time left, three ways to choose a helper and three loops in the scheduler. A rule about disks would have had to go into each.
+There is now one ladder of lateness (on time, behind, slow, silent, lost, hopeless), one estimate, one choice and one loop. The signs by which a call counts as behind are the old ones: we merged
+the machinery, and didn't find a single formula for the thresholds. The two budgets stay, so that relief can't spend what a failure needs.
+
+| Simulated, ms | Three policies | One |
+|---|---|---|
+| hiccups: p50, p99 | 32, 61 | 30, 58 |
+| lone queries, tasks of 1.2 ms: p50, p99 | 59, 61 | 59, 63 |
+| 4 queries/s, p99: healthy; spells; wandering; pauses | 136; 151; 169; 137 | 136; 157; 163; 136 |
+| 16 queries/s, likewise | 356; 356; 411; 356 | 362; 356; 413; 362 |
+
+That was before the rules below, and before a helper's portion was counted in time rather than in its learned pace.
+
+## Cold disks
+
+A batch says whether its call's tasks spend most of their time waiting for the disk. `ColdDiskTest` simulates 16 workers of one thread, 256 tasks of 1 ms, and disks that take 10 ms a chunk in the mean and read eight ahead.
+Each row turns one rule off. One seed, and none of it was timed on a real disk.
+
+| Rule | Measure | With | Without |
+|---|---|---|---|
+| A call that is cold like most others is left alone | chunks read; wait in ms | 256; 219 | 290; 209 |
+| unless its progress points past twice the median | wait with one disk 20 times slower | 202 | 391, by the time passed alone |
+| A task that waits for the disk lends its thread to warm calls | a warm query of 18 ms behind two cold ones | 20 | 226 |
+| While a version is being read from disk, a copy that hasn't run the chunk lately counts as 4 times slower | chunks read in ten queries, with wandering speeds and one worker away in each | 486 | 548 |
+
+The first rule saves reads, and here costs 5% of the wait: simulated disks are independent, and a hedge costs the helper nothing else.
+
+**A wrong guess:** that it is enough to prefer a warm copy when choosing among helpers. That read 562 chunks. The balancer is deterministic, so tasks went to the same places already. What helps is not to move a task for less than its reading costs.
+A coordinator knows only where its own queries ran, and by chunk, not by column.

@@ -36,7 +36,7 @@ final class Assignment {
         run.fail(slot.outOfReach(Duration.ZERO), now);
         return run;
       }
-      slot.findWarm(warm);
+      slot.findWarm(warm, now);
       slot.prefer(job.lastWorker(slot.chunk));
       run.slots[index] = slot;
     }

@@ -51,7 +51,7 @@ final class Balancer {
     for (int copy = 0; copy < slot.copies.length; copy++) {
       Share share = slot.copies[copy];
       if (share.distrust() <= from.distrust()
-          && slot.finishOn(share) < latest
+          && slot.finishWithReading(copy) < latest
           && (best < 0 || slot.isBetter(copy, best))) {
         best = copy;
       }

@@ -21,6 +21,9 @@ final class Hedging {
   /** The same where most wait for their disks. A helper would only begin to wait for its own. */
   private static final double COLD_PATIENCE = 2;
 
+  /** About so many of a cold call's next tasks are being read for, and may end at any moment. */
+  private static final int READ_TOGETHER = 4;
+
   /** Tasks that take this many times their worker's usual time are not just sharing their cores. */
   private static final double SICK_FACTOR = 3;
 
@@ -92,10 +95,11 @@ final class Hedging {
 
   private boolean waitsLikeTheOthers(Call call, long now) {
     SuperstepRun.Median median = call.run.median;
+    double done = Math.min(1, (double) (call.reported + READ_TOGETHER) / call.slots.size());
     return call.share.cold
         && call.run.isCold()
         && !isStalled(call)
-        && (median == null || now - call.sentNanos < COLD_PATIENCE * median.callNanos());
+        && (median == null || now - call.sentNanos < done * COLD_PATIENCE * median.callNanos());
   }
 
   private boolean isStalled(Call call) {
@@ -208,7 +212,7 @@ final class Hedging {
               : median.taskNanosPerCost();
       if (mayAsk(share, call, now)
           && slot.attempts[copy] == null
-          && (share.costUntilEndOf(slot) * nanosPerCost < limit
+          && ((share.costUntilEndOf(slot) + slot.readingCost(copy)) * nanosPerCost < limit
               || (portion > 0 && share.load / share.pace / share.threads * nanosPerCost < portion))
           && (best < 0 || slot.isBetter(copy, best))) {
         best = copy;

@@ -102,7 +102,7 @@ public final class Scheduler {
       return;
     }
     call.stalledNanos = batch.stalledNanos();
-    run.noteDisk(call.share, batch.cold());
+    run.noteDisk(call.share, batch.cold(), now);
     call.reported += batch.outcomes().size();
     for (Outcome outcome : batch.outcomes()) {
       call.progressNanos = now;

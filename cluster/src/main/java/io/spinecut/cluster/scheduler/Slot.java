@@ -112,10 +112,12 @@ final class Slot {
     return inTurn && dying && !isSuspect() && lateness().compareTo(Call.Lateness.SILENT) >= 0;
   }
 
-  void findWarm(WarmCopies known) {
+  void findWarm(WarmCopies known, long now) {
     for (int copy = 0; copy < copies.length; copy++) {
-      warm |= known.has(chunk, copies[copy].worker) ? 1 << copy : 0;
+      warm |= known.has(chunk, copies[copy].worker, now) ? 1 << copy : 0;
     }
+    // If none is, none is worse than another.
+    warm = warm == 0 ? -1 : warm;
   }
 
   /** Chooses this worker's copy, if it has one. */
@@ -224,9 +226,13 @@ final class Slot {
     return failures == null ? null : failures[copy];
   }
 
-  private double finishWithReading(int copy) {
-    Share share = copies[copy];
-    return share.load + cost * share.pace * ((warm >> copy & 1) == 0 ? COLD_FACTOR : 1);
+  /** The cost of reading the task's chunks on that copy. */
+  double readingCost(int copy) {
+    return (warm >> copy & 1) == 0 ? (COLD_FACTOR - 1) * cost : 0;
+  }
+
+  double finishWithReading(int copy) {
+    return finishOn(copies[copy]) + readingCost(copy) * copies[copy].pace;
   }
 
   boolean isBetter(int copy, int other) {

@@ -127,7 +127,10 @@ public final class SuperstepRun {
     return now - judgedNanos >= handoverNanos() / 4;
   }
 
-  void noteDisk(Share share, boolean cold) {
+  void noteDisk(Share share, boolean cold, long now) {
+    if (cold) {
+      warmCopies.noteReading(now);
+    }
     heardShares += share.heard ? 0 : 1;
     coldShares += cold && !share.cold ? 1 : 0;
     share.heard = true;

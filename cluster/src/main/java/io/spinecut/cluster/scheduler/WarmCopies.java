@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
  * a reading from disk.
  */
 final class WarmCopies {
+  /** If no worker has had to read for this long, all copies are taken to be in memory. */
+  private static final long COLD_SPELL_NANOS = 60_000_000_000L;
+
+  private volatile @Nullable Long readNanos;
   private volatile @Nullable WorkerState[] workers = {};
 
   void add(int chunk, WorkerState worker) {
@@ -22,7 +26,15 @@ final class WarmCopies {
     }
   }
 
-  boolean has(int chunk, WorkerState worker) {
+  /** A worker is waiting for its disk. */
+  void noteReading(long now) {
+    readNanos = now;
+  }
+
+  boolean has(int chunk, WorkerState worker, long now) {
+    if (!(readNanos instanceof Long read && now - read < COLD_SPELL_NANOS)) {
+      return true;
+    }
     @Nullable WorkerState[] known = workers;
     return 2 * chunk < known.length
         && (worker.equals(known[2 * chunk]) || worker.equals(known[2 * chunk + 1]));

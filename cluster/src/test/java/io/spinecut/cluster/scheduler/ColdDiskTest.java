@@ -26,7 +26,6 @@ class ColdDiskTest {
   void workersThatAllWaitForTheirDisksAreLeftAlone() {
     SimulatedQuery query = cluster.submit(0, cold, 1);
     cluster.runToEnd();
-    System.out.println("FIG all " + query.waitMillis() + " " + chunksRead());
 
     assertThat(query.failed()).isFalse();
     assertThat(chunksRead()).isEqualTo(CHUNKS);
@@ -37,7 +36,6 @@ class ColdDiskTest {
     cluster.worker(3).readNanos *= 20;
     SimulatedQuery query = cluster.submit(0, cold, 1);
     cluster.runToEnd();
-    System.out.println("FIG slow " + query.waitMillis() + " " + chunksRead());
 
     // By itself it would take 3.2 s.
     assertThat(query.waitMillis()).isLessThan(500);
@@ -51,14 +49,13 @@ class ColdDiskTest {
     cluster.submit(1_001 * MILLIS, cold, 1);
     SimulatedQuery beside = cluster.submit(1_010 * MILLIS, warm, 1);
     cluster.runToEnd();
-    System.out.println("FIG beside " + alone.waitMillis() + " " + beside.waitMillis());
 
     assertThat(beside.waitMillis()).isLessThan(2 * alone.waitMillis());
   }
 
   @Test
   void tasksThatLeaveTheirWorkerGoWhereTheyWentBefore() {
-    for (long time = 0; time < 100_000 * MILLIS; time += 1_000 * MILLIS) {
+    for (long time = 0; time < 10_000 * MILLIS; time += 1_000 * MILLIS) {
       for (SimulatedCluster.Worker worker : cluster.workers.values()) {
         double slowness = Math.exp(0.3 * cluster.random.nextGaussian());
         cluster.at(time, () -> worker.slowness = slowness);
@@ -74,12 +71,7 @@ class ColdDiskTest {
       cluster.submit(time, cold, 1);
     }
     cluster.runToEnd();
-    System.out.println(
-        "FIG warm "
-            + cluster.queries.stream().mapToDouble(q -> q.waitMillis()).average()
-            + " "
-            + chunksRead());
 
-    assertThat(chunksRead()).isLessThan(3 * CHUNKS);
+    assertThat(chunksRead()).isLessThan(2 * CHUNKS);
   }
 }
