@@ -46,11 +46,29 @@ A pool of clients that waits for its answers never meets the first rule. The pri
 
 The nodes were still warming up, so the true share lies between the two. The slow refusals are of queries that lost their place in line.
 
+## On separate machines
+
+`bench overload --size 1GB`, on 30 one-core workers and five coordinators of 2 cores, with TLS. About 2,000 queries a second for 30 s, one run each. The first began while some workers were warming up.
+
+| | Aim | fa90d114 | With the three changes below |
+|---|---|---|---|
+| answers a second, and as a share of the peak | 90% | 221, 101% | 253, 119% |
+| a refusal, at the median and at p99 | at once | 10 ms, 24 s | 7 ms, **9.4 s** |
+| the quiet user: idle, median, p90, in ms | median within 3 times | 16, 135, 17,940 | 27, **141**, 514 |
+| back to normal | 10 s | not within 15 s | 1 s |
+
+They went in together, so we don't know each one's share. Over 100% is partly because cheap queries are now preferred.
+
+- **Open connections come before new ones.** Waits of many seconds had never shown without TLS. Our reading, which we didn't confirm by a profile: handshakes run on the thread that reads the sockets, and once that is behind, each new request finds its client's
+  connections busy and opens another. The acceptor now waits for one turn of the selectors after each connection. A fixed rate of accepts would have capped clients that open one for each request.
+- **A query's cost is predicted** from recent ones with its text, or on its document, and counts in its user's rank. A refusal used to count at the usual cost, so a user of trivial queries who was refused once was soon no longer quiet.
+- **A quiet user's query starts 2 s ahead** in the workers' lines.
+
+**The quiet user's median didn't move.** The coordinators' cores were 62 to 99% busy, about a quarter of it for the VMs' network tunnels, and his query has one task. So we take his wait to be theirs, and not the workers'.
+
 ## Left
 
-- **The quiet user's wait.** He gets a place at once, and then shares saturated cores with some 40 queries. Whether the time goes to the kernel's queue or the workers' is not measured. Fewer places would help, but would throttle a cluster whose queries mostly wait.
-- **A user who is quiet only by cost.** In load/02 he sends more queries than half of the crowd, and differs only in never sending a grouping. A coordinator needs several runs of each user to learn that, and once he is refused his retries count against him.
-  Predicting a query's cost from its document and text, before it is admitted, is the next thing to try.
-- The clients don't read `Retry-After`: they back off to 1 s by themselves. Open connections have no bound, and a TLS handshake now runs on the socket's thread, which was not timed.
+- **The quiet user's wait.** Up to 120 queries run at once, where 24 clients already gave 91% of the peak. Fewer places, or a coordinator that counts its own CPU as the scarce thing, is the next thing to try.
+- The slow refusals are probably of the first seconds, in which every coordinator's cores were full.
 - An export by path is charged no task time, and is never evicted.
 - **The script of load/02 has not been seen to pass.** With reuse off and before the eviction, on four busy cores, its quiet user's median was 19 s in the fourth ten seconds and 2.3 s in the last. It has no result on six cores, or with reuse on.
