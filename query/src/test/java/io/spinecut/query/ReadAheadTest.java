@@ -1,5 +1,6 @@
 package io.spinecut.query;
 
+import io.spinecut.tree.spine.Manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.formats.Format;
@@ -32,6 +33,9 @@ class ReadAheadTest {
   private static final int RECORDS = 120_000;
   private static final String SUM = "sum(/json/_[score > 500]/size)";
   private static final LocalDocument DOCUMENT = records();
+
+  /** As a release stored it, so that every chunk gets a task. */
+  private static final Manifest WITHOUT_RANGES = OldManifests.withoutRanges(DOCUMENT.manifest());
 
   private final TaskRunner runner = new TaskRunner();
   private final Queue<Runnable> jobs = new ArrayDeque<>();
@@ -181,7 +185,7 @@ class ReadAheadTest {
 
   private Query.Result run(String query) {
     evict();
-    return Query.parse(query).run(DOCUMENT.manifest(), Page.FIRST, this::run);
+    return Query.parse(query).run(WITHOUT_RANGES, Page.FIRST, this::run);
   }
 
   private List<byte[]> run(Superstep superstep) {

@@ -1,5 +1,6 @@
 package io.spinecut.tree;
 
+import io.spinecut.tree.range.RangeIndex;
 /** What a query needs to know about a version before it reads a chunk. */
 public interface Layout {
   /** How the document's pieces nest. */
@@ -24,4 +25,9 @@ public interface Layout {
   Rim rim();
 
   Crown crown();
+
+  /** What each chunk may hold. */
+  default RangeIndex ranges() {
+    return RangeIndex.UNKNOWN;
+  }
 }

@@ -1,5 +1,8 @@
 package io.spinecut.tree;
 
+import java.util.function.Predicate;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.List;
 
@@ -65,6 +68,16 @@ public final class TextRange implements WordTest {
   /** Whether the low bound is the only string in the range. */
   public boolean isOneString() {
     return high.length == low.length + 1 && shared == low.length && high[shared] == 0;
+  }
+
+  /** The number that its only string spells, if it has one string and that does. */
+  public @Nullable BigDecimal onlyNumber() {
+    return isOneString() ? Numeral.parse(new Slice().set(low, 0, low.length)) : null;
+  }
+
+  /** False only if none of its strings spells one of some numbers. */
+  public boolean maySpell(Predicate<BigDecimal> numbers) {
+    return !isOneString() || (onlyNumber() instanceof BigDecimal number && numbers.test(number));
   }
 
   /** Whether a string comes before all of the range. */

@@ -49,6 +49,11 @@ public interface Frame {
     return List.of();
   }
 
+  /** The most children in this tile that a row has with a column, or -1 if that takes reading. */
+  default int mostChildrenWith(Operator<?> operator) {
+    return isRuledOut(operator) && !mayBeOnFoldedText(operator) ? fieldsWith(operator).size() : -1;
+  }
+
   /** Whether the plan may use an operator's value on a field of these rows. */
   default boolean isWantedOnFields(Operator<?> operator) {
     return false;

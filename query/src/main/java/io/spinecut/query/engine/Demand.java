@@ -68,6 +68,15 @@ final class Demand {
     return parts;
   }
 
+  static BitSet without(BitSet parts, BitSet dropped) {
+    if (dropped.isEmpty()) {
+      return parts;
+    }
+    BitSet rest = (BitSet) parts.clone();
+    rest.andNot(dropped);
+    return rest;
+  }
+
   private BitSet either(BitSet left, BitSet right) {
     if (left == all || right.isEmpty() || left == right) {
       return left;

@@ -49,6 +49,11 @@ public final class Driver implements AutoCloseable {
   private final Exchange exchange;
   private final Results results;
   private final DriverFrame constants;
+  private final Pruning pruning;
+
+  /** The sinks whose passes have ended. */
+  private final BitSet finished = new BitSet();
+
   private final boolean settles;
   private int supersteps;
   private final Messages.Readings reading = new Messages.Readings();
@@ -76,12 +81,20 @@ public final class Driver implements AutoCloseable {
     this.exchange = new Exchange(graph, recipe, executor, this::nextSuperstep);
     this.results = new Results(graph, exchange);
     this.constants = DriverFrame.ofConstants(graph, results::get);
+    this.pruning =
+        new Pruning(
+            plan, layout, boundaries::get, new IndexFrame(graph, this::ifAtHand, constants.never));
+  }
+
+  /** A sink's result, unless it is still to come or may lie on the workers. */
+  private @Nullable Object ifAtHand(int sink) {
+    return finished.get(sink) && graph.sink(sink).isSmall() ? results.get(sink) : null;
   }
 
   public void run() {
     for (int index = 0; index < plan.passes().size(); index++) {
       Pass pass = plan.passes().get(index);
-      Errands errands = new Errands(plan, index, layout, this::isNever, ranges::get);
+      Errands errands = new Errands(plan, index, layout, this::isNever, ranges::get, pruning);
       List<Superstep.Task> tasks = tasks(pass, errands);
       Solving solving = new Solving(pass, errands::concern, tasks);
       if (tasks.isEmpty()) {
@@ -291,6 +304,7 @@ public final class Driver implements AutoCloseable {
         throw new IllegalStateException("task " + received.nextClearBit(0) + " has no result");
       }
       small.forEach(this::readOutput);
+      IntStream.of(pass.targets()).filter(graph::isSink).forEach(finished::set);
       for (int at = 0; at < partials.length; at++) {
         exchange.finish(pass.collected()[at], partials[at]);
       }

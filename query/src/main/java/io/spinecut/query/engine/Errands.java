@@ -31,6 +31,7 @@ final class Errands {
   private final Skeleton skeleton;
   private final Demand demand;
   private final IntFunction<@Nullable BitSet> ranges;
+  private final Pruning pruning;
   private final int[] targets;
 
   /** By operator, for the scans of this pass and of later ones. */
@@ -48,11 +49,13 @@ final class Errands {
       int index,
       Layout layout,
       IntPredicate isNever,
-      IntFunction<@Nullable BitSet> ranges) {
+      IntFunction<@Nullable BitSet> ranges,
+ Pruning pruning) {
     this.graph = plan.graph();
     this.layout = layout;
     this.skeleton = layout.skeleton();
     this.ranges = ranges;
+    this.pruning = pruning;
     this.targets = plan.passes().get(index).targets();
     this.seen = new Seen[graph.size()];
     Places places = Places.of(layout);
@@ -87,10 +90,10 @@ final class Errands {
 
   private BitSet mayHave(int id) {
     int range = graph.confines().range(id);
-    BitSet shallow = demand.shallowEnoughFor(id);
+    BitSet parts = Demand.without(demand.shallowEnoughFor(id), pruning.lacking(id));
     return range != Confines.NO_RANGE && ranges.apply(range) instanceof BitSet within
-        ? demand.both(shallow, within)
-        : shallow;
+        ? demand.both(parts, within)
+        : parts;
   }
 
   private BitSet see(int id, BitSet wanting) {

@@ -1,5 +1,6 @@
 package io.spinecut.query.lower;
 
+import static io.spinecut.query.OldManifests.withoutForms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,16 +53,6 @@ class MisleadingStringsTest {
             .collect(Collectors.joining("", others, ""));
     return LocalIngest.inMemory(
         json, IngestOptions.of(Format.JSONL).withChunkBytes(1 << 16).withTileRows(500));
-  }
-
-  /** The manifest as a release wrote it that kept no forms of strings. */
-  private static Manifest withoutForms(Manifest manifest) {
-    ByteWriter forms = new ByteWriter();
-    ((Census) manifest.profile()).writeForms(forms);
-    byte[] whole = manifest.toBytes();
-    byte[] bytes = Arrays.copyOf(whole, whole.length - forms.size());
-    Bytes.setInt(bytes, 0, Bytes.checksum(bytes, Integer.BYTES, bytes.length));
-    return Manifest.fromBytes(bytes);
   }
 
   @ParameterizedTest

@@ -202,8 +202,13 @@ public final class Census implements Profile {
    */
   public void writeForms(ByteWriter out) {
     if (withStrings().anyMatch(tally -> !tally.forms.equals(StringForms.ANY))) {
-      withStrings().forEach(tally -> tally.forms.write(out));
+      writeAllForms(out);
     }
+  }
+
+  /** The same even if they say nothing, for a message that goes on. */
+  public void writeAllForms(ByteWriter out) {
+    withStrings().forEach(tally -> tally.forms.write(out));
   }
 
   /** Reads that, unless the message has no more than so many bytes left. */

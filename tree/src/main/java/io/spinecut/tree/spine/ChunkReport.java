@@ -1,5 +1,7 @@
 package io.spinecut.tree.spine;
 
+import io.spinecut.tree.range.ChunkRanges;
+import java.util.Arrays;
 import io.spinecut.tree.Extent;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
@@ -22,6 +24,9 @@ public final class ChunkReport {
   /** The census and the depth profile, packed, since a coordinator holds every chunk's report. */
   private final byte[] statistics;
 
+  /** Packed too. It is empty if an older release sealed the chunk. */
+  private final byte[] ranges;
+
   public ChunkReport(
       long bytes,
       int checksum,
@@ -30,8 +35,9 @@ public final class ChunkReport {
       List<Outline> outlines,
       Census census,
       DepthProfile depths,
+      ChunkRanges ranges,
       @Nullable Mismatch mismatch) {
-    this(bytes, checksum, cost, extents, outlines, pack(census, depths), mismatch);
+    this(bytes, checksum, cost, extents, outlines, pack(census, depths), mismatch, pack(ranges));
   }
 
   private ChunkReport(
@@ -41,7 +47,8 @@ public final class ChunkReport {
       List<Extent> extents,
       List<Outline> outlines,
       byte[] statistics,
-      @Nullable Mismatch mismatch) {
+      @Nullable Mismatch mismatch,
+ byte[] ranges) {
     this.bytes = bytes;
     this.checksum = checksum;
     this.cost = cost;
@@ -49,11 +56,17 @@ public final class ChunkReport {
     this.outlines = outlines;
     this.statistics = statistics;
     this.mismatch = mismatch;
+    this.ranges = ranges;
   }
 
   /** The earliest close that didn't fit, in which case the chunk is of no use. */
   public @Nullable Mismatch mismatch() {
     return mismatch;
+  }
+
+  /** What the chunk may hold. Each call unpacks it. */
+  public ChunkRanges ranges() {
+    return ranges.length == 0 ? ChunkRanges.unknown() : ChunkRanges.read(new ByteReader(ranges, 0));
   }
 
   public long bytes() {
@@ -96,6 +109,7 @@ public final class ChunkReport {
       if (mismatch != null) {
         mismatch.write(out);
       }
+      out.write(ranges, 0, ranges.length);
     });
   }
 
@@ -113,7 +127,14 @@ public final class ChunkReport {
         extents,
         outlines,
         in.readSized(),
-        in.readBoolean() ? Mismatch.read(in) : null);
+        in.readBoolean() ? Mismatch.read(in) : null,
+        Arrays.copyOfRange(bytes, in.position(), bytes.length));
+  }
+
+  private static byte[] pack(ChunkRanges ranges) {
+    ByteWriter out = new ByteWriter();
+    ranges.write(out);
+    return out.toArray();
   }
 
   private static byte[] pack(Census census, DepthProfile depths) {

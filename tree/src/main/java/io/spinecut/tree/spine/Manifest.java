@@ -1,5 +1,6 @@
 package io.spinecut.tree.spine;
 
+import io.spinecut.tree.range.RangeIndex;
 import io.spinecut.tree.Crown;
 import io.spinecut.tree.Description;
 import io.spinecut.tree.Extent;
@@ -44,6 +45,7 @@ public final class Manifest implements Layout {
   private final long nodes;
   private final Rim rim;
   private final Crown crown;
+  private final RangeIndex ranges;
 
   /** A chunk's file, and the work in it. */
   public record StoredChunk(String segment, int number, long bytes, long cost, int checksum) {
@@ -71,7 +73,8 @@ public final class Manifest implements Layout {
       Census census,
       DepthProfile depths,
       Rim rim,
-      Function<Skeleton, Crown> crown) {
+      Function<Skeleton, Crown> crown,
+ RangeIndex ranges) {
     this.format = format;
     this.sourceBytes = sourceBytes;
     this.chunks = chunks;
@@ -81,6 +84,7 @@ public final class Manifest implements Layout {
     skeleton =
         new Skeleton(parents, pieces.stream().map(PieceEntry::extent).toArray(Extent[]::new), -1);
     this.rim = rim;
+    this.ranges = ranges;
     this.crown = crown.apply(skeleton);
     pieceChunks = pieces.stream().mapToInt(PieceEntry::chunk).toArray();
     pieceSlots = pieces.stream().mapToInt(PieceEntry::slot).toArray();
@@ -167,7 +171,8 @@ public final class Manifest implements Layout {
         census,
         knownDepths == null ? depths : knownDepths,
         outlines.stream().map(Outline::rim).reduce(Rim.NONE, Rim::or),
-        skeleton -> Crown.of(skeleton, piece -> outlines.get(piece).spine()));
+        skeleton -> Crown.of(skeleton, piece -> outlines.get(piece).spine()),
+ RangeIndex.of(reports.size(), chunk -> reports.get(chunk).ranges()));
   }
 
   public static Manifest fromBytes(byte[] bytes) {
@@ -182,18 +187,14 @@ public final class Manifest implements Layout {
               pieces.size() - in.readCount(), in.readCount(), in.readCount(), Extent.read(in)));
     }
     boolean outlined = StoredFormat.versionOf(in) > 1;
-    Manifest manifest =
-        new Manifest(
-            format,
-            sourceBytes,
-            chunks,
-            pieces,
-            Census.read(in),
-            DepthProfile.read(in),
-            outlined ? Rim.read(in) : Rim.UNKNOWN,
-            all -> outlined ? Crown.read(in, all.size()) : Crown.unknown(all.size()));
-    manifest.census.readForms(in, 0);
-    return manifest;
+    Census census = Census.read(in);
+    DepthProfile depths = DepthProfile.read(in);
+    Rim rim = outlined ? Rim.read(in) : Rim.UNKNOWN;
+    Crown crown = outlined ? Crown.read(in, pieces.size()) : Crown.unknown(pieces.size());
+    census.readForms(in, 0);
+    RangeIndex ranges =
+        in.position() < bytes.length ? RangeIndex.read(in, chunks.size()) : RangeIndex.UNKNOWN;
+    return new Manifest(format, sourceBytes, chunks, pieces, census, depths, rim, _ -> crown, ranges);
   }
 
   private static List<StoredChunk> readChunks(ByteReader in) {
@@ -254,7 +255,12 @@ public final class Manifest implements Layout {
           depths.write(out);
           rim.write(out);
           crown.write(out);
-          census.writeForms(out);
+          if (ranges.equals(RangeIndex.UNKNOWN)) {
+            census.writeForms(out);
+          } else {
+            census.writeAllForms(out);
+            ranges.write(out);
+          }
         });
   }
 
@@ -363,5 +369,10 @@ public final class Manifest implements Layout {
   @Override
   public Crown crown() {
     return crown;
+  }
+
+  @Override
+  public RangeIndex ranges() {
+    return ranges;
   }
 }

@@ -1,5 +1,9 @@
 package io.spinecut.tree.splice;
 
+import io.spinecut.tree.range.ChunkRanges;
+import io.spinecut.tree.range.RangeIndex;
+import io.spinecut.tree.range.Ranges;
+import java.util.Collections;
 import io.spinecut.tree.Crown;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Rim;
@@ -197,7 +201,12 @@ public final class Splice {
     }
 
     List<Manifest.StoredChunk> chunks = new ArrayList<>();
+    List<Ranges> ranges = new ArrayList<>();
     for (int chunk : assembly.keptChunks()) {
+      ranges.add(
+          chunk < base.chunkCount()
+              ? base.ranges().ofChunk(chunk)
+              : source.ranges().ofChunk(chunk - base.chunkCount()));
       chunks.add(
           chunk < base.chunkCount()
               ? base.chunk(chunk).seenFromOutside(baseSegment)
@@ -205,6 +214,7 @@ public final class Splice {
     }
     for (int i = 0; i < results.size(); i++) {
       chunks.add(Manifest.StoredChunk.own(source.chunkCount() + i, results.get(i).chunk()));
+      ranges.add(results.get(i).chunk().ranges());
     }
     Set<Manifest.StoredChunk> used = Set.copyOf(chunks);
     IntStream.range(0, source.chunkCount())
@@ -212,6 +222,8 @@ public final class Splice {
         .mapToObj(source::chunk)
         .filter(it -> !used.contains(it))
         .forEachOrdered(chunks::add);
+    // No piece lies in those.
+    ranges.addAll(Collections.nCopies(chunks.size() - ranges.size(), new ChunkRanges(List.of())));
     List<Assembly.Placed> pieces = assembly.pieces(results);
     var manifest =
         new Manifest(
@@ -222,7 +234,8 @@ public final class Splice {
             census,
             depths,
             rim,
-            skeleton -> Crown.of(skeleton, piece -> pieces.get(piece).spine()));
+            skeleton -> Crown.of(skeleton, piece -> pieces.get(piece).spine()),
+ RangeIndex.of(chunks.size(), ranges::get));
     long wrapperNodes =
         ofWrapper.chunk().extents().stream().mapToLong(it -> it.before() + it.after()).sum();
     if (manifest.nodes()

@@ -1,5 +1,7 @@
 package io.spinecut.tree.text;
 
+import io.spinecut.tree.Slice;
+import java.util.Arrays;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
@@ -42,18 +44,38 @@ public final class TextBounds {
 
   /** False only if none of the strings, whose bounds are stored at an offset, is in the range. */
   public static boolean mayMeet(byte[] stored, int at, TextRange range) {
+    return mayMeet(
+        Bytes.getLong(stored, at),
+        Bytes.getLong(stored, at + 8),
+        Bytes.getLong(stored, at + 16),
+        Bytes.getLong(stored, at + 24),
+        range);
+  }
+
+  /** The same for bounds that are given as their four keys. */
+  public static boolean mayMeet(
+      long leastHead, long leastTail, long greatestHead, long greatestTail, TextRange range) {
     byte[] low = range.low();
     byte[] high = range.high();
-    return !isLess(
-            Bytes.getLong(stored, at + 16),
-            Bytes.getLong(stored, at + 24),
-            key(low, 0, low.length),
-            key(low, 8, low.length))
-        && !isLess(
-            key(high, 0, high.length),
-            key(high, 8, high.length),
-            Bytes.getLong(stored, at),
-            Bytes.getLong(stored, at + 8));
+    return !isLess(greatestHead, greatestTail, key(low, 0, low.length), key(low, 8, low.length))
+        && !isLess(key(high, 0, high.length), key(high, 8, high.length), leastHead, leastTail);
+  }
+
+  /** The four keys of the bounds that are stored at an offset. */
+  public static long[] keys(byte[] stored, int at) {
+    long[] keys = new long[BYTES / Long.BYTES];
+    Arrays.setAll(keys, key -> Bytes.getLong(stored, at + Long.BYTES * key));
+    return keys;
+  }
+
+  /** Those of the strings from one to another. */
+  public static long[] keys(Slice least, Slice greatest) {
+    return new long[] {
+      key(least.bytes(), least.start(), least.end()),
+      key(least.bytes(), least.start() + 8, least.end()),
+      key(greatest.bytes(), greatest.start(), greatest.end()),
+      key(greatest.bytes(), greatest.start() + 8, greatest.end())
+    };
   }
 
   /** Up to eight bytes, as a number whose signed order is theirs. */

@@ -1,5 +1,6 @@
 package io.spinecut.tree.write;
 
+import io.spinecut.tree.format.v3.SynopsisUnion;
 import io.spinecut.tree.Extent;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
@@ -83,6 +84,10 @@ final class Sealer {
     List<TileForest.Entry> tiles =
         pieces.stream().flatMap(List::stream).map(TileForest.Part::entry).toList();
     List<byte[]> tables = out.write(tiles, chunk);
+    SynopsisUnion ranges = new SynopsisUnion();
+    tiles.stream()
+        .filter(tile -> !tile.isHole())
+        .forEach(tile -> ranges.add(tile.synopsis().bytes(), tile.synopsis().headerBytes()));
     long start = chunk.size();
     for (int tile = 0; tile < tiles.size(); tile++) {
       chunk.write(tables.get(tile));
@@ -103,6 +108,7 @@ final class Sealer {
         pieces.stream().map(Outlines::ofPiece).toList(),
         census,
         depths,
+        ranges.finish(),
         mismatch);
   }
 

@@ -251,11 +251,11 @@ public final class Arithmetic {
 
   /** The rounded quotient. Like the next two, it isn't valid where the divisor is 0. */
   public static Operator<Numbers> divide(Operator<Numbers> left, Operator<Numbers> right) {
-    return binary("div", left, right, NumberMath::divide);
+    return new Division("div", left, right, NumberMath::divide);
   }
 
   public static Operator<Numbers> quotient(Operator<Numbers> left, Operator<Numbers> right) {
-    return binary("idiv", left, right, (a, b) -> NumberMath.divideWhole(a, b, true));
+    return new Division("idiv", left, right, (a, b) -> NumberMath.divideWhole(a, b, true));
   }
 
   public static Operator<Numbers> remainder(Operator<Numbers> left, Operator<Numbers> right) {
@@ -324,6 +324,21 @@ public final class Arithmetic {
     if (literal(right) instanceof Constant<BigDecimal> mark) {
       return frame -> !SummarizedNumbers.mayCompare(frame, left, relation, mark.in(frame));
     }
-    return literal(left) == null ? _ -> false : ruledOut(right, relation.swapped(), left);
+    if (left instanceof SummarizedNumbers && isConstantBeside(right, left)) {
+      return frame -> {
+        Numbers mark = frame.get(unmasked(right));
+        int row = frame.scratch().next(mark.valid(), 0);
+        return row >= 0 && !SummarizedNumbers.mayCompare(frame, left, relation, mark.getOne(row));
+      };
+    }
+    return literal(left) != null || isConstantBeside(left, right)
+        ? ruledOut(right, relation.swapped(), left)
+        : _ -> false;
+  }
+
+  /** Such as a result of an earlier pass, beside the numbers of nodes. */
+  private static boolean isConstantBeside(Operator<Numbers> one, Operator<Numbers> other) {
+    return unmasked(one).scope() == Operator.Scope.CONSTANT
+        && unmasked(other).scope() == Operator.Scope.DOCUMENT;
   }
 }

@@ -49,6 +49,9 @@ public final class Conversions {
   /** The dates that the strings spell, valid within the guard. */
   public static Operator<Numbers> toDate(
       DateReading reading, Operator<long[]> guard, Operator<Texts> text) {
+    if (guard == Logic.FALSE) {
+      return Arithmetic.NONE;
+    }
     return new ToDate(
         reading,
         guard,

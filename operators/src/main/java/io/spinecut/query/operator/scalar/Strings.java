@@ -85,6 +85,26 @@ public final class Strings {
         /* opposite= */ relation == Relation.NOT_EQUAL);
   }
 
+  /**
+   * The same for an upper bound, where the rows without a stored value may pass or not. Their empty
+   * string is below any bound, and would keep the range of the others from ruling anything out.
+   */
+  public static Operator<long[]> belowUnlessMissing(
+      Operator<Texts> text, Relation relation, Constant<String> bound) {
+    if (!(text instanceof SummarizedTexts)) {
+      return compare(text, relation, constant(bound));
+    }
+    Constant<TextRange> range =
+        bound.map("range " + relation, it -> TextFilters.range(relation, Slice.of(it)));
+    return Filter.of(
+        relation.name(),
+        List.of("unless missing"),
+        List.of(text, constant(bound)),
+        Support.ANYWHERE,
+        frame -> !SummarizedTexts.mayPass(frame, text, range.in(frame)),
+        (frame, rows) -> frame.get(text).retain(range.in(frame), rows));
+  }
+
   public static Operator<long[]> startsWith(Operator<Texts> text, Operator<Texts> prefix) {
     return TextFilters.binary(
         "starts-with",

@@ -26,6 +26,18 @@ public abstract class SummarizedNumbers extends Operator<Numbers> {
     return most < 0 || mayCompare(BigDecimal.ZERO, BigDecimal.valueOf(most), relation, mark);
   }
 
+  /**
+   * The same for numbers that rise with others.
+   *
+   * @param least bounds the source where a number is at least the mark
+   * @param greatest bounds it where a number is at most the mark
+   */
+  static boolean mayFollow(
+      Frame frame, Operator<Numbers> source, Relation relation, BigDecimal least, BigDecimal greatest) {
+    return (relation.holds(1) || mayCompare(frame, source, Relation.LESS_OR_EQUAL, greatest))
+        && (relation.holds(-1) || mayCompare(frame, source, Relation.GREATER_OR_EQUAL, least));
+  }
+
   /** Whether some number of a closed range stands in the relation to the mark. */
   public static boolean mayCompare(
       BigDecimal low, BigDecimal high, Relation relation, BigDecimal mark) {

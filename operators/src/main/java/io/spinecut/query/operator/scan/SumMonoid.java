@@ -144,11 +144,8 @@ enum SumMonoid implements Monoid.Joining<Numbers, BigDecimal> {
             : children.size();
       }
       Frame rows = frame.owner() instanceof Frame owner ? owner : frame;
-      return rows.isRuledOut(ones)
-              && !rows.mayBeOnFoldedText(ones)
-              && rows.boundary(this).inside().outward().signum() == 0
-          ? rows.fieldsWith(ones).size()
-          : -1;
+      int most = rows.mostChildrenWith(ones);
+      return most >= 0 && rows.boundary(this).inside().outward().signum() == 0 ? most : -1;
     }
   }
 

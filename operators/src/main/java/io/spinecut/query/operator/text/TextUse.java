@@ -99,6 +99,15 @@ public final class TextUse<R> {
         text -> Strings.compare(text, relation, Strings.constant(literal)));
   }
 
+  /** See {@link Strings#belowUnlessMissing}. */
+  public static TextUse<Operator<long[]>> belowUnlessMissing(
+      Relation relation, Constant<String> literal) {
+    return new TextUse<>(
+        literal.map("head and a byte", it -> new Abridgement.Head(bytes(it) + 1)),
+        literal,
+        text -> Strings.belowUnlessMissing(text, relation, literal));
+  }
+
   public static TextUse<Operator<long[]>> oneOf(LiteralSet set) {
     return new TextUse<>(
         Constant.of(new Abridgement.Head(set.longest() + 1)),

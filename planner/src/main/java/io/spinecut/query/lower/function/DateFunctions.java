@@ -1,5 +1,6 @@
 package io.spinecut.query.lower.function;
 
+import io.spinecut.query.operator.scalar.Tracking;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
@@ -33,7 +34,7 @@ final class DateFunctions {
     add(library, "xs:dateTime", (context, atom) -> Dates.cast(context, atom, Unit.DATE_TIME));
     add(library, "parse-ietf-date", Dates::parseIetf);
     for (Unit unit : new Unit[] {Unit.DATE, Unit.DATE_TIME}) {
-      addPart(library, "year", unit, ofDay(LocalDate::getYear));
+      add(library, nameOfPart("year", unit), DateFunctions::year);
       addPart(library, "month", unit, ofDay(LocalDate::getMonthValue));
       addPart(library, "day", unit, ofDay(LocalDate::getDayOfMonth));
     }
@@ -61,9 +62,30 @@ final class DateFunctions {
       Library library, String part, Unit unit, LongUnaryOperator ofSeconds) {
     add(
         library,
-        part + (unit == Unit.DATE ? "-from-date" : "-from-dateTime"),
+        nameOfPart(part, unit),
         (context, atom) ->
             Numeric.of(Dates.local(context, atom).ofFloor(part, LARGEST_PART, ofSeconds)));
+  }
+
+  private static String nameOfPart(String part, Unit unit) {
+    return part + (unit == Unit.DATE ? "-from-date" : "-from-dateTime");
+  }
+
+  private static Atom year(Context context, Atom atom) {
+    Amounts local = Dates.local(context, atom);
+    return Numeric.of(
+        local
+            .ofFloor("year", LARGEST_PART, ofDay(LocalDate::getYear))
+            .both(
+                (years, clock) ->
+                    Tracking.of("year", years, clock, it -> newYear(it, 0), it -> newYear(it, 1)),
+                local));
+  }
+
+  /** When the year begins that is so many after another. Those far past all dates count as one. */
+  private static BigDecimal newYear(BigDecimal year, int later) {
+    double near = Math.clamp(year.doubleValue(), -2.0 * LARGEST_PART, 2.0 * LARGEST_PART);
+    return BigDecimal.valueOf(LocalDate.of((int) Math.floor(near) + later, 1, 1).toEpochDay() * Dates.DAY);
   }
 
   private static LongUnaryOperator ofDay(ToIntFunction<LocalDate> field) {
@@ -104,17 +126,17 @@ final class DateFunctions {
   private static Atom fromUnixTime(Context context, Atom atom) {
     Numeric number = Atoms.operand(context, atom);
     Amounts seconds = number.amounts();
-    Mask inRange =
+    Mask outside =
         seconds
-            .compare(Relation.GREATER_OR_EQUAL, FIRST)
-            .and(seconds.compare(Relation.LESS, AFTER_LAST));
+            .compare(Relation.LESS, FIRST)
+            .or(seconds.compare(Relation.GREATER_OR_EQUAL, AFTER_LAST));
     context.check(
-        number.present().and(inRange.not()),
+        outside.or(number.nan()),
         "NOT_A_DATE",
         "expected seconds since 1970, within the years 0 to 9999: divide milliseconds by 1000");
     // Further decimals would be taken for a zone.
     return (Numeric)
-        Dates.comparable(new Numeric(seconds.where(inRange), Mask.NONE, Unit.DATE_TIME));
+        Dates.comparable(new Numeric(seconds.where(outside.not()), Mask.NONE, Unit.DATE_TIME));
   }
 
   private static Amounts seconds(String instant) {

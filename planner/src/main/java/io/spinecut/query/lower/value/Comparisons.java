@@ -318,6 +318,19 @@ public final class Comparisons {
               .reduce(Mask.NONE, Mask::or);
       return ifNone ? differing.not() : differing;
     }
-    return Mask.of(left.use(context, TextUse.compare(relation, constant)));
+    boolean isBelow = relation == Relation.LESS || relation == Relation.LESS_OR_EQUAL;
+    return Mask.of(
+        left.use(
+            context,
+            isBelow && isNeverMissing(context, left)
+                ? TextUse.belowUnlessMissing(relation, constant)
+                : TextUse.compare(relation, constant)));
+  }
+
+  /** Whether no wanted row has the empty string for lack of a stored value. */
+  private static boolean isNeverMissing(Context context, Text text) {
+    return text instanceof Text.Attribute(String name, _)
+        ? context.wanted().implies(Mask.hasAttribute(name))
+        : text instanceof Text.StringValue && context.wanted().implies(text.blank(context).not());
   }
 }

@@ -1,5 +1,6 @@
 package io.spinecut.query.lower.value;
 
+import io.spinecut.query.operator.scalar.Tracking;
 import io.spinecut.query.column.DateReading;
 import io.spinecut.query.column.DateReading.Kind;
 import io.spinecut.query.column.Numbers;
@@ -89,17 +90,21 @@ public final class Dates {
             stamp -> {
               ZonedDate zoned = ZonedDate.ofStamp(stamp, places(date.unit()));
               return (unit == Unit.DATE ? zoned.midnight() : zoned).stamp(places(unit));
-            });
+            })
+        .where(date.amounts().valid());
   }
 
   /** As {@link ZonedDate#midnight}, by arithmetic on columns. */
   private static Amounts midnights(Context context, Numeric times) {
     Amounts zones = zones(times.amounts(), Unit.DATE_TIME);
     Amounts shift = Amounts.of(BigDecimal.ONE.movePointLeft(ZonedDate.ZONE_PLACES));
-    return local(context, times)
-        .ofFloor("midnight", LARGEST_SECOND, it -> it - Math.floorMod(it, DAY))
-        .minus(offsets(zones))
-        .plus(zones.both(Arithmetic::multiply, shift));
+    Amounts local = local(context, times);
+    Amounts midnights =
+        local
+            .ofFloor("midnight", LARGEST_SECOND, it -> it - Math.floorMod(it, DAY))
+            .minus(offsets(zones))
+            .plus(zones.both(Arithmetic::multiply, shift));
+    return midnights.both((own, clock) -> Tracking.within(2L * DAY, own, clock), local);
   }
 
   /** A text as a date that is only going to be compared, and so needs no zone. */
@@ -182,9 +187,13 @@ public final class Dates {
     if (!(atom instanceof Numeric(Amounts stamps, _, Unit unit) && isDate(atom))) {
       return read(context, atom, new DateReading(Kind.LOCAL, true, true));
     }
-    return reread(stamps, Kind.LOCAL) instanceof Amounts local
-        ? local
-        : instants(stamps, unit).plus(offsets(zones(stamps, unit)));
+    if (reread(stamps, Kind.LOCAL) instanceof Amounts local) {
+      return local;
+    }
+    Amounts instants = instants(stamps, unit);
+    return instants
+        .plus(offsets(zones(stamps, unit)))
+        .both((own, source) -> Tracking.within(DAY, own, source), instants);
   }
 
   private static @Nullable Amounts reread(Amounts stamps, Kind kind) {

@@ -34,6 +34,8 @@ public final class ClockForm {
   private static final int MAX_DECIMALS = 9;
   private static final int MAX_SUFFIX_BYTES = 6;
   private static final int DAY = 86_400;
+  private static final String CLOCK_ALPHABET = "0123456789-:.";
+  private static final int CASE_BIT = 0x20;
 
   /** 0 for a date alone. */
   private final byte separator;
@@ -190,6 +192,30 @@ public final class ClockForm {
       text.bytes()[at] = start[at];
     }
     return parse(text.bytes(), 0, length);
+  }
+
+  /** False only if none of its texts has a word in it, in any case. */
+  boolean maySpell(byte[] word) {
+    int from = 0;
+    while (from < word.length
+        && (CLOCK_ALPHABET.indexOf(word[from]) >= 0 || isAlike(word[from], separator))) {
+      from++;
+    }
+    int rest = word.length - from;
+    for (int start = 0; start + rest <= length - suffixStart; start++) {
+      int same = 0;
+      while (same < rest && isAlike(word[from + same], (byte) (suffix >>> Byte.SIZE * (start + same)))) {
+        same++;
+      }
+      if (same == rest) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isAlike(byte one, byte other) {
+    return (one | CASE_BIT) == (other | CASE_BIT);
   }
 
   /** The ticks of a text, or {@link #NO_TICKS}. */

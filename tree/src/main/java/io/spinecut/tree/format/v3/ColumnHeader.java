@@ -1,5 +1,6 @@
 package io.spinecut.tree.format.v3;
 
+import java.math.BigDecimal;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.TimeSpan;
 import io.spinecut.tree.bits.Bits;
@@ -91,6 +92,14 @@ public record ColumnHeader(
         (rest & 16) != 0,
         (rest & 4) != 0,
         (rest & 8) != 0);
+  }
+
+  BigDecimal least() {
+    return BigDecimal.valueOf(minimum, scale);
+  }
+
+  BigDecimal greatest() {
+    return BigDecimal.valueOf(maximum, scale);
   }
 
   /** The form of the values, if they are timestamps that share one. */

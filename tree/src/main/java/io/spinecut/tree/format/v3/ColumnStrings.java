@@ -1,5 +1,6 @@
 package io.spinecut.tree.format.v3;
 
+import java.util.function.IntPredicate;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
 import io.spinecut.tree.TextRange;
@@ -250,13 +251,13 @@ final class ColumnStrings {
 
   private void testSpelled(Predicate<Slice> test, long[] slots, long[] passing) {
     Slice value = new Slice();
-    boolean mayPass = spelled.mayPass(test);
+    IntPredicate mayPass = spelled.mayPass(test);
     for (int slot = Bits.next(slots, 0, places.count);
         slot >= 0;
         slot = Bits.next(slots, slot + 1, places.count)) {
       if (spelled.has(slot)) {
         Bits.clear(passing, slot);
-        if (mayPass) {
+        if (mayPass.test(slot)) {
           spelled.read(slot, value);
           passing[slot >>> 6] |= test.test(value) ? 1L << slot : 0;
         }

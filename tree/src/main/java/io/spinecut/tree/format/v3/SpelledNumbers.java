@@ -1,5 +1,6 @@
 package io.spinecut.tree.format.v3;
 
+import java.util.function.IntPredicate;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
@@ -25,9 +26,7 @@ final class SpelledNumbers {
   /** The same for a timestamp, without its decimals. */
   private static final int TIME_ROOM = "2015-01-31T18:30:00.+01:00".length();
 
-  private static final String ALPHABET = "0123456789+-.:eE";
-  private static final String IN_ZONES = "TZ UC";
-  private static final int CASE_BIT = 0x20;
+  private static final String ALPHABET = "0123456789+-.eE";
 
   private final ColumnHeader header;
   private final ColumnNumbers numbers;
@@ -54,25 +53,23 @@ final class SpelledNumbers {
   }
 
   /**
-   * False if a test wants the empty string, or only words that none of these values can have in it.
+   * By slot: false if a test wants the empty string, or only words that the value can't have in it.
    */
-  boolean mayPass(Predicate<Slice> test) {
+  IntPredicate mayPass(Predicate<Slice> test) {
     List<Needle> words = WordTest.wordsOf(test);
-    return words.isEmpty()
-        ? !(test instanceof TextRange range && range.isOneString())
-        : words.stream().anyMatch(this::maySpell);
+    if (times != null && !words.isEmpty()) {
+      return times.slotsWith(form -> words.stream().anyMatch(word -> form.maySpell(word.bytes())));
+    }
+    boolean may =
+        words.isEmpty()
+            ? !(test instanceof TextRange range && range.isOneString())
+            : words.stream().anyMatch(SpelledNumbers::isOfNumerals);
+    return _ -> may;
   }
 
-  /** A timestamp's separator and suffix may be any bytes. Case is ignored, as the word may ask. */
-  private boolean maySpell(Needle word) {
-    long others = header.clockForm() instanceof ClockForm form ? form.code() : 0;
-    String alphabet = header.mixedForms() == null ? ALPHABET : ALPHABET + IN_ZONES;
+  private static boolean isOfNumerals(Needle word) {
     for (byte next : word.bytes()) {
-      boolean found = alphabet.indexOf(next) >= 0;
-      for (long rest = others; rest != 0; rest >>>= Byte.SIZE) {
-        found |= ((byte) rest | CASE_BIT) == (next | CASE_BIT);
-      }
-      if (!found) {
+      if (ALPHABET.indexOf(next) < 0) {
         return false;
       }
     }

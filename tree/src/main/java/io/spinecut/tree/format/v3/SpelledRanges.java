@@ -22,13 +22,6 @@ final class SpelledRanges {
 
   private SpelledRanges() {}
 
-  /** The number that the only string of a range spells, if it has one string and that does. */
-  static @Nullable BigDecimal onlyNumber(TextRange range) {
-    return range.isOneString()
-        ? Numeral.parse(new Slice().set(range.low(), 0, range.low().length))
-        : null;
-  }
-
   /** Clears from the mask some of the rows that don't have a number. */
   static void retainNear(BigDecimal number, ColumnNumbers column, long[] rows) {
     StoredLimb first = column.limbs().getFirst();

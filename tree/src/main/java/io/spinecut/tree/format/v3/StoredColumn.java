@@ -119,12 +119,12 @@ final class StoredColumn implements ValueColumn {
 
   @Override
   public BigDecimal minimum() {
-    return BigDecimal.valueOf(header.minimum(), header.scale());
+    return header.least();
   }
 
   @Override
   public BigDecimal maximum() {
-    return BigDecimal.valueOf(header.maximum(), header.scale());
+    return header.greatest();
   }
 
   @Override
@@ -189,8 +189,7 @@ final class StoredColumn implements ValueColumn {
     if (header.clock()) {
       return SpelledRanges.overlaps(range, header);
     }
-    return !range.isOneString()
-        || (SpelledRanges.onlyNumber(range) instanceof BigDecimal number && mayHaveNumber(number));
+    return range.maySpell(this::mayHaveNumber);
   }
 
   @Override
@@ -210,7 +209,7 @@ final class StoredColumn implements ValueColumn {
             range, header, times(), numbers, chosen, unsure -> strings().retain(test, unsure));
         return;
       }
-      if (SpelledRanges.onlyNumber(range) instanceof BigDecimal number) {
+      if (range.onlyNumber() instanceof BigDecimal number) {
         SpelledRanges.retainNear(number, numbers, chosen);
       }
     }

@@ -1,5 +1,8 @@
 package io.spinecut.tree.format.v3;
 
+import java.util.BitSet;
+import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import io.spinecut.tree.Limb;
 import io.spinecut.tree.ZonedTimes;
 import io.spinecut.tree.bits.Bytes;
@@ -68,6 +71,19 @@ final class StoredTimes implements ZonedTimes {
     }
     boolean isLone = unpacked == null && ++loneReads <= MAX_LONE_READS;
     return form(isLone ? (int) choices().get(slot) : unpacked()[slot]);
+  }
+
+  /** The slots whose form passes a test. */
+  IntPredicate slotsWith(Predicate<ClockForm> test) {
+    BitSet passing = new BitSet();
+    for (int index = 0; index < forms.length; index++) {
+      passing.set(index, test.test(form(index)));
+    }
+    if (passing.cardinality() % forms.length == 0) {
+      return _ -> passing.get(0);
+    }
+    int[] bySlot = unpacked();
+    return slot -> passing.get(bySlot[slot]);
   }
 
   /** The ticks of a value in its form, given what the limb has for it. */

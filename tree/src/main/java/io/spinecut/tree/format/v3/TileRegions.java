@@ -68,13 +68,7 @@ public final class TileRegions {
 
   /** For a tile that is in no chunk yet. It counts as opening one on this thread. */
   public static void visit(byte[] synopsis, int headerBytes, Visitor visitor) {
-    BlobFile file = new BlobFile(MemorySegment.ofArray(synopsis), StoredFormat.CHUNK);
-    Blob header = new Blob(0, headerBytes, Bytes.checksum(synopsis, 0, headerBytes));
-    Supplier<BlockDigests> none =
-        () -> {
-          throw new IllegalStateException("only the synopsis is at hand");
-        };
-    visit(new TileSections(file, new Blob(0, 0, 0), header, synopsis.length, none), visitor);
+    visit(TileSections.ofSynopsis(synopsis, headerBytes), visitor);
   }
 
   static void visit(TileSections tile, Visitor visitor) {

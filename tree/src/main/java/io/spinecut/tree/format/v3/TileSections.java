@@ -1,5 +1,6 @@
 package io.spinecut.tree.format.v3;
 
+import java.lang.foreign.MemorySegment;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Scratch;
@@ -57,6 +58,17 @@ final class TileSections {
         table < end
             ? new PartTable(file, table, (int) (end - table), header.bytes(), headerBytes)
             : null;
+  }
+
+  /** For a tile that is in no chunk yet, and of which nothing else can be read. */
+  static TileSections ofSynopsis(byte[] synopsis, int headerBytes) {
+    BlobFile file = new BlobFile(MemorySegment.ofArray(synopsis), StoredFormat.CHUNK);
+    Blob header = new Blob(0, headerBytes, Bytes.checksum(synopsis, 0, headerBytes));
+    Supplier<BlockDigests> none =
+        () -> {
+          throw new IllegalStateException("only the synopsis is at hand");
+        };
+    return new TileSections(file, new Blob(0, 0, 0), header, synopsis.length, none);
   }
 
   LabelPage frequentLabels() {

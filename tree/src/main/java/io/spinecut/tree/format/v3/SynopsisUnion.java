@@ -1,0 +1,103 @@
+package io.spinecut.tree.format.v3;
+
+import io.spinecut.tree.Label;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Tags;
+import io.spinecut.tree.format.v3.TileHeader.TagSet;
+import io.spinecut.tree.range.Bounds;
+import io.spinecut.tree.range.Bounds.Fact;
+import io.spinecut.tree.range.Bounds.Role;
+import io.spinecut.tree.range.ChunkRanges;
+import io.spinecut.tree.range.Name;
+import io.spinecut.tree.text.TextBounds;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Finds the ranges of a chunk from the synopses of its tiles. */
+public final class SynopsisUnion {
+  // A coordinator holds every chunk's ranges until the ingest ends.
+  private static final int MAX_NAMES = 64;
+  private static final int MAX_NAME_LENGTH = 100;
+
+  /** A name's bounds in the tiles where it is frequent. */
+  private record Seen(Name name, Bounds bounds, BitSet tiles) {}
+
+  private final Map<Name, Seen> seen = new LinkedHashMap<>();
+
+  // The tiles with rare names, which their synopses don't list.
+  private final BitSet withRareElements = new BitSet();
+  private final BitSet withRareAttributes = new BitSet();
+
+  private int tiles;
+
+  /** It counts as opening a tile on this thread. */
+  public void add(byte[] synopsis, int headerBytes) {
+    TileSections tile = TileSections.ofSynopsis(synopsis, headerBytes);
+    TileLabels labels = new TileLabels(tile);
+    for (int code = 0; code < labels.frequent.endCode; code++) {
+      Label label = labels.get(code);
+      if (labels.isElement(code) || labels.isAttribute(code)) {
+        Seen own =
+            seen.computeIfAbsent(
+                new Name(labels.isAttribute(code), label.name()),
+                name -> new Seen(name, Bounds.nothing(), new BitSet()));
+        own.tiles.set(tiles);
+        own.bounds.add(labels.isRow(code) ? Role.ROW : Role.FOLDED, label.type());
+        if (labels.isParent(code)) {
+          own.bounds.add(Role.PARENT, label.type());
+        }
+        if (labels.column(code) >= 0) {
+          addValues(tile.column(labels.column(code)).header(), own.bounds);
+        }
+      }
+    }
+    long rare = tile.header.get(TagSet.RARE);
+    withRareElements.set(tiles, (rare & Tags.all(NodeKind.ELEMENT)) != 0);
+    withRareAttributes.set(tiles, (rare & Tags.all(NodeKind.ATTRIBUTE)) != 0);
+    tiles++;
+  }
+
+  private static void addValues(byte[] entry, Bounds into) {
+    ColumnHeader header = ColumnHeader.read(entry);
+    into.add(Fact.ANY_VALUE, true);
+    into.add(Fact.BLANK, header.blanks());
+    into.add(Fact.OTHER_TEXT, header.otherText());
+    into.add(Fact.LONG_TEXT, header.texts() > 0 && !header.dictionary());
+    into.addTimes(header.timeSpan());
+    if (header.numbers() > 0) {
+      into.addNumbers(header.least(), header.greatest());
+    }
+    if (header.clock()) {
+      into.addTexts(
+          TextBounds.keys(SpelledRanges.leastText(header), SpelledRanges.greatestText(header)));
+    } else if (header.texts() == 0) {
+      into.add(Fact.SPELLED_NUMBER, true);
+    } else {
+      boolean isComplete = TextHeader.read(entry).isComplete();
+      into.addTexts(isComplete ? TextBounds.keys(entry, TextHeader.BOUNDS_AT) : null);
+    }
+  }
+
+  /** It lists the names that are frequent in the most tiles, and first those with numbers. */
+  public ChunkRanges finish() {
+    ChunkRanges ranges =
+        new ChunkRanges(
+            seen.values().stream()
+                .sorted(
+                    Comparator.comparingInt((Seen it) -> -it.tiles.cardinality())
+                        .thenComparing(it -> !it.bounds.hasNumbersOrTimes()))
+                .map(Seen::name)
+                .filter(name -> name.text() instanceof String it && it.length() <= MAX_NAME_LENGTH)
+                .limit(MAX_NAMES)
+                .toList());
+    Name.OTHERS.forEach(name -> seen.put(name, new Seen(name, Bounds.nothing(), new BitSet())));
+    for (Seen each : seen.values()) {
+      var unlisted = (BitSet) (each.name.isAttribute() ? withRareAttributes : withRareElements).clone();
+      unlisted.andNot(each.tiles);
+      ranges.add(each.name, unlisted.isEmpty() ? each.bounds : Bounds.anything());
+    }
+    return ranges;
+  }
+}
