@@ -19,7 +19,7 @@
  *   queued: boolean, timeline: Superstep[]}} Progress
  * @typedef {{supersteps: number, tasks: number, retriedTasks: number, hedgedTasks: number,
  *   summaryBytes: number, millis: number, queuedMillis: number, reused?: boolean,
- *   timeline: Superstep[]}} Stats
+ *   diskBytes: number, diskWaitMillis: number, timeline: Superstep[]}} Stats
  *
  * @typedef {{position: number, depth: number, kind: string, name: string,
  *   attributes: Record<string, string>, text: string, jsonType?: string,

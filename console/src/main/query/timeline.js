@@ -39,6 +39,8 @@ export function finishedTimeline(stats) {
     `${count(stats.hedgedTasks)} hedged`,
     `${count(stats.retriedTasks)} retried`,
     `${bytes(stats.summaryBytes)} of summaries`,
+    stats.diskBytes > 0 && `${bytes(stats.diskBytes)} from disk`,
+    stats.diskWaitMillis > 0 && `tasks waited ${duration(stats.diskWaitMillis)} for disks`,
   ];
   const summary = note(facts.filter(Boolean).join(" · "));
   return card("Timeline", summary, chart(stats.timeline, stats.millis, false));
