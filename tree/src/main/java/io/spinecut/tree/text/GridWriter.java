@@ -47,10 +47,10 @@ final class GridWriter {
     // The first few strings need no more bits than all do, and most prose fails on them.
     int start = out.body().size();
     for (int tried : count > 8 * FEWEST ? new int[] {FEWEST, count} : new int[] {count}) {
-      out.body().resize(start);
+      out.discardFrom(start);
       directory.clear();
       if (!write(strings, tried, width, mostBits, out, directory)) {
-        out.body().resize(start);
+        out.discardFrom(start);
         directory.clear();
         return false;
       }

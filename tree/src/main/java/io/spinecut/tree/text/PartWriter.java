@@ -10,6 +10,11 @@ public interface PartWriter {
   /** Appends a checksum to the body's bytes from this one on, so that they can be read alone. */
   void endPart(int start);
 
+  /** Takes back all that has been written from some place on. */
+  default void discardFrom(int start) {
+    body().resize(start);
+  }
+
   default void writePart(byte[] bytes, int from, int to) {
     int start = body().size();
     body().write(bytes, from, to);

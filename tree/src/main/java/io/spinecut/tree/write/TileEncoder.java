@@ -61,9 +61,10 @@ final class TileEncoder {
     if (hasPaths) {
       pathEncoder.write(out);
     }
+    Synopsis synopsis = out.finish();
     return new TileForest.Entry(
         file.apply(out.body()),
-        out.synopsis(),
+        synopsis,
         tile.extent,
         source.weight(from, to),
         DepthProfile.pack(tile.elementsAtDepth, tile.depths, depthColumn),

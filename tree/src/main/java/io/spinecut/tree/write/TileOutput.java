@@ -28,6 +28,7 @@ final class TileOutput implements ColumnOutput {
   private final ByteWriter columnEntries = new ByteWriter();
   private final ByteWriter columnSections = new ByteWriter();
   private final ByteWriter partChecksums = new ByteWriter();
+  private final ByteWriter partEnds = new ByteWriter();
   private final ByteWriter reference = new ByteWriter();
   private final List<ByteWriter> tables =
       List.of(pages, sets, columnChecksums, lanes, fieldSets, frequentLabels, appendix);
@@ -39,6 +40,7 @@ final class TileOutput implements ColumnOutput {
     body.clear();
     columnEntries.clear();
     partChecksums.clear();
+    partEnds.clear();
     sectionStart = 0;
   }
 
@@ -124,7 +126,7 @@ final class TileOutput implements ColumnOutput {
   @Override
   public void endSection() {
     columnSections.writeInt(body.size());
-    columnSections.writeInt(Bytes.checksum(body.array(), sectionStart, body.size()));
+    columnSections.writeInt(0);
     sectionStart = body.size();
   }
 
@@ -132,8 +134,18 @@ final class TileOutput implements ColumnOutput {
   public void endPart(int start) {
     int checksum =
         ColumnSections.partChecksum(Bytes.checksum(body.array(), start, body.size()), start);
+    partEnds.writeInt(body.size());
     body.writeInt(checksum);
     partChecksums.writeInt(checksum);
+  }
+
+  @Override
+  public void discardFrom(int start) {
+    body.resize(start);
+    while (hasParts() && Bytes.getInt(partEnds.array(), partEnds.size() - Integer.BYTES) >= start) {
+      partEnds.resize(partEnds.size() - Integer.BYTES);
+      partChecksums.resize(partEnds.size());
+    }
   }
 
   boolean hasParts() {
@@ -148,13 +160,18 @@ final class TileOutput implements ColumnOutput {
           "a column has a header of %d bytes and %d sections"
               .formatted(ColumnHeader.BYTES, ColumnHeader.SECTIONS));
     }
-    columnChecksums.writeInt(Bytes.checksum(columnEntries.array(), start, columnEntries.size()));
   }
 
-  /** Call it once. A tile with parts must have an appendix by then. */
-  Synopsis synopsis() {
+  /** Completes the body, so call it once. A tile with parts must have an appendix by then. */
+  Synopsis finish() {
     if (hasParts()) {
-      PartTable.write(partChecksums, columnEntries, appendix);
+      saltParts();
+    }
+    for (int column = 0; column < header.get(Count.COLUMNS); column++) {
+      int start = column * ColumnSections.ENTRY_BYTES;
+      ColumnSections.setChecksums(columnEntries.array(), start, body.array());
+      columnChecksums.writeInt(
+          Bytes.checksum(columnEntries.array(), start, start + ColumnSections.ENTRY_BYTES));
     }
     ByteWriter out = new ByteWriter();
     out.write(header.bytes(), 0, TileHeader.FIXED_BYTES);
@@ -162,6 +179,16 @@ final class TileOutput implements ColumnOutput {
     int headerBytes = out.size();
     out.write(columnEntries.array(), 0, columnEntries.size());
     return new Synopsis(out.toArray(), headerBytes);
+  }
+
+  private void saltParts() {
+    int salt = Bytes.checksum(partChecksums.array(), 0, partChecksums.size());
+    for (int at = 0; at < partEnds.size(); at += Integer.BYTES) {
+      int salted = Bytes.getInt(partChecksums.array(), at) ^ salt;
+      Bytes.setInt(body.array(), Bytes.getInt(partEnds.array(), at), salted);
+    }
+    appendix.writeInt(salt);
+    columnEntries.write(new byte[ColumnSections.SALTED], 0, ColumnSections.SALTED);
   }
 
   /** Ends a section, and writes a reference to it. */

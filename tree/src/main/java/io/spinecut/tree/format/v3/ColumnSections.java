@@ -21,6 +21,12 @@ public final class ColumnSections {
   private static final int SECTIONS = START + 4;
   public static final int ENTRY_BYTES = SECTIONS + 8 * ColumnHeader.SECTIONS;
 
+  /**
+   * If so many zeros follow the last entry, the tile's header ends with a <i>salt</i>: a digest of
+   * its parts' checksums, which each is mixed with. So another file's part can't pass for one.
+   */
+  public static final int SALTED = 1;
+
   final Scratch scratch;
   private final TileSections tile;
   private final int number;
@@ -47,9 +53,19 @@ public final class ColumnSections {
     scratch = tile.scratch;
   }
 
-  /** The checksum that follows a part, and ties it to its place in the tile. */
+  /** The checksum that follows a part, before its {@linkplain #SALTED salt}. */
   public static int partChecksum(int ofBytes, int place) {
     return ofBytes ^ place;
+  }
+
+  /** Gives the entry that starts somewhere the checksums of its sections of a tile. */
+  public static void setChecksums(byte[] entries, int at, byte[] tile) {
+    int start = Bytes.getInt(entries, at + START);
+    for (int field = at + SECTIONS; field < at + ENTRY_BYTES; field += 8) {
+      int end = Bytes.getInt(entries, field);
+      Bytes.setInt(entries, field + 4, Bytes.checksum(tile, start, end));
+      start = end;
+    }
   }
 
   int rows() {

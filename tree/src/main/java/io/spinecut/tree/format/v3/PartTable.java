@@ -5,15 +5,15 @@ import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.file.BlobFile;
 
 /**
- * Ties the parts of a tile to its file. A part is followed by its own checksum, which another
- * file's part would bring along. So the synopsis ends with a hash table of those checksums, 32 bits
- * a slot, with linear probing.
+ * Ties the parts of a tile of release a5670f57 to its file. A part is followed by its own checksum,
+ * which another file's part would bring along. So the synopsis ends with a hash table of those
+ * checksums, 32 bits a slot, with linear probing.
  *
  * <p>A read looks at a slot or two, and doesn't check the table. It needn't: each entry is mixed
  * with a <i>salt</i>, a digest of them all. Another file's table has another salt, so it vouches
  * for nothing here. The header ends with the salt and the table's CRC32C.
  */
-public final class PartTable {
+final class PartTable {
   private static final int EMPTY = 0;
 
   final long start;
@@ -28,27 +28,6 @@ public final class PartTable {
     this.length = length;
     salt = Bytes.getInt(header, headerBytes - 2 * Integer.BYTES);
     checksum = Bytes.getInt(header, headerBytes - Integer.BYTES);
-  }
-
-  /** Appends the table of some 32-bit checksums to one writer, and ends the header in the other. */
-  public static void write(ByteWriter checksums, ByteWriter table, ByteWriter header) {
-    int salt = Bytes.checksum(checksums.array(), 0, checksums.size());
-    int parts = checksums.size() / Integer.BYTES;
-    int[] entries = new int[parts + parts / 2];
-    for (int part = 0; part < parts; part++) {
-      int entry = entry(Bytes.getInt(checksums.array(), Integer.BYTES * part), salt);
-      int slot = home(entry, entries.length);
-      while (entries[slot] != EMPTY) {
-        slot = (slot + 1) % entries.length;
-      }
-      entries[slot] = entry;
-    }
-    int start = table.size();
-    for (int entry : entries) {
-      table.writeInt(entry);
-    }
-    header.writeInt(salt);
-    header.writeInt(Bytes.checksum(table.array(), start, table.size()));
   }
 
   boolean contains(int partChecksum) {

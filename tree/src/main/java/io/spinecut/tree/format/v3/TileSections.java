@@ -32,6 +32,8 @@ final class TileSections {
 
   private final Supplier<BlockDigests> digests;
   private final @Nullable PartTable parts;
+  private final boolean isSalted;
+  private final int salt;
   private long @Nullable [] @Nullable [] sets;
   private @Nullable Roots roots;
   private @Nullable TileExtents extents;
@@ -43,7 +45,7 @@ final class TileSections {
    *     in one piece
    * @param stored where its header lies
    * @param end where its synopsis ends
-   * @param digests are asked for only if the tile has no {@link PartTable}
+   * @param digests are asked for only if the tile has neither a salt nor a {@link PartTable}
    */
   TileSections(BlobFile file, Blob body, Blob stored, long end, Supplier<BlockDigests> digests) {
     this.file = file;
@@ -53,9 +55,11 @@ final class TileSections {
     columnEntries = stored.offset() + headerBytes;
     header = new TileHeader(copy(stored.offset(), headerBytes, stored.checksum(), scratch.kept));
     pathTable = appendix().paths();
-    long table = endOfEntries() + (hasPaths() ? header.size(pathTable) : 0);
+    long table = endOfPaths();
+    isSalted = end - table == ColumnSections.SALTED;
+    salt = isSalted ? Bytes.getInt(header.bytes(), headerBytes - Integer.BYTES) : 0;
     parts =
-        table < end
+        table < end && !isSalted
             ? new PartTable(file, table, (int) (end - table), header.bytes(), headerBytes)
             : null;
   }
@@ -69,6 +73,10 @@ final class TileSections {
           throw new IllegalStateException("only the synopsis is at hand");
         };
     return new TileSections(file, new Blob(0, 0, 0), header, synopsis.length, none);
+  }
+
+  private long endOfPaths() {
+    return endOfEntries() + (hasPaths() ? header.size(pathTable) : 0);
   }
 
   LabelPage frequentLabels() {
@@ -182,7 +190,7 @@ final class TileSections {
     bytesRead += length;
     long offset = gather(start, bytes, length + ColumnHeader.PART_CHECKSUM_BYTES);
     int checksum = ColumnSections.partChecksum(file.pages().checksum(offset, bytes, length), start);
-    if (checksum != Bytes.getInt(bytes, length) || !isOwn(checksum, offset + length)) {
+    if ((checksum ^ salt) != Bytes.getInt(bytes, length) || !(isSalted || isOwn(checksum, offset + length))) {
       throw damaged(offset);
     }
     return bytes;
@@ -228,6 +236,11 @@ final class TileSections {
   void checkAll() {
     Scratch.Pool pool = scratch.temporary;
     int mark = pool.mark();
+    if (isSalted) {
+      byte[] zeros = new byte[ColumnSections.SALTED];
+      copy(endOfPaths(), zeros.length, Bytes.checksum(zeros, 0, zeros.length), pool);
+      pool.release(mark);
+    }
     if (parts != null) {
       copy(parts.start, parts.length, parts.checksum, pool);
       pool.release(mark);
