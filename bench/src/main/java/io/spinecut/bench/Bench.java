@@ -1,5 +1,6 @@
 package io.spinecut.bench;
 
+import io.spinecut.bench.disk.ScarceCommand;
 import io.spinecut.bench.catalog.CatalogCommand;
 import io.spinecut.bench.designs.DesignsCommand;
 import io.spinecut.bench.disk.ColdCommand;
@@ -59,6 +60,7 @@ public final class Bench {
             .addSubcommand("model", new ModelCommand(terminal))
             .addSubcommand("designs", DesignsCommand.of(terminal))
             .addSubcommand("cold", new ColdCommand(terminal))
+            .addSubcommand("scarce", new ScarceCommand(terminal))
             .addSubcommand("chunks", new ChunksCommand(terminal))
             .addSubcommand("busy-hour", new BusyHourCommand(terminal));
     return Execution.run(root, terminal, arguments);

@@ -1,5 +1,13 @@
 package io.spinecut.query;
 
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
+import io.spinecut.tree.disk.Transit;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.disk.DiskUse;
 import io.spinecut.tree.disk.ReadPlan;
@@ -78,7 +86,13 @@ public final class ReadAhead {
 
     private final BitSet ended = new BitSet();
 
-    private long[] leads = {};
+
+    /** What has been read for the tasks that have yet to end. */
+    private final Map<Integer, List<ReadPlan>> plans = new HashMap<>();
+
+    /** Null until a task has had to wait. */
+    private @Nullable Transit transit;
+
     private long lead;
     private int busyThreads;
 
@@ -96,18 +110,23 @@ public final class ReadAhead {
       try {
         return disk.inTask(work);
       } finally {
-        end(task);
+        for (ReadPlan plan : end(task)) {
+          requireNonNull(transit).pass(plan.bytes(), plan::drop);
+        }
       }
     }
 
-    private synchronized void end(int task) {
+    /** Returns what was read for the task. */
+    private synchronized List<ReadPlan> end(int task) {
       ended.set(task);
       taken.set(task);
-      if (leads.length > 0) {
-        lead -= leads[task];
-        leads[task] = 0;
-        wake();
+      if (transit == null) {
+        return List.of();
       }
+      List<ReadPlan> used = requireNonNullElse(plans.remove(task), List.of());
+      used.forEach(plan -> lead -= plan.bytes());
+      wake();
+      return used;
     }
 
     /** Plans are made again ever less often, since some reads can't be foreseen. */
@@ -120,7 +139,7 @@ public final class ReadAhead {
     }
 
     private synchronized void wake() {
-      leads = leads.length > 0 ? leads : new long[tasks.size()];
+      transit = transit != null ? transit : new Transit();
       while (busyThreads < THREADS && lead < MOST_LEAD_BYTES && !isOver.getAsBoolean()) {
         int task = taken.nextClearBit(0);
         if (task >= tasks.size()) {
@@ -150,17 +169,17 @@ public final class ReadAhead {
       ReadPlan plan = new ReadPlan(chunk.pages(), () -> !isWanted(task));
       runner.planReads(shared, chunk, input, plan);
       plan.read();
-      note(task, plan.bytes());
+      note(task, plan);
     }
 
     private synchronized boolean isWanted(int task) {
       return !ended.get(task) && !isOver.getAsBoolean();
     }
 
-    private synchronized void note(int task, long bytes) {
-      if (!ended.get(task)) {
-        leads[task] += bytes;
-        lead += bytes;
+    private synchronized void note(int task, ReadPlan plan) {
+      if (!ended.get(task) && plan.bytes() > 0) {
+        plans.computeIfAbsent(task, _ -> new ArrayList<>()).add(plan);
+        lead += plan.bytes();
       }
     }
 

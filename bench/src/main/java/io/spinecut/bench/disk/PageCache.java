@@ -1,5 +1,6 @@
 package io.spinecut.bench.disk;
 
+import io.spinecut.tree.disk.Transit;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -20,7 +21,6 @@ import java.util.concurrent.locks.LockSupport;
 final class PageCache {
   static final int PAGE_BYTES = 4 << 10;
 
-  private static final int POSIX_FADV_DONTNEED = 4;
   private static final int MADV_RANDOM = 1;
   private static final int MAJOR_FAULTS_FIELD = 9;
   private static final int ATTEMPTS = 50;
@@ -41,7 +41,7 @@ final class PageCache {
       MemorySegment bytes = map(file, arena);
       // A page that readahead is still filling stays.
       for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-        adviseUnneeded(arena.allocateFrom(file.toString()));
+        Transit.drop(file);
         if (isAbsent(bytes)) {
           return;
         }
@@ -58,13 +58,6 @@ final class PageCache {
       }
     }
     return true;
-  }
-
-  private static void adviseUnneeded(MemorySegment path) {
-    int file = call("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), path, 0);
-    var advise = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
-    var _ = call("posix_fadvise", advise, file, 0L, 0L, POSIX_FADV_DONTNEED);
-    var _ = call("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT), file);
   }
 
   static MemorySegment adviseRandom(MemorySegment mapped) {

@@ -38,6 +38,18 @@ record StoredDump(Path folder, Manifest manifest) {
     return new StoredDump(folder, Manifest.fromBytes(Files.readAllBytes(folder.resolve(MANIFEST))));
   }
 
+  /** The same chunks in other files, unless an earlier run has left them there. */
+  StoredDump copy(int number) throws IOException {
+    Path other = Files.createDirectories(Path.of(folder + "-copy-" + number));
+    if (!Files.exists(other.resolve(MANIFEST))) {
+      for (int chunk = 0; chunk < manifest.chunkCount(); chunk++) {
+        write(ByteBuffer.wrap(Files.readAllBytes(file(chunk))), file(other, chunk));
+      }
+      write(ByteBuffer.wrap(manifest.toBytes()), other.resolve(MANIFEST));
+    }
+    return new StoredDump(other, manifest);
+  }
+
   private static void write(ByteBuffer bytes, Path file) throws IOException {
     try (FileChannel out = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE)) {
       while (bytes.hasRemaining()) {

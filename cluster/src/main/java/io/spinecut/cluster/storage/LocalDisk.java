@@ -1,5 +1,6 @@
 package io.spinecut.cluster.storage;
 
+import io.spinecut.tree.disk.Transit;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -25,7 +26,11 @@ public final class LocalDisk implements Disk {
   /** The JDK stages each write in a direct buffer of the write's size, and keeps that buffer. */
   private static final int WRITE_BYTES = 256 << 10;
 
+  /** A small file counts as so much in transit, which bounds how many are listed. */
+  private static final int LEAST_FILE_BYTES = 1 << 20;
+
   private final Path root;
+  private final Transit written = new Transit();
 
   /** Creates the folder if it is missing, durably. */
   public LocalDisk(Path root) throws IOException {
@@ -108,9 +113,11 @@ public final class LocalDisk implements Disk {
     };
   }
 
+  /** Every new file is synced and then moved into place. */
   @Override
   public void move(String from, String to) throws IOException {
-    Files.move(root.resolve(from), root.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    Path file = Files.move(root.resolve(from), root.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    written.pass(Math.max(LEAST_FILE_BYTES, file.toFile().length()), () -> Transit.drop(file));
   }
 
   @Override

@@ -42,6 +42,9 @@ public final class DiskUse {
   private final AtomicLong misses = new AtomicLong();
   private volatile boolean cold;
 
+  /** How long the synopses and the index were of the chunk that was opened last. */
+  private volatile long endBytes = Long.BYTES;
+
   /**
    * @param whenCold is run by the first task that has to wait, before it does
    * @param whenLearned is run for {@link #learned}
@@ -118,6 +121,21 @@ public final class DiskUse {
     }
     if (isTask) {
       use.waitedNanos.addAndGet(System.nanoTime() - start);
+    }
+  }
+
+  /** Brings in the end of a file. Neighbouring chunks are alike, so one request mostly opens it. */
+  public static void fetchEnd(Pages pages, long size) {
+    if (OF_THREAD.get() instanceof Reader(DiskUse use, _)) {
+      long length = Math.min(size, use.endBytes);
+      fetch(pages, size - length, length);
+    }
+  }
+
+  /** Says how much of a chunk's end it takes to open all of its tiles. */
+  public static void noteEnd(long length) {
+    if (OF_THREAD.get() instanceof Reader(DiskUse use, _)) {
+      use.endBytes = Math.clamp(length, Long.BYTES, MappedPages.REQUEST_BYTES);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.spinecut.tree.disk;
 
+import java.nio.file.Path;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -21,6 +22,11 @@ final class Linux {
   /** Since Linux 5.14. Before that the call fails, and the thread waits in a page fault instead. */
   static final int MADV_POPULATE_READ = 22;
 
+  /** Since Linux 5.4. */
+  static final int MADV_PAGEOUT = 21;
+
+  private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int O_CLOEXEC = 0x80000;
   private static final int RUSAGE_THREAD = 1;
   private static final int RUSAGE_WORDS = 18;
   private static final int RU_INBLOCK = 11;
@@ -34,6 +40,10 @@ final class Linux {
         link("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
     static final MethodHandle GETRUSAGE =
         link("getrusage", FunctionDescriptor.ofVoid(JAVA_INT, ADDRESS));
+    static final MethodHandle OPEN = link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+    static final MethodHandle CLOSE = link("close", FunctionDescriptor.ofVoid(JAVA_INT));
+    static final MethodHandle FADVISE =
+        link("posix_fadvise", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     static final int PAGE_BYTES = askPageBytes();
 
     private static MethodHandle link(String name, FunctionDescriptor signature) {
@@ -58,6 +68,21 @@ final class Linux {
       throw e;
     } catch (Throwable e) {
       throw new LinkageError("madvise", e);
+    }
+  }
+
+  /** Java keeps a file's descriptor to itself, so this opens its own. */
+  static void adviseUnneeded(Path file) {
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor = (int) Calls.OPEN.invokeExact(arena.allocateFrom(file.toString()), O_CLOEXEC);
+      if (descriptor >= 0) {
+        Calls.FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
+        Calls.CLOSE.invokeExact(descriptor);
+      }
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new LinkageError("posix_fadvise", e);
     }
   }
 

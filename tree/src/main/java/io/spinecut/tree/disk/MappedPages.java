@@ -90,6 +90,14 @@ public final class MappedPages implements Pages {
     Linux.advise(bytes.address() + offset, length, Linux.MADV_POPULATE_READ);
   }
 
+  /** This alone may outlast the mapping. The advice loses no data, whatever lies there by then. */
+  @Override
+  public void drop(long offset, long length) {
+    if (bytes.scope().isAlive()) {
+      Linux.advise(bytes.address() + offset, length, Linux.MADV_PAGEOUT);
+    }
+  }
+
   /** Every task reads the file's last page, so that is a fair sample. */
   @Override
   public void refresh() {

@@ -36,6 +36,9 @@ public interface Pages {
   /** Waits for bytes that have been requested. */
   void await(long offset, long length);
 
+  /** Lets go of bytes that won't be wanted again soon. */
+  default void drop(long offset, long length) {}
+
   /** Forgets what {@link #has} has learned, if it may no longer hold. Call it before each task. */
   default void refresh() {}
 

@@ -33,6 +33,7 @@ public final class ReadPlan {
   private final Pages pages;
   private final BooleanSupplier cancelled;
   private final List<Range> wanted = new ArrayList<>();
+  private final List<Range> requested = new ArrayList<>();
   private long bytes;
 
   public ReadPlan(Pages pages, BooleanSupplier cancelled) {
@@ -59,6 +60,7 @@ public final class ReadPlan {
       }
       DiskUse.request(pages, range.start, range.length());
       underWay.addLast(range);
+      requested.add(range);
       weight += range.weight();
       bytes += range.length();
     }
@@ -68,6 +70,11 @@ public final class ReadPlan {
   /** How much it has asked for. */
   public long bytes() {
     return bytes;
+  }
+
+  /** Lets go of all that it has asked for. */
+  public void drop() {
+    requested.forEach(range -> pages.drop(range.start, range.length()));
   }
 
   private long await(Range range) {

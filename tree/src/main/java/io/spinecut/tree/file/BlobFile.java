@@ -158,10 +158,17 @@ public record BlobFile(MemorySegment bytes, StoredFormat format, Pages pages) {
     copy(start, message, message.length);
     ByteReader index = format.read(message);
     long header = format == StoredFormat.DRAFT ? format.fileHeader() : Bytes.getLong(message, 4);
-    if (header() != header) {
+    // The index says as much, so the header isn't worth a wait for the disk.
+    if (pages.has(0, HEADER_BYTES) && header() != header) {
       throw format.corrupt("its header is wrong");
     }
     return index;
+  }
+
+  /** The version that it claims, unchecked. A header that is only on disk is left there. */
+  public int claimedVersion() {
+    boolean isAtHand = bytes.byteSize() < HEADER_BYTES || pages.has(0, HEADER_BYTES);
+    return readInt(isAtHand ? Integer.BYTES : indexStart() + HEADER_BYTES);
   }
 
   private long header() {
@@ -170,6 +177,9 @@ public record BlobFile(MemorySegment bytes, StoredFormat format, Pages pages) {
 
   public long indexStart() {
     long end = bytes.byteSize() - TRAILER_BYTES;
+    if (end >= HEADER_BYTES && !pages.has(end, TRAILER_BYTES)) {
+      DiskUse.fetchEnd(pages, bytes.byteSize());
+    }
     int length = end < HEADER_BYTES ? -1 : readInt(end);
     if (length < 0 || length > end - HEADER_BYTES) {
       throw format.corrupt("it is cut short");

@@ -19,7 +19,7 @@ public final class OldChunk {
   }
 
   public static boolean isOld(BlobFile file) {
-    return file.readInt(4) <= NEWEST;
+    return file.claimedVersion() <= NEWEST;
   }
 
   /** Reads only the index. The bytes must stay mapped while the pieces are in use. */

@@ -30,6 +30,7 @@ public final class ChunkFile implements Chunk {
     BlobFile file = new BlobFile(bytes, StoredFormat.CHUNK, pages);
     ByteReader index = file.index();
     long synopses = index.readVarint();
+    DiskUse.noteEnd(bytes.byteSize() - synopses);
     for (int left = index.readCount(); left > 0; left--) {
       StoredPiece piece = new StoredPiece(file, synopses, index, this::digests);
       pieces.add(piece);
