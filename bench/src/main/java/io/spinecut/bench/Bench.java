@@ -1,9 +1,9 @@
 package io.spinecut.bench;
 
-import io.spinecut.bench.disk.ScarceCommand;
 import io.spinecut.bench.catalog.CatalogCommand;
 import io.spinecut.bench.designs.DesignsCommand;
 import io.spinecut.bench.disk.ColdCommand;
+import io.spinecut.bench.disk.ScarceCommand;
 import io.spinecut.bench.engine.HuntCommand;
 import io.spinecut.bench.engine.MatrixCommand;
 import io.spinecut.bench.engine.NumbersCommand;

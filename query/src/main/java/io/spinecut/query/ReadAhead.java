@@ -1,17 +1,17 @@
 package io.spinecut.query;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
-import io.spinecut.tree.disk.Transit;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
+import static java.util.Objects.requireNonNullElse;
+
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.disk.DiskUse;
 import io.spinecut.tree.disk.ReadPlan;
+import io.spinecut.tree.disk.Transit;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a worker's disk busy with what its next tasks will read. It does nothing for a call until
@@ -85,7 +86,6 @@ public final class ReadAhead {
     private final BitSet taken = new BitSet();
 
     private final BitSet ended = new BitSet();
-
 
     /** What has been read for the tasks that have yet to end. */
     private final Map<Integer, List<ReadPlan>> plans = new HashMap<>();

@@ -46,7 +46,9 @@ class PruningTest {
           "<t>" + records(id -> "<r id='%d' at='%s'/>".formatted(id, time(id))) + "<r/></t>");
 
   private static final LocalDocument CHAIN =
-      ingest(Format.XML, records(id -> "<c id='%d' at='%s'>".formatted(id, time(id))) + "</c>".repeat(RECORDS));
+      ingest(
+          Format.XML,
+          records(id -> "<c id='%d' at='%s'>".formatted(id, time(id))) + "</c>".repeat(RECORDS));
 
   /** Every other one is nine hours ahead of UTC. */
   private static String time(int id) {
@@ -128,12 +130,13 @@ class PruningTest {
     return run(document, Manifest.fromBytes(document.manifest().toBytes()), query, chunks);
   }
 
-  private static String run(LocalDocument document, Manifest manifest, String query, BitSet chunks) {
+  private static String run(
+      LocalDocument document, Manifest manifest, String query, BitSet chunks) {
     var executor = new SerialExecutor(document.chunks());
     Answer answer =
         Query.parse(query)
             .run(
-manifest,
+                manifest,
                 Page.FIRST,
                 superstep -> {
                   superstep.tasks().forEach(task -> chunks.set(task.chunk()));

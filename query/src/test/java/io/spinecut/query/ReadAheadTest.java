@@ -1,6 +1,5 @@
 package io.spinecut.query;
 
-import io.spinecut.tree.spine.Manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.formats.Format;
@@ -13,6 +12,7 @@ import io.spinecut.query.model.Superstep;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.disk.Pages;
 import io.spinecut.tree.format.v3.ChunkFile;
+import io.spinecut.tree.spine.Manifest;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package io.spinecut.tree;
 
 import io.spinecut.tree.range.RangeIndex;
+
 /** What a query needs to know about a version before it reads a chunk. */
 public interface Layout {
   /** How the document's pieces nest. */

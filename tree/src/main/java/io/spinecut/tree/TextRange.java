@@ -1,10 +1,10 @@
 package io.spinecut.tree;
 
-import java.util.function.Predicate;
 import java.math.BigDecimal;
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The strings from a low bound up to, but not including, a high one, in the order of their bytes.

@@ -1,10 +1,10 @@
 package io.spinecut.bench.disk;
 
-import io.spinecut.tree.disk.Transit;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.spinecut.tree.disk.Transit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;

@@ -2,24 +2,24 @@ package io.spinecut.bench.disk;
 
 import io.spinecut.bench.engine.FormOptions;
 import io.spinecut.bench.engine.Waits;
+import io.spinecut.cli.command.BaseCommand;
+import io.spinecut.cli.option.UsageException;
+import io.spinecut.cli.output.Terminal;
+import io.spinecut.cli.output.TextTable;
 import io.spinecut.cluster.storage.Disk;
 import io.spinecut.cluster.storage.LocalDisk;
 import io.spinecut.query.Query;
+import io.spinecut.query.TaskRunner;
+import io.spinecut.reference.workload.CheckedQuery;
+import io.spinecut.reference.workload.dump.DumpForm;
+import io.spinecut.reference.workload.dump.DumpWorkload;
+import io.spinecut.synthetic.dump.Dump;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import io.spinecut.cli.command.BaseCommand;
-import io.spinecut.cli.option.UsageException;
-import io.spinecut.cli.output.Terminal;
-import io.spinecut.cli.output.TextTable;
-import io.spinecut.query.TaskRunner;
-import io.spinecut.reference.workload.CheckedQuery;
-import io.spinecut.reference.workload.dump.DumpForm;
-import io.spinecut.reference.workload.dump.DumpWorkload;
-import io.spinecut.synthetic.dump.Dump;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -79,9 +79,14 @@ public final class ScarceCommand extends BaseCommand {
 
   @Override
   protected void run() throws IOException {
-    if (megabytes < 1 || copies < 1 || queries < 1 || ingestMegabytes < 0 || ingestMegabytes > KEPT_MEGABYTES) {
+    if (megabytes < 1
+        || copies < 1
+        || queries < 1
+        || ingestMegabytes < 0
+        || ingestMegabytes > KEPT_MEGABYTES) {
       throw new UsageException(
-          "--megabytes, --copies and --queries are at least 1, and --ingest-megabytes 0 to " + KEPT_MEGABYTES);
+          "--megabytes, --copies and --queries are at least 1, and --ingest-megabytes 0 to "
+              + KEPT_MEGABYTES);
     }
     List<Document> documents = store();
     Disk disk = new LocalDisk(dir.resolve("ingest"));
@@ -93,7 +98,8 @@ public final class ScarceCommand extends BaseCommand {
         write(chunk, "chunk-" + done % (copies * KEPT_MEGABYTES / ingestMegabytes), disk);
       }
       // The nth document is asked about 1/n times as often as the first.
-      Document document = documents.get((int) Math.pow(documents.size() + 1, random.nextDouble()) - 1);
+      Document document =
+          documents.get((int) Math.pow(documents.size() + 1, random.nextDouble()) - 1);
       Asked asked = ask(document, random);
       if (done >= queries) {
         timed.add(asked);
@@ -145,12 +151,14 @@ public final class ScarceCommand extends BaseCommand {
       left -= document.forms.get(at).share();
     }
     DumpForm form = document.forms.get(at);
-    CheckedQuery query = document.workload.query(form, random.nextInt(document.workload.variants(form)));
+    CheckedQuery query =
+        document.workload.query(form, random.nextInt(document.workload.variants(form)));
     long bytes = PageCache.bytesRead();
     long start = System.nanoTime();
     var _ = document.worker.run(query);
     double millis = (System.nanoTime() - start) / 1e6;
-    return new Asked(Query.parse(query.text()).searchesText(), millis, PageCache.bytesRead() - bytes);
+    return new Asked(
+        Query.parse(query.text()).searchesText(), millis, PageCache.bytesRead() - bytes);
   }
 
   private void report(List<Asked> timed) throws IOException {

@@ -21,7 +21,9 @@ class ColdCommandTest {
 
   @Test
   void answersAreRightOnEvictedFiles() {
-    assertThat(run("cold --megabytes 3 --chunk-megabytes 1 --forms C1 --runs 1 --designs faults,planned"))
+    assertThat(
+            run(
+                "cold --megabytes 3 --chunk-megabytes 1 --forms C1 --runs 1 --designs faults,planned"))
         .containsPattern("\nC1 +planned( +[0-9.]+){8}\n");
   }
 

@@ -1,11 +1,11 @@
 package io.spinecut.cluster.storage;
 
-import io.spinecut.tree.disk.Transit;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.spinecut.cluster.io.DurableFiles;
+import io.spinecut.tree.disk.Transit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -31,7 +31,9 @@ public final class Manifests {
           .executor(Runnable::run)
           .maximumWeight(Runtime.getRuntime().maxMemory() / 4)
           .weigher((String _, Manifest manifest) ->
-              BYTES_PER_MANIFEST + BYTES_PER_CHUNK * manifest.chunkCount() + manifest.ranges().bytes())
+              BYTES_PER_MANIFEST
+                  + BYTES_PER_CHUNK * manifest.chunkCount()
+                  + manifest.ranges().bytes())
           .build();
 
   public Manifests(CatalogView view, StorageService.Network network, Concurrency concurrency) {

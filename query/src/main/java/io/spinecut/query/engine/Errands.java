@@ -50,7 +50,7 @@ final class Errands {
       Layout layout,
       IntPredicate isNever,
       IntFunction<@Nullable BitSet> ranges,
- Pruning pruning) {
+      Pruning pruning) {
     this.graph = plan.graph();
     this.layout = layout;
     this.skeleton = layout.skeleton();

@@ -82,7 +82,8 @@ final class Pruning {
   }
 
   private IndexedTile open(Stretch stretch) {
-    var stored = new IndexedTile(layout.ranges(), chunkAt(stretch.first), chunkAt(stretch.end - 1) + 1);
+    var stored =
+        new IndexedTile(layout.ranges(), chunkAt(stretch.first), chunkAt(stretch.end - 1) + 1);
     IndexedTile tile = plan.isExpanded() ? stored.expanded() : stored;
     frame.open(tile, scan -> sharedBoundary(scan, stretch));
     return tile;

@@ -1,6 +1,5 @@
 package io.spinecut.tree.disk;
 
-import java.nio.file.Path;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -10,6 +9,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
 
 /**
  * The system calls that Java has no method for. Each is advice or a count, so errors are ignored.
@@ -40,7 +40,8 @@ final class Linux {
         link("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
     static final MethodHandle GETRUSAGE =
         link("getrusage", FunctionDescriptor.ofVoid(JAVA_INT, ADDRESS));
-    static final MethodHandle OPEN = link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+    static final MethodHandle OPEN =
+        link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
     static final MethodHandle CLOSE = link("close", FunctionDescriptor.ofVoid(JAVA_INT));
     static final MethodHandle FADVISE =
         link("posix_fadvise", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a long stream of bytes, such as an ingest or a search of much text, from pushing all else
- * out of the kernel's cache. Only its latest bytes stay there, unless memory is to spare. Any thread
- * may call it. See journal/keeping-hot-columns.md.
+ * out of the kernel's cache. Only its latest bytes stay there, unless memory is to spare. Any
+ * thread may call it. See journal/keeping-hot-columns.md.
  */
 public final class Transit {
   private record Passed(long bytes, Runnable drop) {}

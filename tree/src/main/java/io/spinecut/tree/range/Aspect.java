@@ -4,8 +4,8 @@ import java.util.Arrays;
 
 /**
  * A stretch of the words of {@link Bounds}, which an index keeps for each chunk or only for all. A
- * range is its least key and then its greatest, and keys compare as arrays of longs. Their names and
- * places are part of the format.
+ * range is its least key and then its greatest, and keys compare as arrays of longs. Their names
+ * and places are part of the format.
  */
 enum Aspect {
   FACTS(0, 1),
@@ -29,12 +29,13 @@ enum Aspect {
       bounds[start] |= others[at];
       return;
     }
+    int least = start;
     int key = words / 2;
-    if (isLess(others, at, bounds, start)) {
-      System.arraycopy(others, at, bounds, start, key);
+    if (isLess(others, at, bounds, least)) {
+      System.arraycopy(others, at, bounds, least, key);
     }
-    if (isLess(bounds, start + key, others, at + key)) {
-      System.arraycopy(others, at + key, bounds, start + key, key);
+    if (isLess(bounds, least + key, others, at + key)) {
+      System.arraycopy(others, at + key, bounds, least + key, key);
     }
   }
 

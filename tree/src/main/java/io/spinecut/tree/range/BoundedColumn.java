@@ -54,7 +54,8 @@ record BoundedColumn(Bounds bounds) implements ValueColumn {
   }
 
   private boolean isBeyond(BigDecimal number, int sign) {
-    return bounds.number(sign) instanceof BigDecimal bound && sign * number.compareTo(bound) > 0;
+    return bounds.number(sign) instanceof BigDecimal bound
+        && sign * Integer.signum(number.compareTo(bound)) > 0;
   }
 
   @Override

@@ -147,7 +147,7 @@ public final class Bounds {
   /** The key of the nearest double on the side of a sign. */
   private static long key(BigDecimal number, int sign) {
     double near = Math.clamp(number.doubleValue(), -Double.MAX_VALUE, Double.MAX_VALUE);
-    if (sign * number.compareTo(new BigDecimal(near)) > 0) {
+    if (sign * Integer.signum(number.compareTo(new BigDecimal(near))) > 0) {
       near = sign > 0 ? Math.nextUp(near) : Math.nextDown(near);
     }
     return flip(Double.doubleToLongBits(near));

@@ -41,7 +41,9 @@ public final class IndexedTile implements Tile {
     return asked.keySet().stream().anyMatch(index::tellsChunksApart);
   }
 
-  /** Whether all nodes that pass are stored as fields or attributes, and so have no such sibling. */
+  /**
+   * Whether all nodes that pass are stored as fields or attributes, and so have no such sibling.
+   */
   public boolean areAllFolded(LabelTest test) {
     return !bounds(test).mayBe(Role.ROW, test.types());
   }

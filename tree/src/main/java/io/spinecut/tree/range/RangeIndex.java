@@ -88,7 +88,8 @@ public final class RangeIndex {
         bounds.add(whole.of(name));
         for (Column column : byName.getOrDefault(name, List.of())) {
           Aspect aspect = column.aspect;
-          System.arraycopy(column.words, first * aspect.words, bounds.words, aspect.start, aspect.words);
+          System.arraycopy(
+              column.words, first * aspect.words, bounds.words, aspect.start, aspect.words);
           for (int chunk = first + 1; chunk < end; chunk++) {
             aspect.widen(bounds.words, column.words, chunk * aspect.words);
           }

@@ -1,14 +1,14 @@
 package io.spinecut.tree.spine;
 
-import io.spinecut.tree.range.ChunkRanges;
-import java.util.Arrays;
 import io.spinecut.tree.Extent;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.census.Census;
 import io.spinecut.tree.census.DepthProfile;
 import io.spinecut.tree.file.StoredFormat;
+import io.spinecut.tree.range.ChunkRanges;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +48,7 @@ public final class ChunkReport {
       List<Outline> outlines,
       byte[] statistics,
       @Nullable Mismatch mismatch,
- byte[] ranges) {
+      byte[] ranges) {
     this.bytes = bytes;
     this.checksum = checksum;
     this.cost = cost;

@@ -1,6 +1,5 @@
 package io.spinecut.tree.spine;
 
-import io.spinecut.tree.range.RangeIndex;
 import io.spinecut.tree.Crown;
 import io.spinecut.tree.Description;
 import io.spinecut.tree.Extent;
@@ -15,6 +14,7 @@ import io.spinecut.tree.census.Census;
 import io.spinecut.tree.census.DepthProfile;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.file.StoredFormat;
+import io.spinecut.tree.range.RangeIndex;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -74,7 +74,7 @@ public final class Manifest implements Layout {
       DepthProfile depths,
       Rim rim,
       Function<Skeleton, Crown> crown,
- RangeIndex ranges) {
+      RangeIndex ranges) {
     this.format = format;
     this.sourceBytes = sourceBytes;
     this.chunks = chunks;
@@ -172,7 +172,7 @@ public final class Manifest implements Layout {
         knownDepths == null ? depths : knownDepths,
         outlines.stream().map(Outline::rim).reduce(Rim.NONE, Rim::or),
         skeleton -> Crown.of(skeleton, piece -> outlines.get(piece).spine()),
- RangeIndex.of(reports.size(), chunk -> reports.get(chunk).ranges()));
+        RangeIndex.of(reports.size(), chunk -> reports.get(chunk).ranges()));
   }
 
   public static Manifest fromBytes(byte[] bytes) {
@@ -194,7 +194,8 @@ public final class Manifest implements Layout {
     census.readForms(in, 0);
     RangeIndex ranges =
         in.position() < bytes.length ? RangeIndex.read(in, chunks.size()) : RangeIndex.UNKNOWN;
-    return new Manifest(format, sourceBytes, chunks, pieces, census, depths, rim, _ -> crown, ranges);
+    return new Manifest(
+        format, sourceBytes, chunks, pieces, census, depths, rim, _ -> crown, ranges);
   }
 
   private static List<StoredChunk> readChunks(ByteReader in) {

@@ -1,17 +1,17 @@
 package io.spinecut.tree.splice;
 
-import io.spinecut.tree.range.ChunkRanges;
-import io.spinecut.tree.range.RangeIndex;
-import io.spinecut.tree.range.Ranges;
-import java.util.Collections;
 import io.spinecut.tree.Crown;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Rim;
 import io.spinecut.tree.census.Census;
 import io.spinecut.tree.census.DepthProfile;
+import io.spinecut.tree.range.ChunkRanges;
+import io.spinecut.tree.range.RangeIndex;
+import io.spinecut.tree.range.Ranges;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.spine.Outline;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -235,7 +235,7 @@ public final class Splice {
             depths,
             rim,
             skeleton -> Crown.of(skeleton, piece -> pieces.get(piece).spine()),
- RangeIndex.of(chunks.size(), ranges::get));
+            RangeIndex.of(chunks.size(), ranges::get));
     long wrapperNodes =
         ofWrapper.chunk().extents().stream().mapToLong(it -> it.before() + it.after()).sum();
     if (manifest.nodes()

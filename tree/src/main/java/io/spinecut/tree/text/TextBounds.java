@@ -1,10 +1,10 @@
 package io.spinecut.tree.text;
 
 import io.spinecut.tree.Slice;
-import java.util.Arrays;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
+import java.util.Arrays;
 
 /**
  * The first 16 bytes of the least and of the greatest of some strings, filled up with zeros. Each

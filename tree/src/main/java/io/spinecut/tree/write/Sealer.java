@@ -1,6 +1,5 @@
 package io.spinecut.tree.write;
 
-import io.spinecut.tree.format.v3.SynopsisUnion;
 import io.spinecut.tree.Extent;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
@@ -13,6 +12,7 @@ import io.spinecut.tree.census.DepthProfile;
 import io.spinecut.tree.file.BlobFile;
 import io.spinecut.tree.file.BlobWriter;
 import io.spinecut.tree.file.StoredFormat;
+import io.spinecut.tree.format.v3.SynopsisUnion;
 import io.spinecut.tree.spine.ChunkPlan;
 import io.spinecut.tree.spine.ChunkReport;
 import io.spinecut.tree.spine.Mismatch;

@@ -5,7 +5,6 @@ import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.format.v3.ColumnHeader;
 import io.spinecut.tree.format.v3.ColumnSections;
-import io.spinecut.tree.format.v3.PartTable;
 import io.spinecut.tree.format.v3.RowSets;
 import io.spinecut.tree.format.v3.TileHeader;
 import io.spinecut.tree.format.v3.TileHeader.Count;

@@ -51,6 +51,10 @@ final class Division extends SummarizedNumbers {
     BigDecimal factor = literal.in(frame);
     BigDecimal slack = mark.abs().movePointLeft(EXACT_DIGITS).add(BigDecimal.ONE);
     return mayFollow(
-        frame, dividend, relation, mark.subtract(slack).multiply(factor), mark.add(slack).multiply(factor));
+        frame,
+        dividend,
+        relation,
+        mark.subtract(slack).multiply(factor),
+        mark.add(slack).multiply(factor));
   }
 }

@@ -33,7 +33,11 @@ public abstract class SummarizedNumbers extends Operator<Numbers> {
    * @param greatest bounds it where a number is at most the mark
    */
   static boolean mayFollow(
-      Frame frame, Operator<Numbers> source, Relation relation, BigDecimal least, BigDecimal greatest) {
+      Frame frame,
+      Operator<Numbers> source,
+      Relation relation,
+      BigDecimal least,
+      BigDecimal greatest) {
     return (relation.holds(1) || mayCompare(frame, source, Relation.LESS_OR_EQUAL, greatest))
         && (relation.holds(-1) || mayCompare(frame, source, Relation.GREATER_OR_EQUAL, least));
   }

@@ -1,6 +1,5 @@
 package io.spinecut.query.lower.function;
 
-import io.spinecut.query.operator.scalar.Tracking;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
@@ -13,6 +12,7 @@ import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Dates;
 import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.operator.scalar.RowFunctions;
+import io.spinecut.query.operator.scalar.Tracking;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -85,7 +85,8 @@ final class DateFunctions {
   /** When the year begins that is so many after another. Those far past all dates count as one. */
   private static BigDecimal newYear(BigDecimal year, int later) {
     double near = Math.clamp(year.doubleValue(), -2.0 * LARGEST_PART, 2.0 * LARGEST_PART);
-    return BigDecimal.valueOf(LocalDate.of((int) Math.floor(near) + later, 1, 1).toEpochDay() * Dates.DAY);
+    return BigDecimal.valueOf(
+        LocalDate.of((int) Math.floor(near) + later, 1, 1).toEpochDay() * Dates.DAY);
   }
 
   private static LongUnaryOperator ofDay(ToIntFunction<LocalDate> field) {

@@ -1,6 +1,5 @@
 package io.spinecut.query.lower.value;
 
-import io.spinecut.query.operator.scalar.Tracking;
 import io.spinecut.query.column.DateReading;
 import io.spinecut.query.column.DateReading.Kind;
 import io.spinecut.query.column.Numbers;
@@ -21,6 +20,7 @@ import io.spinecut.query.operator.scalar.Conversions;
 import io.spinecut.query.operator.scalar.Instants;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.scalar.Tracking;
 import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.tree.IetfDates;

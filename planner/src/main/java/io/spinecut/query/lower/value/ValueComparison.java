@@ -144,7 +144,8 @@ final class ValueComparison {
               Textual json = Coercions.ofType(value, STRING);
               Mask present = (relation.holds(-1) ? Coercions.filled(there, json) : json).present();
               Mask xml = Coercions.ofType(value, NONE).present();
-              Mask holds = present.and(ClockOrder.of(there.where(present), value.text(), relation, literal));
+              Mask holds =
+                  present.and(ClockOrder.of(there.where(present), value.text(), relation, literal));
               return Truth.of(
                   xml.isNone()
                       ? holds

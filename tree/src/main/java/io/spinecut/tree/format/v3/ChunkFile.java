@@ -3,6 +3,7 @@ package io.spinecut.tree.format.v3;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.Piece;
 import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.disk.DiskUse;
 import io.spinecut.tree.disk.Pages;
 import io.spinecut.tree.file.BlobFile;
 import io.spinecut.tree.file.StoredFormat;

@@ -204,7 +204,8 @@ public final class ClockForm {
     int rest = word.length - from;
     for (int start = 0; start + rest <= length - suffixStart; start++) {
       int same = 0;
-      while (same < rest && isAlike(word[from + same], (byte) (suffix >>> Byte.SIZE * (start + same)))) {
+      while (same < rest
+          && isAlike(word[from + same], (byte) (suffix >>> Byte.SIZE * (start + same)))) {
         same++;
       }
       if (same == rest) {

@@ -1,6 +1,5 @@
 package io.spinecut.tree.format.v3;
 
-import java.math.BigDecimal;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.TimeSpan;
 import io.spinecut.tree.bits.Bits;
@@ -8,6 +7,7 @@ import io.spinecut.tree.bits.Bloom;
 import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Planes;
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /**

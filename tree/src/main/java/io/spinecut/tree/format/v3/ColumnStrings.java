@@ -1,6 +1,5 @@
 package io.spinecut.tree.format.v3;
 
-import java.util.function.IntPredicate;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
 import io.spinecut.tree.TextRange;
@@ -12,6 +11,7 @@ import io.spinecut.tree.text.PartReader;
 import io.spinecut.tree.text.StringFilter;
 import io.spinecut.tree.text.StringList;
 import io.spinecut.tree.text.TextBounds;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.spinecut.tree.format.v3;
 
-import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.file.BlobFile;
 

@@ -1,6 +1,5 @@
 package io.spinecut.tree.format.v3;
 
-import java.util.function.IntPredicate;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
@@ -12,6 +11,7 @@ import io.spinecut.tree.bits.Planes;
 import io.spinecut.tree.bits.Scratch;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -13,7 +13,6 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Turns tests on the text of numbers and timestamps into tests on limbs, which spell nothing. */
 final class SpelledRanges {

@@ -1,14 +1,14 @@
 package io.spinecut.tree.format.v3;
 
-import java.util.BitSet;
-import java.util.function.Predicate;
-import java.util.function.IntPredicate;
 import io.spinecut.tree.Limb;
 import io.spinecut.tree.ZonedTimes;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Planes;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

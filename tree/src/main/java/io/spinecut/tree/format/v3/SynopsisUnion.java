@@ -94,7 +94,8 @@ public final class SynopsisUnion {
                 .toList());
     Name.OTHERS.forEach(name -> seen.put(name, new Seen(name, Bounds.nothing(), new BitSet())));
     for (Seen each : seen.values()) {
-      var unlisted = (BitSet) (each.name.isAttribute() ? withRareAttributes : withRareElements).clone();
+      var unlisted =
+          (BitSet) (each.name.isAttribute() ? withRareAttributes : withRareElements).clone();
       unlisted.andNot(each.tiles);
       ranges.add(each.name, unlisted.isEmpty() ? each.bounds : Bounds.anything());
     }

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * each sum of its first limb.
  *
  * <p>A tile with a {@link PathTable} then has a reference to all of its sets, one to the table, and
- * for each column 32 bits of a hash of the one path whose values it holds, or 0. The {@linkplain ColumnSections#SALTED salt} comes last.
+ * for each column 32 bits of a hash of the one path whose values it holds, or 0. The {@linkplain
+ * ColumnSections#SALTED salt} comes last.
  */
 public final class TileAppendix {
   /** The sets of rows that give a tile's shape without its parentheses. */

@@ -1,15 +1,9 @@
 package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.bits.Bloom;
-import io.spinecut.tree.bits.Bytes;
-import io.spinecut.tree.file.Blob;
-import io.spinecut.tree.file.BlobFile;
-import io.spinecut.tree.file.StoredFormat;
 import io.spinecut.tree.format.v3.TileAppendix.Link;
 import io.spinecut.tree.format.v3.TileHeader.Count;
 import io.spinecut.tree.format.v3.TileHeader.Section;
-import java.lang.foreign.MemorySegment;
-import java.util.function.Supplier;
 
 /**
  * Divides a tile's bytes into <i>regions</i>, going by its synopsis alone. Each has a key that

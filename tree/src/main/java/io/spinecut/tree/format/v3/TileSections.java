@@ -1,6 +1,5 @@
 package io.spinecut.tree.format.v3;
 
-import java.lang.foreign.MemorySegment;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Scratch;
@@ -11,6 +10,7 @@ import io.spinecut.tree.file.BlobFile;
 import io.spinecut.tree.file.StoredFormat;
 import io.spinecut.tree.format.v3.TileHeader.Count;
 import io.spinecut.tree.format.v3.TileHeader.Section;
+import java.lang.foreign.MemorySegment;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -190,7 +190,8 @@ final class TileSections {
     bytesRead += length;
     long offset = gather(start, bytes, length + ColumnHeader.PART_CHECKSUM_BYTES);
     int checksum = ColumnSections.partChecksum(file.pages().checksum(offset, bytes, length), start);
-    if ((checksum ^ salt) != Bytes.getInt(bytes, length) || !(isSalted || isOwn(checksum, offset + length))) {
+    if ((checksum ^ salt) != Bytes.getInt(bytes, length)
+        || !(isSalted || isOwn(checksum, offset + length))) {
       throw damaged(offset);
     }
     return bytes;
