@@ -47,11 +47,14 @@ class ForeignPartsTest {
 
   /** A tile that is open has its own header, whatever happens to the rest. */
   @Test
-  void aTwinsTableDoesNotVouchForItsParts() {
-    byte[] file = twin(1, "").files().getFirst();
+  void aTwinsTableDoesNotVouchForItsParts() throws IOException {
+    replaceUnderAnOpenTile(withTables(1), withTables(2));
+    replaceUnderAnOpenTile(twin(1, "").files().getFirst(), twin(2, "").files().getFirst());
+  }
+
+  private static void replaceUnderAnOpenTile(byte[] file, byte[] twin) {
     Tile tile = open(file).tile(0);
     ValueColumn column = tile.attribute("v");
-    byte[] twin = twin(2, "").files().getFirst();
     System.arraycopy(twin, 0, file, 0, twin.length);
     assertCorrupt(() -> ColumnChecks.strings(column, tile.rows()));
   }
@@ -101,6 +104,20 @@ class ForeignPartsTest {
     assertThat(values(piece)).contains("1000", "2999");
     System.arraycopy(released(2), 0, file, 0, endOfTiles(file));
     assertCorrupt(() -> values(piece));
+  }
+
+  @Test
+  void aChunkWithTablesDoesNotReadATwinsParts() throws IOException {
+    byte[] file = withTables(1);
+    Piece piece = open(file);
+    assertThat(values(piece)).contains("1000", "2999");
+    System.arraycopy(withTables(2), 0, file, 0, endOfTiles(file));
+    assertCorrupt(() -> values(piece));
+  }
+
+  /** A twin as release a5670f57 stored it. */
+  private static byte[] withTables(int seed) throws IOException {
+    return Files.readAllBytes(Path.of("src/test/resources/twins", seed + "-tables.chunk"));
   }
 
   /** A twin as build 65baa26b stored it. */

@@ -179,11 +179,12 @@ final class WorkerStoreTest {
     assertThat(store.missing(target, List.of(name))).containsExactly(name);
   }
 
-  /** Values carry checksums of their own, and a file's CRC-32C is blind to such a part. */
+  /** Values carry checksums of their own, and without a salt a file's CRC-32C is blind to them. */
   @Test
   void anotherChunksValuesAreNeitherKeptByTheScrubNorCopied() throws IOException {
-    byte[] own = sealedChunk(values(1));
-    byte[] mixed = withBodyOf(sealedChunk(values(2)), own);
+    Path twins = Path.of("../tree/src/test/resources/twins");
+    byte[] own = Files.readAllBytes(twins.resolve("1-tables.chunk"));
+    byte[] mixed = withBodyOf(Files.readAllBytes(twins.resolve("2-tables.chunk")), own);
     FileName file = store.write(target, FileName.Kind.CHUNK, 1, out -> out.write(own));
     assertThat(mixed).isNotEqualTo(own);
     assertThat(FileName.of(FileName.Kind.CHUNK, 1, mixed)).isEqualTo(file);

@@ -19,8 +19,8 @@ final class Pruning {
   /** With more stretches left than this, the query is wide, and halving them would spare little. */
   private static final int MOST_STRETCHES = 64;
 
-  /** Sparing less than one piece in so many isn't worth telling the pieces apart. */
-  private static final int LEAST_SHARE = 16;
+  /** If none of so many evenly spread pieces is ruled out, it isn't worth looking for others. */
+  private static final int PROBES = 4;
 
   /** Some of the {@link Places}. */
   private record Stretch(int first, int end) {}
@@ -50,13 +50,25 @@ final class Pruning {
   /** Pieces on which an operator is empty. They must not be changed. */
   BitSet lacking(int id) {
     BitSet known = ruledOut.computeIfAbsent(id, _ -> new BitSet());
-    if (layout.ranges().tellsChunksApart()) {
-      BitSet found = search(id);
-      if ((long) LEAST_SHARE * found.cardinality() >= layout.skeleton().size()) {
-        known.or(found);
-      }
+    if (layout.ranges().tellsChunksApart() && isPromising(id)) {
+      known.or(search(id));
     }
     return known;
+  }
+
+  private boolean isPromising(int id) {
+    int pieces = layout.skeleton().size();
+    for (int probe = 0, probes = Math.min(PROBES, pieces); probe < probes; probe++) {
+      int place = (int) ((2L * probe + 1) * pieces / (2L * probes));
+      IndexedTile tile = open(new Stretch(place, place + 1));
+      if (frame.lacks(id)) {
+        return true;
+      }
+      if (!tile.mayVary()) {
+        return false;
+      }
+    }
+    return false;
   }
 
   private BitSet search(int id) {

@@ -128,10 +128,10 @@ class LongNumbersTest {
         "(count(//v[contains(., ' UTC')]), sum(//v/string-length()), min(//v/xs:dateTime(.)))");
     queries.add("(count(//v[contains(., '0-03')]), count(//v[matches(., '1z$|utc', 'i')]))");
     for (String relation : List.of("=", "!=", "<", ">=", "<=", ">")) {
-      queries.add("count(//_[year-from-dateTime(v) %s (1969, 2000)])".formatted(relation));
-      queries.add("count(//_[year-from-dateTime(v) %s 1999.5])".formatted(relation));
+      queries.add("1 + count(//_[year-from-dateTime(v) %s (1969, 2000)])".formatted(relation));
+      queries.add("1 + count(//_[year-from-dateTime(v) %s 1999.5])".formatted(relation));
       queries.add(
-          "count(//_[xs:date(xs:dateTime(v)) %s xs:date(xs:dateTime('X'))])".formatted(relation));
+          "1 + count(//_[xs:date(xs:dateTime(v)) %s xs:date(xs:dateTime('X'))])".formatted(relation));
     }
     for (long middle : new long[] {0, 946_684_800}) {
       check(
