@@ -62,7 +62,9 @@ A chunk can no longer start with its draft, so sealing in place is deleted, and 
 Deep and balanced ones wrote twice already. A sealer's heap gains some 50 bytes for each region. Tiles from drafts and runs stay where they are until they are written, and new ones wait outside the heap:
 at most the chunk, whose runs are in memory anyway.
 
-### 2. Times as numbers, whatever their zones and decimals
+### 2. Times as numbers, whatever their zones and decimals (built)
+
+[Times in mixed zones](times-in-mixed-zones.md) has what was built. This was the design.
 
 The one limb holds the **instant**, at the tile's finest scale. The column lists its distinct `ClockForm`s (separator, decimals, zone; at most 63), and planes choose each value's, exactly as
 `SpelledNumbers` does for spellings of numbers; one form takes no planes and is today's layout. A value's text is its instant plus its form's offset, spelled by its form.
@@ -77,6 +79,8 @@ A table of segment IDs, in which the empty one is the manifest's own upload; the
 **Built.** It is written only by [an append](appends.md). Chunks need not be in document order. Nothing in a chunk names its version, upload or position, and a piece is read without the others. Both hold today.
 
 ### 4. Ranges for each chunk
+
+**Built, with the index inside the manifest:** see [ranges for each chunk](ranges-for-chunks.md). This was the design.
 
 A **summary** of a chunk is the union of its tiles' synopses: for each name, its tags, the range of its numbers or instants, the bounds of its text, and whether it may have others. The sealer has the synopses in hand, and puts it in
 the `ChunkReport`. The finisher writes one **index** file for each segment, by column, so an append doesn't rewrite it. Entries are keyed by name, and are supersets, so a dead slot does no harm.

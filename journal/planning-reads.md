@@ -122,7 +122,6 @@ The scrub's second checksum went through a mapping of the whole file, and is now
 
 - **A waiting task keeps its thread.** `TaskQueue.Entry.held` could keep a call back until `ReadAhead` has its next chunk, so that warm queries pass it.
 - **Hedging** should leave alone a worker that is waiting for its disk like the others, and prefer a warm copy. The wait is in each task's output, and would have to be in the batch. The console's timeline needs the same.
-- **Opening a chunk takes three requests:** its first page, its index and its synopses. That is 190 of the 540 to 670 for a GB. The first could go, and the others be one.
-- **Synopses are read whole,** with their tables of parts, which a tile that is skipped doesn't need. That doubles a look-up by a rising id, until chunks have [ranges](chunk-format-4.md#4-ranges-for-each-chunk).
-- **A search for a word** goes through the cache, and can push hot columns out. So can an ingest.
+- Opening a chunk, and the size of the synopses, have [since been dealt with](salting-parts.md).
+- **A search for a word** goes through the cache, and can push hot columns out. So can an ingest. See [keeping hot columns](keeping-hot-columns.md).
 - **Memory for a quarter of a copy** wasn't measured.
