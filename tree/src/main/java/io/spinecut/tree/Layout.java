@@ -1,7 +1,5 @@
 package io.spinecut.tree;
 
-import io.spinecut.tree.range.RangeIndex;
-
 /** What a query needs to know about a version before it reads a chunk. */
 public interface Layout {
   /** How the document's pieces nest. */
@@ -26,9 +24,4 @@ public interface Layout {
   Rim rim();
 
   Crown crown();
-
-  /** What each chunk may hold. */
-  default RangeIndex ranges() {
-    return RangeIndex.UNKNOWN;
-  }
 }

@@ -2,7 +2,9 @@ package io.spinecut.query.engine;
 
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.tree.Layout;
+import io.spinecut.tree.range.IndexedLayout;
 import io.spinecut.tree.range.IndexedTile;
+import io.spinecut.tree.range.RangeIndex;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -27,6 +29,7 @@ final class Pruning {
 
   private final Plan plan;
   private final Layout layout;
+  private final RangeIndex index;
   private final Places places;
   private final IntFunction<@Nullable List<Boundary<Object>>> solved;
   private final IndexFrame frame;
@@ -42,6 +45,7 @@ final class Pruning {
       IndexFrame frame) {
     this.plan = plan;
     this.layout = layout;
+    this.index = layout instanceof IndexedLayout it ? it.ranges() : RangeIndex.UNKNOWN;
     this.places = Places.of(layout);
     this.solved = solved;
     this.frame = frame;
@@ -50,7 +54,7 @@ final class Pruning {
   /** Pieces on which an operator is empty. They must not be changed. */
   BitSet lacking(int id) {
     BitSet known = ruledOut.computeIfAbsent(id, _ -> new BitSet());
-    if (layout.ranges().tellsChunksApart() && isPromising(id)) {
+    if (index.tellsChunksApart() && isPromising(id)) {
       known.or(search(id));
     }
     return known;
@@ -94,8 +98,7 @@ final class Pruning {
   }
 
   private IndexedTile open(Stretch stretch) {
-    var stored =
-        new IndexedTile(layout.ranges(), chunkAt(stretch.first), chunkAt(stretch.end - 1) + 1);
+    var stored = new IndexedTile(index, chunkAt(stretch.first), chunkAt(stretch.end - 1) + 1);
     IndexedTile tile = plan.isExpanded() ? stored.expanded() : stored;
     frame.open(tile, scan -> sharedBoundary(scan, stretch));
     return tile;

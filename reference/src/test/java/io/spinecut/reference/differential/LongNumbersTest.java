@@ -131,7 +131,8 @@ class LongNumbersTest {
       queries.add("1 + count(//_[year-from-dateTime(v) %s (1969, 2000)])".formatted(relation));
       queries.add("1 + count(//_[year-from-dateTime(v) %s 1999.5])".formatted(relation));
       queries.add(
-          "1 + count(//_[xs:date(xs:dateTime(v)) %s xs:date(xs:dateTime('X'))])".formatted(relation));
+          "1 + count(//_[xs:date(xs:dateTime(v)) %s xs:date(xs:dateTime('X'))])"
+              .formatted(relation));
     }
     for (long middle : new long[] {0, 946_684_800}) {
       check(

@@ -3,7 +3,6 @@ package io.spinecut.tree.spine;
 import io.spinecut.tree.Crown;
 import io.spinecut.tree.Description;
 import io.spinecut.tree.Extent;
-import io.spinecut.tree.Layout;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.Rim;
@@ -14,6 +13,7 @@ import io.spinecut.tree.census.Census;
 import io.spinecut.tree.census.DepthProfile;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.file.StoredFormat;
+import io.spinecut.tree.range.IndexedLayout;
 import io.spinecut.tree.range.RangeIndex;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** All that is known of a version without reading a chunk. It is immutable. */
-public final class Manifest implements Layout {
+public final class Manifest implements IndexedLayout {
   /** Names the segment that a manifest is stored in. */
   public static final String OWN_SEGMENT = "";
 
