@@ -1,5 +1,6 @@
 package io.spinecut.query;
 
+import io.spinecut.tree.disk.DiskUse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.formats.Format;
@@ -148,6 +149,16 @@ class ReadAheadTest {
     assertThat(files.get(3).requestsAhead).isEqualTo(1);
     assertThat((long) PAGE * files.get(3).present.nextSetBit(0))
         .isGreaterThan(late.bytes().byteSize() * 9 / 10);
+  }
+
+  @Test
+  void aChunkLikeTheLastOpensInOneRequest() {
+    MemorySegment bytes = ((ChunkFile) DOCUMENT.chunks().get(3)).bytes();
+    DiskUse disk = new DiskUse(() -> {}, () -> {});
+    var _ = disk.inTask(() -> new CountedFile(bytes));
+    CountedFile second = disk.inTask(() -> new CountedFile(bytes));
+    var _ = disk.inTask(() -> second.chunk.piece(0).tile(0));
+    assertThat(second.misses).isEqualTo(1);
   }
 
   @Test

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a long stream of bytes, such as an ingest or a search of much text, from pushing all else
  * out of the kernel's cache. Only its latest bytes stay there, unless memory is to spare. Any
- * thread may call it. See journal/keeping-hot-columns.md.
+ * thread may call it.
  */
 public final class Transit {
   private record Passed(long bytes, Runnable drop) {}
@@ -29,7 +29,12 @@ public final class Transit {
     }
   }
 
-  private static final long ROOM = Tunings.number("spinecut.cache.transitBytes", Memory.SHARE);
+  /**
+   * Off by default. It should keep hot columns in memory, but leaves a new document cold wherever
+   * other files fill the cache, and neither has been measured. Try a sixteenth of memory on workers
+   * that store far more than it holds. See journal/keeping-hot-columns.md.
+   */
+  private static final long ROOM = Tunings.number("spinecut.cache.transitBytes", Long.MAX_VALUE);
 
   private final long room;
   private final BooleanSupplier isTight;
@@ -47,6 +52,9 @@ public final class Transit {
 
   /** Takes note of bytes that have entered the cache, and how to drop them from it. */
   public void pass(long length, Runnable drop) {
+    if (room == Long.MAX_VALUE) {
+      return;
+    }
     add(new Passed(length, drop));
     for (Passed oldest = overflow(); oldest != null; oldest = overflow()) {
       if (isTight.getAsBoolean()) {
