@@ -1,6 +1,5 @@
 package io.spinecut.query;
 
-import io.spinecut.tree.disk.DiskUse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.formats.Format;
@@ -11,6 +10,7 @@ import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.tree.Chunk;
+import io.spinecut.tree.disk.DiskUse;
 import io.spinecut.tree.disk.Pages;
 import io.spinecut.tree.format.v3.ChunkFile;
 import io.spinecut.tree.spine.Manifest;

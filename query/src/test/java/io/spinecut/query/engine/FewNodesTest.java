@@ -71,7 +71,13 @@ class FewNodesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"@w = 12345, 1, 2", "@w mod 5000 = 7, 4, 2", "@w = 0.5, 0, 2", "@w < 0, 0, 0", "@w < 900, 900, 4"})
+  @CsvSource({
+    "@w = 12345, 1, 2",
+    "@w mod 5000 = 7, 4, 2",
+    "@w = 0.5, 0, 2",
+    "@w < 0, 0, 0",
+    "@w < 900, 900, 4"
+  })
   void fewRowsComeWithTheirCount(String test, int rows, int supersteps) {
     Query.Result result = run("//a[" + test + "]/string(@w)", Page.FIRST);
     assertThat(texts(result))
