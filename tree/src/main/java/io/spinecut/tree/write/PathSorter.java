@@ -223,7 +223,10 @@ final class PathSorter {
     boolean isItem =
         parent.branches.stream().anyMatch(it -> Tags.type(table.tag(it.label)) == JsonType.ARRAY);
     NodePath path = new NodePath(paths.size(), parent, name, hash, isItem);
-    if (table.tag(label) != Tags.ATTRIBUTE) {
+    if (table.tag(label) == Tags.ATTRIBUTE) {
+      // Cells are sorted after the other paths have got their levels.
+      path.level = parent.level;
+    } else {
       path.isClosed = closed.contains(path.hash);
       parent.children++;
     }
