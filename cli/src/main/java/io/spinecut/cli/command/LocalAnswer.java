@@ -49,8 +49,9 @@ record LocalAnswer(Terminal terminal, RowOptions rows, Function<Page, Query.Resu
       case Answer.Table table -> {
         boolean nodes =
             table.rows().stream().anyMatch(row -> row.getFirst() instanceof Answer.Node);
-        new RowPrinter(terminal, rows.format, Column.unknown(table.columns(), nodes))
-            .print(Batch.of(table.rows(), StoredCells::write));
+        Batch batch = Batch.of(table.rows(), StoredCells::write);
+        new RowPrinter(terminal, rows.format, Column.unknown(table.columns(), nodes, batch))
+            .print(batch);
         rows.remarkOn(table.total(), terminal);
       }
     }

@@ -39,7 +39,7 @@ public final class AnswerPrinter {
   /** Prints more rows of a table. {@code nodes} says whether its first column has any. */
   public void print(List<String> columns, boolean nodes, Batch batch) throws IOException {
     if (rows == null) {
-      rows = new RowPrinter(terminal, format, Column.unknown(columns, nodes));
+      rows = new RowPrinter(terminal, format, Column.unknown(columns, nodes, batch));
     }
     rows.print(batch);
   }

@@ -63,6 +63,15 @@ class AnswerPrinterTest {
   }
 
   @Test
+  void aNullAmongObjectsIsAValueToo() throws IOException {
+    Node none = new Node(3, 3, "element", "user", new TreeMap<>(), "", "null", false, true);
+    Node user =
+        new Node(5, 3, "element", "user", new TreeMap<>(), "{\"id\":1}", "object", false, true);
+    Table page = new Table(List.of("node"), List.of(List.of(none), List.of(user)), 0, 2);
+    assertThat(print(OutputFormat.JSONL, page).lines()).containsExactly("null", "{\"id\":1}");
+  }
+
+  @Test
   void aLeafInARowShowsItsValue() throws IOException {
     Node title = new Node(4, 2, "element", "title", new TreeMap<>(), "hi", "", false, true);
     Node price = new Node(6, 2, "element", "p", new TreeMap<>(), "1.50", "number", false, true);

@@ -27,7 +27,10 @@ public final class Grid {
   private final Buffer text = new Buffer(0);
 
   public Grid(List<Column> columns) {
-    mayHaveNodes = columns.stream().anyMatch(it -> it.hasNodes() || it.type() == Column.Type.MIXED);
+    mayHaveNodes =
+        columns.stream()
+            .anyMatch(it ->
+                it.hasNodes() || it.type() == Column.Type.MIXED || it.type() == Column.Type.JSON);
     listsNodes = columns.size() == 1 && columns.getFirst().hasNodes();
     headings = listsNodes ? NODE_COLUMNS : Column.names(columns);
   }

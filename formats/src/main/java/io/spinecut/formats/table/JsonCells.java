@@ -43,9 +43,9 @@ public final class JsonCells {
     }
   }
 
-  /** The same in a column whose nodes all have JSON values, which are written in their place. */
+  /** The same beside arrays and objects, where a JSON leaf is written as itself too. */
   public void writeValue(Buffer out, Cells cell) {
-    if (cell.kind() == CellKind.NODE && !node.open(cell).isJsonText()) {
+    if (cell.kind() == CellKind.NODE && node.open(cell).valueKind() != CellKind.NODE) {
       writeAtom(out, node.valueKind(), node.text.bytes(), node.text.start(), node.text.end());
     } else {
       write(out, cell);

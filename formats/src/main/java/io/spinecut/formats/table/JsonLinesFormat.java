@@ -14,7 +14,10 @@ public final class JsonLinesFormat implements TableFormat {
   /** What comes before each cell, and last what ends the line. */
   private final byte[][] marks;
 
+  private final List<Column> columns;
+
   public JsonLinesFormat(List<Column> columns) {
+    this.columns = columns;
     boolean bare = columns.size() == 1;
     marks = new byte[columns.size() + 1][];
     for (int at = 0; at < columns.size(); at++) {
@@ -36,12 +39,15 @@ public final class JsonLinesFormat implements TableFormat {
     JsonCells json = new JsonCells();
     for (Rows rows = batch.rows(); rows.hasNext(); ) {
       rows.next().cells(cells);
-      for (byte[] mark : marks) {
-        out.put(mark);
-        if (cells.hasNext()) {
+      for (int at = 0; at < columns.size(); at++) {
+        out.put(marks[at]);
+        if (columns.get(at).type() == Column.Type.JSON) {
+          json.writeValue(out, cells.next());
+        } else {
           json.write(out, cells.next());
         }
       }
+      out.put(marks[columns.size()]);
     }
     return out;
   }

@@ -78,7 +78,7 @@ public sealed interface Outcome {
           node.name,
           attributes,
           shown == JsonType.ARRAY || shown == JsonType.OBJECT
-              ? Serializer.of(node)
+              ? Serializer.start(node)
               : node.stringValue(),
           own == JsonType.NONE ? "" : own.name().toLowerCase(Locale.ROOT),
           false,

@@ -8,6 +8,8 @@ import io.spinecut.tree.error.SpinecutException;
 
 /** {@code serialize}, by recursion and with none of the product's writers. */
 final class Serializer {
+  private static final int SHOWN_LEVELS = 201;
+
   private Serializer() {}
 
   static String of(TreeNode node) {
@@ -17,9 +19,15 @@ final class Serializer {
     return text(node);
   }
 
+  /** The start of an array's, an object's or their document's text: more than a page shows. */
+  static String start(TreeNode node) {
+    return json(node.kind == NodeKind.DOCUMENT ? node.children.getLast() : node, SHOWN_LEVELS);
+  }
+
   private static String text(TreeNode node) {
     return switch (node.kind) {
-      case ELEMENT -> node.jsonType == JsonType.NONE ? element(node) : json(node);
+      case ELEMENT ->
+          node.jsonType == JsonType.NONE ? element(node) : json(node, Integer.MAX_VALUE);
       case TEXT -> escaped(node.content).replace(">", "&gt;");
       case COMMENT -> "<!--" + node.content + "-->";
       case PROCESSING_INSTRUCTION -> "<?" + node.name + " " + node.content + "?>";
@@ -31,32 +39,37 @@ final class Serializer {
                       .replace("\"", "&quot;")
                       .replace("\t", "&#9;")
                       .replace("\n", "&#10;"));
-      default -> children(node, "");
+      default -> children(node);
     };
   }
 
-  private static String children(TreeNode node, String separator) {
-    return node.children.stream().map(Serializer::text).collect(joining(separator));
+  private static String children(TreeNode node) {
+    return node.children.stream().map(Serializer::text).collect(joining());
   }
 
   private static String element(TreeNode node) {
     String start =
         "<" + node.name + node.attributes.stream().map(Serializer::text).collect(joining());
-    return start
-        + (node.children.isEmpty() ? "/>" : ">" + children(node, "") + "</" + node.name + ">");
+    return start + (node.children.isEmpty() ? "/>" : ">" + children(node) + "</" + node.name + ">");
   }
 
   private static String escaped(String text) {
     return text.replace("&", "&amp;").replace("<", "&lt;").replace("\r", "&#13;");
   }
 
-  private static String json(TreeNode node) {
+  private static String json(TreeNode node, int levels) {
+    if (levels == 0) {
+      return "";
+    }
     return switch (node.jsonType) {
       case OBJECT ->
           node.children.stream()
-              .map(member -> quoted(member.name) + ":" + json(member))
+              .map(member -> quoted(member.name) + ":" + json(member, levels - 1))
               .collect(joining(",", "{", "}"));
-      case ARRAY -> "[" + children(node, ",") + "]";
+      case ARRAY ->
+          node.children.stream()
+              .map(item -> json(item, levels - 1))
+              .collect(joining(",", "[", "]"));
       case STRING -> quoted(node.stringValue());
       case NULL -> "null";
       default -> node.stringValue();

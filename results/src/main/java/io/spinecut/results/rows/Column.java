@@ -1,6 +1,8 @@
 package io.spinecut.results.rows;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A column of a whole table.
@@ -32,9 +34,23 @@ public record Column(String name, Type type, int digits, int places, boolean has
     JSON
   }
 
-  /** Columns of which only a page is known, and whether that has nodes in its first. */
-  public static List<Column> unknown(List<String> names, boolean hasNodes) {
-    return names.stream().map(name -> new Column(name, Type.MIXED, 0, 0, hasNodes)).toList();
+  /** Columns of which only some rows are known, and whether the first column has nodes. */
+  public static List<Column> unknown(List<String> names, boolean hasNodes, Batch some) {
+    Type[] types = new Type[names.size()];
+    Arrays.fill(types, Type.MIXED);
+    Cells cells = new Cells();
+    NodeParts node = new NodeParts();
+    for (Rows rows = some.rows(); rows.hasNext(); ) {
+      rows.next().cells(cells);
+      for (int at = 0; cells.hasNext(); at++) {
+        if (cells.next().kind() == CellKind.NODE && node.open(cells).isJsonText()) {
+          types[at] = Type.JSON;
+        }
+      }
+    }
+    return IntStream.range(0, types.length)
+        .mapToObj(at -> new Column(names.get(at), types[at], 0, 0, hasNodes))
+        .toList();
   }
 
   public static List<String> names(List<Column> columns) {
