@@ -24,6 +24,18 @@ Just decoding a column of prose costs about 200, which is the floor for anything
 
 With the stored paths of record tiles as well, 103 of the first 105 came to a mean of 240. The other two are the wildcard searches under "Left".
 
+Sets 1 and 2 were then timed in turn, `fa90d114` against `bd99ca5e`, which also has the stored paths, the times as numbers and the new grouping:
+
+| | Before | After |
+|---|---|---|
+| mean | 81.8, 85.9, 86.4 | 52.0, 46.6, 46.1 |
+| geometric mean | 36.5, 38.5, 37.2 | 26.7, 24.5, 25.0 |
+| passes of all 60 | 74 | 68 |
+| distinct senders in each thread | 1,175, 1,070, 1,182 | 331, 333, 313 |
+| `from = parent::message/from` | 136, 143, 126 | 195, 138, 147 |
+
+That is 0.54 of the mean, on sets that were open to tuning, so the target of a third is missed.
+
 ## Searching text with markup
 
 Markup may cut a word anywhere, so no single value need hold it. But some value holds its middle byte, and that value has the word's first half, or its second, or is shorter than the word.
