@@ -136,7 +136,7 @@ gave a holder up after 0.3 s of it, which we take for the 20 to 36 retries in qu
 ## What is left, in order
 
 1. **Run it on 30, 240 and 500 machines,** and correct `Traffic`'s constants. It takes every worker for one core.
-2. **CPU a key is not improved much:** about 150 ns against 17. What would pay is not spelling and numbering each occurrence (dictionary codes for a chunk), skipping a task's table where keys don't repeat,
+2. ([Partly done since](keys-in-blocks.md).) **CPU a key is not improved much:** about 150 ns against 17. What would pay is not spelling and numbering each occurrence (dictionary codes for a chunk), skipping a task's table where keys don't repeat,
    and a table that points into the rows it was given. A first key with few values could be a number in a list at the head of each slice.
 3. **Joins.** Both sides are `Spread`s with one seed, and a partition's task builds a table of one and streams the other, as `Answering` does with questions. A pair is a row for the next exchange, or goes back by the bucket of its chunk.
    Rows that can't be merged make a hot key heavy: count bytes by bucket in receipts, give such a bucket several tasks that each take some bands, and send all of them the other side.

@@ -3,6 +3,7 @@ package io.spinecut.query.group;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.PlainNumerals;
 import io.spinecut.query.model.Answer;
+import io.spinecut.query.rows.FewBytes;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
@@ -416,7 +417,7 @@ public final class KeyList implements StringSink {
   }
 
   private void put(int at, byte[] from, int start, int length) {
-    LongValues.copy(from, start, bytes, used, length);
+    FewBytes.copy(from, start, bytes, used, length);
     spans[at] = span(used, length);
     used += length;
   }
@@ -437,7 +438,7 @@ public final class KeyList implements StringSink {
   boolean sameBytes(int at, KeyList other, int otherAt) {
     int length = length(at);
     return length == other.length(otherAt)
-        && LongValues.equal(bytes, start(at), other.bytes, other.start(otherAt), length);
+        && FewBytes.equal(bytes, start(at), other.bytes, other.start(otherAt), length);
   }
 
   int form(int at) {
@@ -558,7 +559,7 @@ public final class KeyList implements StringSink {
   /** Copies a long value's bytes, and returns where they end. It spoils what follows. */
   int copy(int at, byte[] into, int start) {
     int length = length(at);
-    LongValues.copy(bytes, start(at), into, start, length);
+    FewBytes.copy(bytes, start(at), into, start, length);
     return start + length;
   }
 

@@ -2,16 +2,11 @@ package io.spinecut.query.group;
 
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.bits.Bytes;
-import io.spinecut.tree.bits.PlaneKernels;
-import java.util.Arrays;
-import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
- * The bytes of values that are longer than a word. Most are copied and compared as one vector, and
- * hashed as four words that overlap: a loop or a call would cost more than they do, and its end
- * would be mispredicted.
+ * The bytes of values that are longer than a word. Most have up to four words, and are hashed as
+ * four words that overlap: a loop or a call would cost more than they do, and its end would be
+ * mispredicted.
  */
 final class LongValues {
   private static final int WORD = Long.BYTES;
@@ -59,39 +54,5 @@ final class LongValues {
 
   private static long mix(long first, long second) {
     return Math.multiplyHigh(first, second) ^ (first * second);
-  }
-
-  /** It spoils the bytes after the copy. */
-  static void copy(byte[] from, int start, byte[] into, int at, int length) {
-    if (PlaneKernels.HAS_VECTORS && Vectors.fits(from, start, into, at, length)) {
-      Vectors.copy(from, start, into, at);
-    } else {
-      System.arraycopy(from, start, into, at, length);
-    }
-  }
-
-  static boolean equal(byte[] one, int start, byte[] other, int at, int length) {
-    return PlaneKernels.HAS_VECTORS && Vectors.fits(one, start, other, at, length)
-        ? Vectors.shared(one, start, other, at) >= length
-        : Arrays.equals(one, start, start + length, other, at, at + length);
-  }
-
-  private static final class Vectors {
-    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
-    private static final int LENGTH = BYTES.length();
-
-    static boolean fits(byte[] one, int start, byte[] other, int at, int length) {
-      return (LENGTH - length | one.length - LENGTH - start | other.length - LENGTH - at) >= 0;
-    }
-
-    static void copy(byte[] from, int start, byte[] into, int at) {
-      ByteVector.fromArray(BYTES, from, start).intoArray(into, at);
-    }
-
-    static int shared(byte[] one, int start, byte[] other, int at) {
-      return ByteVector.fromArray(BYTES, one, start)
-          .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, other, at))
-          .firstTrue();
-    }
   }
 }

@@ -43,7 +43,7 @@ public final class SentRows {
       int shared = shared(rows, last, at, next);
       int rest = next - at - HEAD - shared;
       Bytes.setInt(sent, end, shared << SHARED_SHIFT | Bytes.getInt(rows, at));
-      System.arraycopy(rows, next - rest, sent, end + HEAD, rest);
+      FewBytes.copy(rows, next - rest, sent, end + HEAD, rest);
       if (shared + rest > LONGEST) {
         return rows;
       }
@@ -71,11 +71,8 @@ public final class SentRows {
 
   /** Given where the row before starts, where this one does, and where it ends. */
   private static int shared(byte[] rows, int last, int at, int next) {
-    if (at == 0) {
-      return 0;
-    }
-    int differs = Arrays.mismatch(rows, last + HEAD, at, rows, at + HEAD, next);
-    return differs < 0 ? next - at - HEAD : differs;
+    int length = Math.max(0, Math.min(at - last, next - at) - HEAD);
+    return FewBytes.shared(rows, last + HEAD, rows, at + HEAD, length);
   }
 
   /** Hands over the rows that were sent, some at a time. */
@@ -95,8 +92,8 @@ public final class SentRows {
       int shared = head >>> SHARED_SHIFT;
       int rest = (head >>> Short.SIZE & LONGEST) - shared;
       Bytes.setInt(block, end, head & (1 << SHARED_SHIFT) - 1);
-      System.arraycopy(block, last + HEAD, block, end + HEAD, shared);
-      System.arraycopy(sent, at + HEAD, block, end + HEAD + shared, rest);
+      FewBytes.copy(block, last + HEAD, block, end + HEAD, shared);
+      FewBytes.copy(sent, at + HEAD, block, end + HEAD + shared, rest);
       last = end;
       end += HEAD + shared + rest;
       at += HEAD + rest;

@@ -1,0 +1,58 @@
+package io.spinecut.query.rows;
+
+import io.spinecut.tree.bits.PlaneKernels;
+import java.util.Arrays;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Copies and compares keys and rows. Most fit in one vector, which takes no call, and no branch
+ * that depends on their lengths.
+ */
+public final class FewBytes {
+  private FewBytes() {}
+
+  /** It spoils the bytes after the copy. */
+  public static void copy(byte[] from, int start, byte[] into, int at, int length) {
+    if (PlaneKernels.HAS_VECTORS && Vectors.fits(from, start, into, at, length)) {
+      Vectors.copy(from, start, into, at);
+    } else {
+      System.arraycopy(from, start, into, at, length);
+    }
+  }
+
+  public static boolean equal(byte[] one, int start, byte[] other, int at, int length) {
+    return PlaneKernels.HAS_VECTORS && Vectors.fits(one, start, other, at, length)
+        ? Vectors.shared(one, start, other, at) >= length
+        : Arrays.equals(one, start, start + length, other, at, at + length);
+  }
+
+  /** How many of so many bytes are alike before the first that isn't. */
+  static int shared(byte[] one, int start, byte[] other, int at, int length) {
+    if (PlaneKernels.HAS_VECTORS && Vectors.fits(one, start, other, at, length)) {
+      return Math.min(length, Vectors.shared(one, start, other, at));
+    }
+    int differs = Arrays.mismatch(one, start, start + length, other, at, at + length);
+    return differs < 0 ? length : differs;
+  }
+
+  private static final class Vectors {
+    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
+    private static final int LENGTH = BYTES.length();
+
+    static boolean fits(byte[] one, int start, byte[] other, int at, int length) {
+      return (LENGTH - length | one.length - LENGTH - start | other.length - LENGTH - at) >= 0;
+    }
+
+    static void copy(byte[] from, int start, byte[] into, int at) {
+      ByteVector.fromArray(BYTES, from, start).intoArray(into, at);
+    }
+
+    static int shared(byte[] one, int start, byte[] other, int at) {
+      return ByteVector.fromArray(BYTES, one, start)
+          .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, other, at))
+          .firstTrue();
+    }
+  }
+}
