@@ -70,6 +70,7 @@ Frames and columns of their own came together. With the columns but no table, `g
 |---|---|
 | Stored size | 0.955 to 1.021 times, on thirteen schemas. Columns of one path compress better |
 | Ingest, CPU | 1.10 and 1.14 times on `crossref` and the events: medians of 15 pairs, which ranged from 0.56 to 1.58. Finding paths is 10.6% of the samples. Flat and recursive tiles are given up within 4,096 rows |
+| Ingest, CPU against the release, with the round's other changes | **1.22 to 1.26, where the limit is 1.25,** on `crossref`, `github` and the events: medians of 21 turns, with both builds in one process. Without paths it is 1.07 to 1.10. Finding the strings' forms is 7% of the samples |
 | A query that falls back, on a name with several columns | 1.25 times in the geometric mean of 27, about 2 on dates, and 4.3 at worst. `GatheredColumn` has no one dictionary or clock |
 | A tile's fixed cost | 2 to 6 µs more, to open the table and rule operators out on each path. That is why the smallest queries lost |
 | Positions | a pass more over the shape, for a name that paths share. `string-join` over a few records' authors went from 11 to 25 to 30 |
@@ -78,7 +79,8 @@ Frames and columns of their own came together. With the columns but no table, `g
 
 - **Ingest was first 1.16 to 1.21,** with 14.2% of the samples. Loops with no branch on the shape gave only 12.9%, so mispredictions were the wrong guess. Moving the counts out of the loop that looks steps up gave 10.6%.
 - A label can be a lane and a row in one tile, as a repeated key is. The first encoder gave all its values to one column. `OddNodesTest` caught that before it landed.
-- [A wrong answer](bugs/paths-01-first-of-a-union-among-fields.md) did land.
+- [A wrong answer](bugs/paths-01-first-of-a-union-among-fields.md) did land, and so did [a failing ingest](bugs/paths-02-an-attribute-that-comes-late.md).
+- Telling ids from mail's dates a word at a time, to win back some ingest, gave 1.22 to 1.25. That is within the noise, so it was dropped.
 - A small column with a dictionary has no Bloom filter. So `(.//name)[1] = 'x'`, for a name that doesn't occur, skipped every tile while all `name` shared a column, and now takes 30 to 40 ms.
 
 ## What is left, best first
