@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A query and the arithmetic that answers it. Most are sums of large random tails, so that a chunk
@@ -43,6 +45,14 @@ public record Question(Kind kind, int threshold) {
         "sum(for $x in //N[W > K] group by $g := $x/t mod 3000"
             + " return $g * count(distinct-values($x/W)))"),
     MEDIANS("sum(for $x in //N[W > K] group by $g := $x/t mod 2000 return 2 * median($x/t))"),
+    /** Totals both sides by key, and lists no pair. */
+    JOIN_TOTAL(
+        "sum(for $a in //N[W > K], $b in //N where $a/t mod 20000 = $b/t mod 30000 return $a/t - $b/t * $a/W)"),
+    /** Lists the pairs. */
+    JOIN_PAIRS(
+        "sum(for $a in //N[W > K], $b in //N where $a/t mod 20000 = $b/t mod 30000 and $a/W < $b/W return $a/t + $b/t)"),
+    OUTER_JOIN(
+        "sum(for $a in //N[W > K] let $b := //N[t mod 30000 = $a/t mod 20000] return max(($a/t, $b/t)))"),
     /** All of its literals change with the threshold, and now and then some are equal, 0 or 1. */
     LITERALS("sum(//N[W > K][W != L][not(contains(t, 'L'))]/(t * M + L))"),
     /** One text for every threshold, which its {@link Question#parameters} then carry. */
@@ -162,6 +172,25 @@ public record Question(Kind kind, int threshold) {
                   .map(nodes -> sorted(tail, nodes).toArray())
                   .mapToLong(tails -> tails[(tails.length - 1) / 2] + tails[tails.length / 2])
                   .sum();
+          case JOIN_TOTAL ->
+              join(
+                  tree,
+                  heavy,
+                  (a, matches) -> matches.mapToLong(b -> tail[a] - tail[b] * weight[a]).sum());
+          case JOIN_PAIRS ->
+              join(
+                  tree,
+                  heavy,
+                  (a, matches) ->
+                      matches
+                          .filter(b -> weight[a] < weight[b])
+                          .mapToLong(b -> tail[a] + tail[b])
+                          .sum());
+          case OUTER_JOIN ->
+              join(
+                  tree,
+                  heavy,
+                  (a, matches) -> matches.mapToLong(b -> tail[b]).reduce(tail[a], Math::max));
           case LITERALS ->
               IntStream.range(0, tail.length)
                   .filter(heavy.and(node -> weight[node] != second(threshold)))
@@ -205,6 +234,18 @@ public record Question(Kind kind, int threshold) {
       hasHeavyChild[tree.parent[node]] |= heavy.test(node);
     }
     return node -> found[node];
+  }
+
+  /** The sum of what each of some nodes gives with its matches. */
+  private static long join(
+      Tree tree, IntPredicate nodes, ToLongBiFunction<Integer, Stream<Integer>> share) {
+    Map<Long, List<Integer>> byKey = tree.groups(_ -> true, 30_000);
+    return IntStream.range(0, tree.tail.length)
+        .filter(nodes)
+        .mapToLong(node ->
+            share.applyAsLong(
+                node, byKey.getOrDefault(tree.tail[node] % 20_000, List.of()).stream()))
+        .sum();
   }
 
   private boolean lacksDigits(long tail) {
