@@ -34,4 +34,9 @@ public interface StringSink {
       }
     }
   }
+
+  /** It may be shown only so many bytes of a longer string, which are eight or more. */
+  default int bytesRead() {
+    return Integer.MAX_VALUE;
+  }
 }

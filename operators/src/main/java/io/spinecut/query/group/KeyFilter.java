@@ -1,15 +1,21 @@
 package io.spinecut.query.group;
 
+import io.spinecut.query.model.Answer;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringSink;
+import io.spinecut.tree.bits.ByteTable;
+import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * Tells of most keys that one side of a join doesn't have them: a Bloom filter, with all of a key's
- * bits in one word. It also knows enough of the keys' first part to rule out tiles.
+ * bits in one word. If the keys are long strings that their first bytes tell apart, as hashes are,
+ * a second filter needs only those. It also knows enough of the keys to rule out tiles.
  */
 public final class KeyFilter {
   /** With more keys than this it passes all. */
@@ -18,25 +24,34 @@ public final class KeyFilter {
   /** About one in 200 other keys then passes. */
   private static final int KEYS_PER_WORD = 4;
 
+  private static final int START_BYTES = 2 * Long.BYTES;
+
   /** Keys that collide only pass, so they need no secret seed. */
   private static final long SEED = 0x9E3779B97F4A7C15L;
 
-  /** None if it passes all. */
-  private final long[] words;
+  /** Either is empty if it passes all. */
+  private final long[] ofKeys;
 
+  private final long[] ofStarts;
   private final FirstParts firsts;
 
-  private KeyFilter(long[] words, FirstParts firsts) {
-    this.words = words;
+  private KeyFilter(long[] ofKeys, long[] ofStarts, FirstParts firsts) {
+    this.ofKeys = ofKeys;
+    this.ofStarts = ofStarts;
     this.firsts = firsts;
   }
 
   public static KeyFilter passingAll() {
-    return new KeyFilter(new long[0], new FirstParts());
+    return new KeyFilter(new long[0], new long[0], new FirstParts());
   }
 
   public boolean passesAll() {
-    return words.length == 0;
+    return ofKeys.length == 0;
+  }
+
+  /** Whether {@link #retainByStarts} can be used. */
+  public boolean knowsStarts() {
+    return ofStarts.length > 0;
   }
 
   /** Of a filter that doesn't pass all. */
@@ -46,16 +61,39 @@ public final class KeyFilter {
 
   /** Clears from a mask those of so many listed rows whose keys the side can't have. */
   public void retain(int width, int count, GroupTable.KeyReader keys, int[] rows, long[] mask) {
-    long[] hashes = hashes(width, count, keys, _ -> {});
+    long[] hashes = hashes(width, count, keys, (_, _) -> {});
     for (int at = 0; at < count; at++) {
-      long bits = bits(hashes[at]);
-      long lacking = bits & ~words[word(hashes[at], words.length)];
-      mask[rows[at] >>> 6] &= ~((lacking | -lacking) >>> 63 << rows[at]);
+      mask[rows[at] >>> 6] &= ~(lacks(ofKeys, (int) hashes[at]) << rows[at]);
     }
   }
 
+  /** The same by the starts of their keys' first part, which the sink is to be given in order. */
+  public StringSink retainByStarts(int[] rows, long[] mask) {
+    return new StringSink() {
+      private int next;
+
+      @Override
+      public void add(Slice text) {
+        int row = rows[next++];
+        mask[row >>> 6] &=
+            ~((text.length() < START_BYTES ? 1 : lacks(ofStarts, start(text))) << row);
+      }
+
+      @Override
+      public int bytesRead() {
+        return START_BYTES;
+      }
+    };
+  }
+
+  private static int start(Slice text) {
+    long first = ByteTable.hash(Bytes.getLong(text.bytes(), text.start()), SEED);
+    return (int)
+        ByteTable.hash(Bytes.getLong(text.bytes(), text.start() + Long.BYTES) + first, SEED);
+  }
+
   private static long[] hashes(
-      int width, int count, GroupTable.KeyReader keys, Consumer<KeyList> firsts) {
+      int width, int count, GroupTable.KeyReader keys, BiConsumer<KeyList, int[]> firsts) {
     long[] hashes = new long[count];
     KeyList values = new KeyList();
     values.expect(count);
@@ -66,27 +104,38 @@ public final class KeyFilter {
         hashes[at] = hashes[at] * SEED + values.hash(places[at], SEED);
       }
       if (key == 0) {
-        firsts.accept(values);
+        firsts.accept(values, places);
       }
     }
     return hashes;
   }
 
-  private static int word(long hash, int words) {
-    return (int) ((hash >>> Integer.SIZE) * words >>> Integer.SIZE);
+  /** 1 if the filter can't have a hash, and otherwise 0. */
+  private static long lacks(long[] words, int hash) {
+    long lacking = bits(hash) & ~words[word(hash, words.length)];
+    return (lacking | -lacking) >>> 63;
   }
 
-  private static long bits(long hash) {
-    return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
+  private static int word(int hash, int words) {
+    return (int) (Integer.toUnsignedLong(hash) * words >>> Integer.SIZE);
+  }
+
+  private static long bits(int hash) {
+    long mixed = hash * SEED;
+    return 1L << (mixed >>> 58)
+        | 1L << (mixed >>> 52)
+        | 1L << (mixed >>> 46)
+        | 1L << (mixed >>> 40);
   }
 
   public void write(DataOutput out) throws IOException {
-    PackedLongs.write(words, words.length, out);
+    PackedLongs.write(ofKeys, ofKeys.length, out);
+    PackedLongs.write(ofStarts, ofStarts.length, out);
     firsts.write(out);
   }
 
   public static KeyFilter read(DataInput in) throws IOException {
-    KeyFilter filter = new KeyFilter(PackedLongs.read(in), new FirstParts());
+    KeyFilter filter = new KeyFilter(PackedLongs.read(in), PackedLongs.read(in), new FirstParts());
     filter.firsts.addAll(in);
     return filter;
   }
@@ -94,16 +143,40 @@ public final class KeyFilter {
   /** The hashes of some of a side's keys. A task has too few for a whole filter to be worth it. */
   public static final class Builder {
     private final FirstParts firsts = new FirstParts();
+
+    /** Each key's, below that of its start. */
     private long[] hashes = {};
+
     private int size;
     private boolean tooMany;
+    private boolean hasShortKeys;
 
     public boolean hasTooMany() {
       return tooMany;
     }
 
     public void add(int width, int count, GroupTable.KeyReader keys) {
-      add(hashes(width, count, keys, firsts::addAll));
+      int[] starts = new int[count];
+      long[] more =
+          hashes(
+              width,
+              count,
+              keys,
+              (values, places) -> {
+                firsts.addAll(values);
+                Slice text = new Slice();
+                for (int at = 0; at < count && !hasShortKeys; at++) {
+                  values.text(places[at], text);
+                  hasShortKeys =
+                      values.type(places[at]) != Answer.Type.STRING
+                          || text.length() < START_BYTES + Long.BYTES;
+                  starts[at] = hasShortKeys ? 0 : start(text);
+                }
+              });
+      for (int at = 0; at < count; at++) {
+        more[at] = (long) starts[at] << Integer.SIZE | Integer.toUnsignedLong((int) more[at]);
+      }
+      add(more);
     }
 
     private void add(long[] more) {
@@ -124,6 +197,7 @@ public final class KeyFilter {
 
     public void write(DataOutput out) throws IOException {
       out.writeBoolean(tooMany);
+      out.writeBoolean(hasShortKeys);
       PackedLongs.write(hashes, size, out);
       firsts.write(out);
     }
@@ -131,6 +205,7 @@ public final class KeyFilter {
     /** Adds one that was written. */
     public void addAll(DataInput in) throws IOException {
       tooMany |= in.readBoolean();
+      hasShortKeys |= in.readBoolean();
       add(PackedLongs.read(in));
       firsts.addAll(in);
     }
@@ -139,11 +214,24 @@ public final class KeyFilter {
       if (tooMany) {
         return passingAll();
       }
+      long[] ofKeys = filter(0);
+      long[] ofStarts = hasShortKeys ? new long[0] : filter(Integer.SIZE);
+      // Starts that many keys share set fewer bits.
+      boolean tellApart = size > 0 && 10 * setBits(ofStarts) >= 9 * setBits(ofKeys);
+      return new KeyFilter(ofKeys, tellApart ? ofStarts : new long[0], firsts);
+    }
+
+    private long[] filter(int shift) {
       long[] words = new long[size / KEYS_PER_WORD + 1];
       for (int at = 0; at < size; at++) {
-        words[word(hashes[at], words.length)] |= bits(hashes[at]);
+        int hash = (int) (hashes[at] >>> shift);
+        words[word(hash, words.length)] |= bits(hash);
       }
-      return new KeyFilter(words, firsts);
+      return words;
+    }
+
+    private static long setBits(long[] words) {
+      return Arrays.stream(words).map(Long::bitCount).sum();
     }
   }
 }

@@ -22,7 +22,7 @@ class JoinsTest {
       LocalIngest.inMemory(
           ids()
               .mapToObj(id ->
-                  "{\"id\":%d,\"name\":\"post number %d\",\"group\":%d%s}\n"
+                  "{\"id\":%d,\"name\":\"%d is the number of this post\",\"group\":%d%s}\n"
                       .formatted(id, id, group(id), id % 10 == 0 ? ",\"re\":" + parent(id) : ""))
               .collect(Collectors.joining())
               .getBytes(UTF_8),
@@ -48,7 +48,7 @@ class JoinsTest {
   @ValueSource(
       strings = {
         "for $r in /json/_, $p in /json/_ where $r/re = $p/id",
-        "for $p in /json/_, $r in /json/_[re] where $p/name = concat('post number ', $r/re)",
+        "for $p in /json/_, $r in /json/_[re] where $p/name = concat($r/re, ' is the number of this post')",
         "for $r in /json/_ let $p := /json/_[id = $r/re]",
         "for $p in /json/_ let $r := /json/_[re = $p/id]"
       })
@@ -76,8 +76,8 @@ class JoinsTest {
   @Test
   void theKeysOfASmallSideSkipTiles() {
     String join =
-        "for $r in /json/_[id = (10, 20)], $p in /json/_ where $r/re = $p/id return [$r/id, $p/name]";
-    assertThat(Answers.of(join, POSTS)).isEqualTo("10, post number 79190; 20, post number 28377");
+        "for $r in /json/_[id = (10, 20)], $p in /json/_ where $r/re = $p/id return [$r/id, substring($p/name, 1, 8)]";
+    assertThat(Answers.of(join, POSTS)).isEqualTo("10, 79190 is; 20, 28377 is");
     assertThat(Answers.run(join, POSTS).reading().bytes())
         .isLessThan(Answers.run("max(/json/_/concat(id, name, re))", POSTS).reading().bytes() / 4);
   }

@@ -158,6 +158,7 @@ final class GridStrings extends StringList {
   /** Only the chosen strings are spelled, and a short one is never anything but a word. */
   @Override
   public void list(long[] chosen, StringSink into) {
+    int width = Math.min(this.width, into.bytesRead());
     Scratch.Pool pool = scratch.temporary;
     int mark = pool.mark();
     PlaneSieve sieve = new PlaneSieve(chosen, size, pool);

@@ -297,7 +297,13 @@ public final class JoinTable extends Partitioned {
       GroupTable table, Frame frame, long[] mask, int[] rows, int[] groups, int count) {
     for (int at = 0; at < totals.size(); at++) {
       if (!frame.isRuledOut(totals.get(at).numbers())) {
-        table.totals(at).add(frame.get(totals.get(at).numbers()).where(mask), rows, groups, count);
+        Numbers numbers = frame.get(totals.get(at).numbers()).where(mask);
+        boolean oneEach =
+            key instanceof JoinKey.Single && frame.scratch().isSame(numbers.valid(), mask);
+        if (!oneEach
+            || !table.totals(at).addPacked(numbers, frame.scratch().exactly(mask), groups)) {
+          table.totals(at).add(numbers, rows, groups, count);
+        }
       }
     }
   }

@@ -3,6 +3,7 @@ package io.spinecut.query.operator.sink;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.group.KeyFilter;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.operator.scalar.SummarizedNumbers;
@@ -82,12 +83,28 @@ public final class SmallSide {
         (frame, rows) -> {
           frame.retain(others, rows);
           if (!frame.get(filter).passesAll() && !frame.scratch().isEmpty(rows)) {
-            RowKeys own =
-                new RowKeys(
-                    frame, keys, frame.scratch().copy(frame.scratch().and(rows, frame.real())));
-            frame.get(filter).retain(keys.size(), own.count(), own, own.rows(), rows);
+            retain(frame, keys, rows);
           }
         });
+  }
+
+  private void retain(Frame frame, List<Field> keys, long[] rows) {
+    Scratch scratch = frame.scratch();
+    KeyFilter known = frame.get(filter);
+    RowKeys own = new RowKeys(frame, keys, scratch.copy(scratch.and(rows, frame.real())));
+    if (known.knowsStarts()
+        && keys.getFirst().cases().getFirst() instanceof Field.StringCase first) {
+      frame
+          .get(first.column())
+          .list(
+              scratch.copy(scratch.and(rows, frame.real())),
+              known.retainByStarts(own.rows(), rows));
+      if (RATIO * scratch.count(rows) <= own.count()) {
+        return;
+      }
+      own = new RowKeys(frame, keys, scratch.copy(scratch.and(rows, frame.real())));
+    }
+    known.retain(keys.size(), own.count(), own, own.rows(), rows);
   }
 
   /** All rows, unless a tile's index shows that it has no key's first part in a field. */
