@@ -92,7 +92,7 @@ public final class KeyFilter {
         ByteTable.hash(Bytes.getLong(text.bytes(), text.start() + Long.BYTES) + first, SEED);
   }
 
-  private static long[] hashes(
+  static long[] hashes(
       int width, int count, GroupTable.KeyReader keys, BiConsumer<KeyList, int[]> firsts) {
     long[] hashes = new long[count];
     KeyList values = new KeyList();

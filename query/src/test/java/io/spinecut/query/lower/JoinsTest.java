@@ -73,6 +73,21 @@ class JoinsTest {
     assertThat(Answers.of(join + "[$a/id, $b/id]", POSTS)).isEqualTo("error TOO_MANY_PAIRS");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"$a in /json/_, $b in /json/_[id < 3]", "$b in /json/_[id < 3], $a in /json/_"})
+  void aHotKeyIsListedInSlices(String sides) {
+    String join = "for " + sides + " where $a/group = $b/group ";
+    assertThat(
+            Answers.of(
+                join
+                    + "group by $k := $b/id return [$k, count($a), sum($b/id), max($a/id - $b/id)]",
+                POSTS))
+        .isEqualTo("0, 50000, 0, 99998; 1, 1, 1, 0; 2, 50000, 2, 99996");
+    assertThat(Answers.of("(" + join + "return [$a/id, $b/id])[50001]", POSTS))
+        .isEqualTo(sides.startsWith("$a") ? "49998, 2" : "1, 1");
+  }
+
   @Test
   void theKeysOfASmallSideSkipTiles() {
     String join =

@@ -1,28 +1,165 @@
 package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.group.HotKeys;
+import io.spinecut.query.group.KeyList;
+import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.FieldReader;
+import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.physical.Field;
+import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.memory.Heap;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What the rows of one side of a join are matched by. */
 public sealed interface JoinKey {
-  /** One value of each field. */
-  record Single(List<Field> fields) implements JoinKey {}
-
-  /** Any of some strings, which are distinct and ascending. */
-  record Several(Operator<Cells<List<String>>> lists) implements JoinKey {}
-
   /** How many of a table's keys it takes. */
-  default int width() {
-    return this instanceof Single single ? single.fields.size() : 1;
+  int width();
+
+  List<Operator<?>> inputs();
+
+  /** The groups of some rows, whose further keys some fields give. */
+  Entries read(Frame frame, long[] rows, List<Field> carried);
+
+  /** The keys and the row of each of so many groups. A row's groups are together. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Entries(int count, int[] rows, GroupTable.KeyReader keys) {}
+
+  /** One value of each field. */
+  record Single(List<Field> fields) implements JoinKey {
+    @Override
+    public int width() {
+      return fields.size();
+    }
+
+    @Override
+    public List<Operator<?>> inputs() {
+      return FieldReader.inputs(fields);
+    }
+
+    @Override
+    public Entries read(Frame frame, long[] rows, List<Field> carried) {
+      RowKeys own =
+          new RowKeys(frame, Stream.concat(fields.stream(), carried.stream()).toList(), rows);
+      return new Entries(own.count(), own.rows(), own);
+    }
   }
 
-  default List<Operator<?>> inputs() {
-    return switch (this) {
-      case Single single -> FieldReader.inputs(single.fields);
-      case Several several -> List.of(several.lists);
-    };
+  /**
+   * The same on the document's rows, after the number of a {@linkplain KeySlices slice}.
+   *
+   * @param areAllPaired whether all pairs of the rows that were sampled are listed
+   */
+  record Sliced(Single whole, KeySlices slices, boolean isLeft, boolean areAllPaired)
+      implements JoinKey {
+    @Override
+    public int width() {
+      return 1 + whole.width();
+    }
+
+    @Override
+    public List<Operator<?>> inputs() {
+      return FieldReader.inputs(whole.fields, slices, Nodes.POSITION);
+    }
+
+    @Override
+    public Entries read(Frame frame, long[] rows, List<Field> carried) {
+      KeySlices.Cuts cuts = frame.get(slices);
+      Pairs.requireFew(areAllPaired ? cuts.pairs() : 0);
+      Entries own = whole.read(frame, rows, carried);
+      if (cuts.keys().isEmpty()) {
+        return new Entries(
+            own.count,
+            own.rows,
+            (key, into) -> {
+              if (key > 0) {
+                return own.keys.read(key - 1, into);
+              }
+              into.addNumber(0, 0);
+              return new int[own.count];
+            });
+      }
+      long[] hashes = HotKeys.hashes(whole.width(), own.count, own.keys);
+      long[] positions = Nodes.positionsOf(frame);
+      IntStream.Builder owners = IntStream.builder();
+      IntStream.Builder found = IntStream.builder();
+      for (int at = 0; at < own.count; at++) {
+        KeySlices.Cut cut = cuts.keys().get(hashes[at]);
+        if (cut == null || cut.ofLeft() == isLeft) {
+          owners.add(at);
+          found.add(cut == null ? 0 : cut.sliceAt(positions[own.rows[at]]));
+        } else {
+          for (int index = 0; index < cut.slices(); index++) {
+            Heap.expect(Datum.OVERHEAD_BYTES);
+            owners.add(at);
+            found.add(cut.slice(index));
+          }
+        }
+      }
+      int[] numbers = found.build().toArray();
+      return repeated(own, owners.build().toArray(), (into, at) -> into.addNumber(numbers[at], 0));
+    }
+  }
+
+  /** Any of some strings, which are distinct and ascending. */
+  record Several(Operator<Cells<List<String>>> lists) implements JoinKey {
+    @Override
+    public int width() {
+      return 1;
+    }
+
+    @Override
+    public List<Operator<?>> inputs() {
+      return List.of(lists);
+    }
+
+    @Override
+    public Entries read(Frame frame, long[] rows, List<Field> carried) {
+      Entries own = new Single(List.of()).read(frame, rows, carried);
+      List<String> values = new ArrayList<>();
+      IntStream.Builder owners = IntStream.builder();
+      for (int at = 0; at < own.count; at++) {
+        for (String value : frame.get(lists).values().apply(own.rows[at])) {
+          Heap.expect(Datum.OVERHEAD_BYTES + value.length());
+          values.add(value);
+          owners.add(at);
+        }
+      }
+      return repeated(
+          own, owners.build().toArray(), (into, at) -> into.addString(Slice.of(values.get(at))));
+    }
+  }
+
+  /** The entries at some places, each after a first key of its own. */
+  private static Entries repeated(Entries own, int[] places, ObjIntConsumer<KeyList> first) {
+    return new Entries(
+        places.length,
+        picked(own.rows, places),
+        (key, into) -> {
+          if (key > 0) {
+            return picked(own.keys.read(key - 1, into), places);
+          }
+          int[] each = new int[places.length];
+          for (int at = 0; at < each.length; at++) {
+            first.accept(into, at);
+            each[at] = at;
+          }
+          return each;
+        });
+  }
+
+  private static int[] picked(int[] values, int[] places) {
+    int[] picked = new int[places.length];
+    for (int at = 0; at < picked.length; at++) {
+      picked[at] = values[places[at]];
+    }
+    return picked;
   }
 }

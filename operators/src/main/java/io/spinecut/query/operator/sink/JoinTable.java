@@ -1,13 +1,11 @@
 package io.spinecut.query.operator.sink;
 
-import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.group.KeyList;
 import io.spinecut.query.kernel.Scratch;
-import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.physical.Field;
@@ -16,8 +14,6 @@ import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Operator.Scope;
 import io.spinecut.query.physical.Support;
-import io.spinecut.tree.Slice;
-import io.spinecut.tree.memory.Heap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -225,9 +222,9 @@ public final class JoinTable extends Partitioned {
     return IntStream.range(key.width(), key.width() + identity.size());
   }
 
-  /** The keys that put the groups of one row in order, if it may have several, or none its own. */
+  /** The keys that put the groups of one row in order, if it may have several. */
   IntStream otherKeys() {
-    return IntStream.range(0, isTotalled() || key instanceof JoinKey.Several ? key.width() : 0);
+    return IntStream.range(0, key instanceof JoinKey.Single ? 0 : 1);
   }
 
   @Override
@@ -253,58 +250,27 @@ public final class JoinTable extends Partitioned {
     if (frame.scratch().isEmpty(rows)) {
       return table;
     }
-    switch (key) {
-      case JoinKey.Single(List<Field> fields) -> {
-        RowKeys own =
-            new RowKeys(frame, Stream.concat(fields.stream(), carried().stream()).toList(), rows);
-        addTotals(table, frame, rows, own.rows(), table.add(own.count(), own), own.count());
+    JoinKey.Entries own = key.read(frame, rows, carried());
+    int[] groups = table.add(own.count(), own.keys());
+    boolean oneEach = own.count() == frame.scratch().count(rows);
+    for (int at = 0; at < totals.size(); at++) {
+      if (frame.isRuledOut(totals.get(at).numbers())) {
+        continue;
       }
-      case JoinKey.Several(var lists) -> collectEach(table, frame, rows, frame.get(lists));
+      Numbers numbers = frame.get(totals.get(at).numbers()).where(rows);
+      if (!oneEach
+          || !frame.scratch().isSame(numbers.valid(), rows)
+          || !table.totals(at).addPacked(numbers, frame.scratch().exactly(rows), groups)) {
+        table.totals(at).add(numbers, own.rows(), groups, own.count());
+      }
     }
     return table;
   }
 
-  private void collectEach(GroupTable table, Frame frame, long[] rows, Cells<List<String>> lists) {
-    RowKeys own = new RowKeys(frame, carried(), rows);
-    List<String> values = new ArrayList<>();
-    IntStream.Builder found = IntStream.builder();
-    for (int at = 0; at < own.count(); at++) {
-      for (String value : lists.values().apply(own.rows()[at])) {
-        Heap.expect(Datum.OVERHEAD_BYTES + value.length());
-        values.add(value);
-        found.add(at);
-      }
-    }
-    int[] owners = found.build().toArray();
-    int[] groups =
-        table.add(
-            owners.length,
-            (at, into) -> {
-              if (at == 0) {
-                values.forEach(value -> into.addString(Slice.of(value)));
-                return IntStream.range(0, owners.length).toArray();
-              }
-              return picked(own.read(at - 1, into), owners);
-            });
-    addTotals(table, frame, rows, picked(own.rows(), owners), groups, owners.length);
-  }
-
-  private static int[] picked(int[] values, int[] places) {
-    return IntStream.of(places).map(at -> values[at]).toArray();
-  }
-
-  private void addTotals(
-      GroupTable table, Frame frame, long[] mask, int[] rows, int[] groups, int count) {
-    for (int at = 0; at < totals.size(); at++) {
-      if (!frame.isRuledOut(totals.get(at).numbers())) {
-        Numbers numbers = frame.get(totals.get(at).numbers()).where(mask);
-        boolean oneEach =
-            key instanceof JoinKey.Single && frame.scratch().isSame(numbers.valid(), mask);
-        if (!oneEach
-            || !table.totals(at).addPacked(numbers, frame.scratch().exactly(mask), groups)) {
-          table.totals(at).add(numbers, rows, groups, count);
-        }
-      }
-    }
+  /** Whether a group's row is in other slices of a hot key too. */
+  boolean isCopy(GroupTable table, int group) {
+    return key instanceof JoinKey.Sliced sliced
+        && KeySlices.isCopy(
+            sliced.isLeft(), Objects.requireNonNull(table.number(0, group)).intValue());
   }
 }

@@ -87,13 +87,7 @@ public final class Pairs extends Operator<Pairs.Block> implements ByPartition, R
 
   /** Hands over the pairs of the tables that a frame has, in their order. */
   public void forEachBlock(Frame frame, Consumer<Block> receiver) {
-    if (!right.isTotalled() && frame.get(count) > MAX_PAIRS) {
-      throw SpinecutException.invalid(
-          "TOO_MANY_PAIRS",
-          ("a join lists at most %d pairs, and this one has %d. Leave out the keys that many rows"
-                  + " share, such as null or '', add a key, or only count or sum the pairs")
-              .formatted(MAX_PAIRS, frame.get(count)));
-    }
+    requireFew(right.isTotalled() ? 0 : frame.get(count));
     GroupTable lefts = frame.get(left);
     GroupTable rights = frame.get(right);
     Matches matches = count.matches(frame);
@@ -113,6 +107,17 @@ public final class Pairs extends Operator<Pairs.Block> implements ByPartition, R
                   matches));
           done[0] += size;
         });
+  }
+
+  static void requireFew(long pairs) {
+    if (pairs > MAX_PAIRS) {
+      throw SpinecutException.invalid(
+          "TOO_MANY_PAIRS",
+          "a join lists at most "
+              + MAX_PAIRS
+              + " pairs. Leave out the keys that many rows share, such as null or '', add a"
+              + " key, or only count or sum the pairs");
+    }
   }
 
   private static UnaryOperator<int[]> order(JoinTable side, GroupTable table) {
@@ -154,7 +159,14 @@ public final class Pairs extends Operator<Pairs.Block> implements ByPartition, R
         (frame, block) -> {
           long[] rows = frame.scratch().copy(frame.scratch().all());
           int[] groups = block.side(isLeft).groups();
-          frame.scratch().retain(rows, row -> block.matches.pairsOf(isLeft, groups[row]) == 1);
+          frame
+              .scratch()
+              .retain(
+                  rows,
+                  row ->
+                      block.matches.pairsOf(isLeft, groups[row]) == 1
+                          && !(isLeft ? left : right)
+                              .isCopy(block.side(isLeft).table(), groups[row]));
           return rows;
         });
   }

@@ -28,7 +28,7 @@ import java.util.SplittableRandom;
  */
 public final class SmallSide {
   /** The sample has one tile in so many. */
-  private static final int SPACING = 16;
+  static final int SPACING = 16;
 
   /** A side is narrowed if it has so many times the rows of the other. */
   private static final int RATIO = 3;
@@ -58,7 +58,8 @@ public final class SmallSide {
     filter = new Finished(isSmall, new Hashes(Logic.and(isSmall, rows), keys));
   }
 
-  private static Operator<long[]> sample(Operator<long[]> rows) {
+  /** Those of some rows that are in the sample. */
+  static Operator<long[]> sample(Operator<long[]> rows) {
     Operator<long[]> drawn =
         new Filter(Operator.Scope.DOCUMENT, "a sample of the tiles", List.of(), List.of()) {
           @Override

@@ -11,6 +11,7 @@ import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.order.KeyLists;
+import io.spinecut.query.operator.sink.KeySlices;
 import io.spinecut.query.operator.sink.SmallSide;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.tree.NodeKind;
@@ -92,8 +93,18 @@ public final class Equijoin {
     KeyedRows others = keyed(right, order, rights, single);
     if (single && hopes && left.isInDocument() && right.isInDocument()) {
       KeyedRows all = own;
+      KeySlices slices =
+          new KeySlices(
+              own.rows().wanted().operator(),
+              own.fields(),
+              others.rows().wanted().operator(),
+              others.fields());
       own = narrowed(own, lefts.getFirst(), others);
       others = narrowed(others, rights.getFirst(), all);
+      if (order.isEmpty()) {
+        own = own.with(slices);
+        others = others.with(slices);
+      }
     }
     return new Value.Nodes(
         (single ? new KeyLookup(own, others) : ThroughPairs.of(own, others)).route(), null);

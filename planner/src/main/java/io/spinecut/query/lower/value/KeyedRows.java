@@ -14,6 +14,7 @@ import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.operator.sink.JoinKey;
 import io.spinecut.query.operator.sink.JoinTable;
+import io.spinecut.query.operator.sink.KeySlices;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
 import java.util.List;
@@ -25,12 +26,27 @@ import org.jspecify.annotations.Nullable;
  * @param order what comes before the rows' natural order, ascending
  * @param atoms the key's parts, unless it has several values
  * @param lists those values, if so
+ * @param sampled null unless the join looks for hot keys
  */
 record KeyedRows(
     Context rows,
     List<SortKey> order,
     List<Atom> atoms,
-    @Nullable Operator<Cells<List<String>>> lists) {
+    @Nullable Operator<Cells<List<String>>> lists,
+    @Nullable Sampled sampled) {
+  /**
+   * A join's hot keys, and those of the side's rows that they were sought in and that may match.
+   */
+  record Sampled(KeySlices slices, Mask rows) {}
+
+  KeyedRows(
+      Context rows,
+      List<SortKey> order,
+      List<Atom> atoms,
+      @Nullable Operator<Cells<List<String>>> lists) {
+    this(rows, order, atoms, lists, null);
+  }
+
   KeyedRows {
     Mask present = lists == null ? Mask.ALL : Mask.of(Carrying.valid(lists));
     for (Atom atom : atoms) {
@@ -54,7 +70,11 @@ record KeyedRows(
   }
 
   KeyedRows where(Mask kept) {
-    return new KeyedRows(rows.where(kept), order, atoms, lists);
+    return new KeyedRows(rows.where(kept), order, atoms, lists, sampled);
+  }
+
+  KeyedRows with(KeySlices slices) {
+    return new KeyedRows(rows, order, atoms, lists, new Sampled(slices, rows.wanted()));
   }
 
   /** Other rows, each with the key of the one of these that a functional route leads to. */
@@ -63,7 +83,8 @@ record KeyedRows(
         others.where(route.backward(Gathers.ANY, rows.wanted())),
         List.of(),
         atoms.stream().map(atom -> atom.via(route)).toList(),
-        lists == null ? null : route.backward(new Carried<>(AsBytes.STRINGS), lists));
+        lists == null ? null : route.backward(new Carried<>(AsBytes.STRINGS), lists),
+        route.moves().isEmpty() ? sampled : null);
   }
 
   /** The targets of a route that leads back, each with its start's key. */
@@ -85,20 +106,22 @@ record KeyedRows(
 
   /** A table with a group for each key. The key has one value. */
   JoinTable totalled() {
-    return table(List.of());
+    return table(new JoinKey.Single(fields()), List.of());
   }
 
-  /** A table with a group for each row. */
-  JoinTable listed() {
-    return table(GroupMembers.fields(rows, values(wholeOrder())));
+  /** A table with a group for each row, to be paired with another side's. */
+  JoinTable listed(boolean isLeft, KeyedRows other) {
+    JoinKey key = lists == null ? new JoinKey.Single(fields()) : new JoinKey.Several(lists);
+    if (key instanceof JoinKey.Single whole && sampled != null && other.sampled != null) {
+      boolean areAll =
+          sampled.rows.implies(rows.wanted()) && other.sampled.rows.implies(other.rows.wanted());
+      key = new JoinKey.Sliced(whole, sampled.slices, isLeft, areAll);
+    }
+    return table(key, GroupMembers.fields(rows, values(wholeOrder())));
   }
 
-  private JoinTable table(List<Field> identity) {
-    return new JoinTable(
-        rows.compilation().nextTable(),
-        rows.wanted().operator(),
-        lists == null ? new JoinKey.Single(fields()) : new JoinKey.Several(lists),
-        identity);
+  private JoinTable table(JoinKey key, List<Field> identity) {
+    return new JoinTable(rows.compilation().nextTable(), rows.wanted().operator(), key, identity);
   }
 
   /** A total of one of their tables, or null if the numbers come only after that. */

@@ -29,8 +29,8 @@ final class PairRows {
   private final Mask all;
 
   PairRows(KeyedRows lefts, KeyedRows rights) {
-    JoinTable leftTable = lefts.listed();
-    JoinTable rightTable = rights.listed();
+    JoinTable leftTable = lefts.listed(true, rights);
+    JoinTable rightTable = rights.listed(false, lefts);
     pairs = new Pairs(leftTable, rightTable);
     left = new Side(lefts, leftTable, true);
     right = new Side(rights, rightTable, false);
