@@ -132,7 +132,9 @@ final class Flwors {
         && !source.leadsNowhere()
         && !(source instanceof Nodes nodes && nodes.route().isFunctional())) {
       var _ = outer.compilation().withdrawChecks(checks);
-      return null;
+      return mayJoin(outer, source)
+          ? sortMatches(outer, each, clauses, clauses.indexOf(sort), result)
+          : null;
     }
     if (source instanceof Value.Arranged distinct
         && distinct.kind() == Value.Arranged.Kind.DISTINCT
@@ -167,6 +169,25 @@ final class Flwors {
                       clauses.subList(at + 1, clauses.size()),
                       inner -> translator.translate(inner, result));
                 }));
+  }
+
+  /** The same for a {@code for} that a {@code where} makes a join: it goes through the matches. */
+  private @Nullable Value sortMatches(
+      Context outer, Clause.For each, List<Clause> clauses, int sort, Expr result) {
+    List<Clause> between = clauses.subList(1, sort);
+    if (each.counter() != null
+        || each.source() instanceof Expr.Flwor
+        || between.stream().anyMatch(it -> !Collections.disjoint(it.binds(), each.binds()))
+        || JoinClauses.of(each, between, outer.variablesOfRows()) == null) {
+      return null;
+    }
+    int at = each.position();
+    Expr matches =
+        new Expr.Flwor(at, clauses.subList(0, sort), new Expr.Variable(at, each.variable()));
+    List<Clause> own = new ArrayList<>(List.of(new Clause.For(at, each.variable(), null, matches)));
+    between.stream().filter(Clause.Let.class::isInstance).forEach(own::add);
+    own.addAll(clauses.subList(sort, clauses.size()));
+    return sortOwn(outer, own, result);
   }
 
   /** Whether a clause asks for the order that distinct values have already, or for its reverse. */
@@ -326,7 +347,13 @@ final class Flwors {
           : new Value.Each(matched.matches(), body);
     }
     PairedNodes pairs = Objects.requireNonNull(PairedNodes.of(left, matched.matches()));
-    return pairs.each(nest(joiner.bind(pairs.enter(left), pairs.node().route()), rest, result));
+    Value body = nest(joiner.bind(pairs.enter(left), pairs.node().route()), rest, result);
+    return right.isInDocument()
+            && side.order.isEmpty()
+            && body instanceof Nodes own
+            && own.route().moves().equals(pairs.node().route().moves())
+        ? own.along(pairs.where(own.route().exists()).nodes().route())
+        : pairs.each(body);
   }
 
   private Value source(Context context, Clause.For each) {

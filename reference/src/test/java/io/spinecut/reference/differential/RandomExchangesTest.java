@@ -66,6 +66,27 @@ class RandomExchangesTest {
     assertThat(workers.partitionTasks).isPositive();
   }
 
+  /** The nodes are read only for the page's pairs, which then have to ask for them. */
+  @Test
+  void pairsCanAskForTheNodesThatTheyShow() {
+    Query query = Query.parse("for $a in //p, $b in //p where $a/@re = $b/@id return ($a, $b)");
+    Cut cut = Cut.of(FORUM, Notation.XML, 5_000);
+    Outcome expected = cut.run(query, Page.FIRST, cut.oneThread());
+    for (long broadcast = 1 << 6; broadcast <= 1 << 16; broadcast *= 2) {
+      var settings =
+          new ExchangeSettings(
+              4,
+              500,
+              5_000,
+              broadcast,
+              ExchangeSettings.MAX_GROUPS,
+              ExchangeSettings.MAX_KEY_BYTES);
+      assertThat(cut.run(query, Page.FIRST, cut.flakyWorkers(0, _ -> settings)))
+          .isInstanceOf(Outcome.Rows.class)
+          .isEqualTo(expected);
+    }
+  }
+
   private void check(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     Cut cut = Cut.of(FORUM, Notation.XML, random.nextInt(1_000, 6_000));

@@ -3,6 +3,7 @@ package io.spinecut.query.operator.scan;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.operator.item.Combiner;
+import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
 import io.spinecut.query.wire.Wire;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** Objects as strings of bytes and back, for a table that carries only strings and numbers. */
 public final class AsBytes {
@@ -114,15 +116,18 @@ public final class AsBytes {
         });
   }
 
-  /** Each object as it is written. */
+  /** Each object as it is written, after one byte, and "" on the other rows. */
   public static <V> Operator<Texts> pack(Combiner<V> codec, Operator<Cells<V>> values) {
     return texts(
-        Carrying.map("write", values, value -> Wire.encode(out -> codec.write(value, out))));
+        Carrying.map(
+            "write", values, value -> Wire.encode(out -> codec.writeOptional(value, out))));
   }
 
-  /** The inverse, on the rows that had an object. */
-  public static <V> Operator<Cells<V>> unpack(
-      Combiner<V> codec, Operator<long[]> valid, Operator<Texts> packed) {
-    return Carrying.map("read", bytes(valid, packed), bytes -> Wire.decode(bytes, codec::read));
+  /** The inverse. A task that still has to ask for a string finds "", and so no object. */
+  public static <V> Operator<Cells<V>> unpack(Combiner<V> codec, Operator<Texts> packed) {
+    return Carrying.map(
+        "read",
+        bytes(Strings.test("not empty", packed, text -> text.length() > 0), packed),
+        bytes -> Wire.decode(bytes, in -> Objects.requireNonNull(codec.readOptional(in))));
   }
 }

@@ -23,35 +23,35 @@ import java.util.SplittableRandom;
 
 /**
  * Keeps most rows without a match out of a join's exchange. A pass over a sample of the tiles
- * compares the sides. If one is far smaller, the next pass makes a {@link KeyFilter} of its keys
- * for the other. Which rows pass may depend on the cut, but all that have a match do.
+ * compares the sides. If one is smaller, the next pass makes a {@link KeyFilter} of its keys for
+ * the other. Which rows pass may depend on the cut, but all that have a match do.
  */
 public final class SmallSide {
   /** The sample has one tile in so many. */
   static final int SPACING = 16;
 
-  /** A side is narrowed if it has so many times the rows of the other. */
-  private static final int RATIO = 3;
+  /** Whole keys aren't read if their starts leave at most one row in so many. */
+  private static final int ENOUGH_BY_STARTS = 3;
 
   /** Exchanging fewer rows takes less time than a pass. */
   private static final int FEWEST_ROWS = 20_000;
 
   private final Finished filter;
 
-  /** The rows of one side, with their keys, if they are far fewer than the others. */
+  /** The rows of one side, with their keys, if they are fewer than the others. */
   public SmallSide(Operator<long[]> rows, List<Field> keys, Operator<long[]> others) {
     Operator<Numbers> own = Totals.count(sample(rows));
     Operator<Numbers> other = Totals.count(sample(others));
     Operator<long[]> isSmall =
         Operator.cheap(
             Operator.Scope.CONSTANT,
-            "far fewer",
+            "fewer",
             List.of(),
             List.of(own, other),
             frame -> {
               long few = SPACING * frame.get(own).get(0).longValueExact();
               long many = SPACING * frame.get(other).get(0).longValueExact();
-              return few <= KeyFilter.MOST_KEYS && many >= Math.max(FEWEST_ROWS, RATIO * few)
+              return few <= KeyFilter.MOST_KEYS && many > Math.max(FEWEST_ROWS, few)
                   ? frame.scratch().all()
                   : frame.scratch().none();
             });
@@ -100,7 +100,7 @@ public final class SmallSide {
           .list(
               scratch.copy(scratch.and(rows, frame.real())),
               known.retainByStarts(own.rows(), rows));
-      if (RATIO * scratch.count(rows) <= own.count()) {
+      if (ENOUGH_BY_STARTS * scratch.count(rows) <= own.count()) {
         return;
       }
       own = new RowKeys(frame, keys, scratch.copy(scratch.and(rows, frame.real())));

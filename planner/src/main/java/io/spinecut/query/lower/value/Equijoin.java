@@ -3,7 +3,6 @@ package io.spinecut.query.lower.value;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Labels;
-import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Carried;
 import io.spinecut.query.lower.path.Mask;
@@ -81,10 +80,6 @@ public final class Equijoin {
 
   /** The matches of each left row. Some keys may come before the right rows' natural order. */
   public Value.Nodes matches(List<SortKey> order) {
-    if (order.stream().anyMatch(key -> key.descending() || key.emptyGreatest())) {
-      throw Refusal.unsupported(
-          "a join's second side can't be in descending order: sort the pairs");
-    }
     boolean hopes = left.compilation().choosesToHope();
     boolean single =
         lefts.stream().allMatch(it -> isSingle(left, it, hopes))
@@ -110,7 +105,7 @@ public final class Equijoin {
         (single ? new KeyLookup(own, others) : ThroughPairs.of(own, others)).route(), null);
   }
 
-  /** Without most of the rows that have no match, if the other side turns out far smaller. */
+  /** Without most of the rows that have no match, if the other side turns out smaller. */
   private static KeyedRows narrowed(KeyedRows side, Cases first, KeyedRows other) {
     Context rows = side.rows();
     if (rows.wanted().isNone() || other.rows().wanted().isNone()) {

@@ -122,7 +122,7 @@ public final class Fields {
     if (!(value instanceof Value.Nodes nodes
         && nodes.attribute() == null
         && !nodes.route().moves().isEmpty()
-        && context.isInDocument()
+        && (context.isInDocument() || nodes.route().hasJoin())
         && Atoms.valueOf(context.enter(nodes), nodes.each()) instanceof Textual text
         && text.types().mayBe(JsonType.ARRAY, JsonType.OBJECT))) {
       return shown(context, value);

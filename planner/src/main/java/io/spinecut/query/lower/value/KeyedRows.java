@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One side of a join: the wanted rows of a context, each of which has a key.
  *
- * @param order what comes before the rows' natural order, ascending
+ * @param order what comes before the rows' natural order
  * @param atoms the key's parts, unless it has several values
  * @param lists those values, if so
  * @param sampled null unless the join looks for hot keys

@@ -19,6 +19,7 @@ import io.spinecut.query.physical.Operator;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A row for each pair of a join, and the ways between those rows and either side's. */
@@ -36,14 +37,19 @@ final class PairRows {
     right = new Side(rights, rightTable, false);
     all =
         Mask.of(
-            isInOrder() ? pairs.all() : pairs.firstMeetings(left.longLists(), right.longLists()));
+            lefts.lists() == null
+                ? pairs.all()
+                : pairs.firstMeetings(left.longLists(), right.longLists()));
   }
 
   /**
    * Whether the rows are in their {@link #order} as they come. Otherwise it has to be spelled out.
    */
   boolean isInOrder() {
-    return left.rows.lists() == null;
+    return left.rows.lists() == null
+        && Stream.of(left, right)
+            .flatMap(side -> side.rows.wholeOrder().stream())
+            .noneMatch(key -> key.descending() || key.emptyGreatest());
   }
 
   List<SortKey> order() {
@@ -82,7 +88,7 @@ final class PairRows {
 
     private List<SortKey> order() {
       return rows.wholeOrder().stream()
-          .map(key -> SortKey.ascending(key.value().via(route())))
+          .map(key -> new SortKey(key.value().via(route()), key.descending(), key.emptyGreatest()))
           .toList();
     }
 
@@ -95,7 +101,7 @@ final class PairRows {
 
     /** Pairs whose row on this side is in no other. It may leave some out. */
     Mask alone() {
-      return isInOrder() ? Mask.of(pairs.alone(isLeft)) : Mask.NONE;
+      return rows.lists() == null ? Mask.of(pairs.alone(isLeft)) : Mask.NONE;
     }
 
     @Override
@@ -152,8 +158,7 @@ final class PairRows {
     @Override
     public <V> Operator<Cells<V>> carry(Combiner<V> combiner, Operator<Cells<V>> values) {
       Mask valid = Mask.of(Carrying.valid(values));
-      return AsBytes.unpack(
-          combiner, any(valid).operator(), text(valid, AsBytes.pack(combiner, values)));
+      return AsBytes.unpack(combiner, text(valid, AsBytes.pack(combiner, values)));
     }
 
     /** From a row of the side to its pairs. */
