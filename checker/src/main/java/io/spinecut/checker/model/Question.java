@@ -183,7 +183,7 @@ public record Question(Kind kind, int threshold) {
                   heavy,
                   (a, matches) ->
                       matches
-                          .filter(b -> weight[a] < weight[b])
+                          .filter(b -> tree.isLighter(a, b))
                           .mapToLong(b -> tail[a] + tail[b])
                           .sum());
           case OUTER_JOIN ->

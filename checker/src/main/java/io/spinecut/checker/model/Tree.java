@@ -56,6 +56,13 @@ public final class Tree {
     return fields(nodes).flatMap(fields -> fields.key(recipe.json()).stream());
   }
 
+  /** As {@code <} compares two nodes' weights, which in XML is as strings. */
+  boolean isLighter(int node, int other) {
+    return recipe.json()
+        ? weight[node] < weight[other]
+        : Long.toString(weight[node]).compareTo(Long.toString(weight[other])) < 0;
+  }
+
   /** These nodes, by the remainders of their tails, in order. */
   Map<Long, List<Integer>> groups(IntPredicate nodes, int modulus) {
     return IntStream.range(0, tail.length)

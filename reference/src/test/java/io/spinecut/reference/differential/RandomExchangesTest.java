@@ -13,6 +13,7 @@ import io.spinecut.reference.grammar.Grammar;
 import io.spinecut.synthetic.Notation;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,24 +67,16 @@ class RandomExchangesTest {
     assertThat(workers.partitionTasks).isPositive();
   }
 
-  /** The nodes are read only for the page's pairs, which then have to ask for them. */
   @Test
   void pairsCanAskForTheNodesThatTheyShow() {
-    Query query = Query.parse("for $a in //p, $b in //p where $a/@re = $b/@id return ($a, $b)");
-    Cut cut = Cut.of(FORUM, Notation.XML, 5_000);
-    Outcome expected = cut.run(query, Page.FIRST, cut.oneThread());
-    for (long broadcast = 1 << 6; broadcast <= 1 << 16; broadcast *= 2) {
-      var settings =
-          new ExchangeSettings(
-              4,
-              500,
-              5_000,
-              broadcast,
-              ExchangeSettings.MAX_GROUPS,
-              ExchangeSettings.MAX_KEY_BYTES);
-      assertThat(cut.run(query, Page.FIRST, cut.flakyWorkers(0, _ -> settings)))
+    String text = "for $a in /json/_, $b in /json/_ where $a/k = $b/k return $b";
+    Query query = Objects.requireNonNull(Query.parse(text).gatheringByKey());
+    Cut cut =
+        Cut.of("[{\"k\":1},{\"k\":2},{\"k\":1},{\"k\":3}]".getBytes(UTF_8), Notation.JSON, 10);
+    for (int seed = 0; seed < SETTINGS; seed++) {
+      assertThat(cut.run(query, Page.FIRST, cut.flakyWorkers(seed)))
           .isInstanceOf(Outcome.Rows.class)
-          .isEqualTo(expected);
+          .isEqualTo(cut.run(query, Page.FIRST, cut.oneThread()));
     }
   }
 

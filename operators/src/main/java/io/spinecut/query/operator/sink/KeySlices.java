@@ -148,7 +148,10 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
     @Override
     public HotKeys collect(HotKeys hot, Frame frame) {
       RowKeys own = new RowKeys(frame, keys, frame.among(frame.real(), mask));
-      hot.add(HotKeys.hashes(keys.size(), own.count(), own), frame.origin().start());
+      // A side that is known to be empty is collected without a tile.
+      if (own.count() > 0) {
+        hot.add(HotKeys.hashes(keys.size(), own.count(), own), frame.origin().start());
+      }
       return hot;
     }
 
