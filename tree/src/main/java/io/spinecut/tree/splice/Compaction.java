@@ -23,7 +23,7 @@ final class Compaction {
   private static final int MOST_MERGED = 32;
 
   /** Up to so many pieces, a chunk keeps the holes of earlier appends, since more may go there. */
-  private static final int FEW_PIECES = 16;
+  private static final int FEW_PIECES = 6;
 
   private final Manifest base;
   private final long fullCost;
