@@ -36,7 +36,7 @@ No opaque reports are needed, since both halves of a piece have one destination,
 So compaction is **not in the background**, which the issue asked for. The price is that one append now and then writes up to 24 MB of source again, about 0.4 s of CPU (*estimate*, from the table below).
 
 A chunk keeps the holes of earlier appends until it has 6 pieces, and then takes in what small chunks hold there. Taking it in at once would make appends to two arrays in turn each rewrite the chunk.
-The first guess was 16. After 1,000 appends anywhere in 50 MB, a query then read 756 tiles where an ingest has 85, and took 1.41 to 2.13 times as long. On a document of 2 MB such appends leave 961 pieces with 16, 279 with 6, and 180 with 3, which is too few for two holes.
+The first guess was 16. After 1,000 appends anywhere in 50 MB, a query then read 756 tiles where an ingest has 85, and took 1.41 to 2.13 times as long. On a document of 2 MB such appends leave 961 pieces with 16, 279 with 6, and 180 with 3, which is too few for two holes. The queries were not timed again with 6.
 Still with 16, after 300 small appends to a document in chunks of 2 KB:
 
 | Appends | Chunks | Pieces |

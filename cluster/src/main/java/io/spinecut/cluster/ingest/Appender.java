@@ -72,16 +72,21 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
           "WRONG_FORMAT",
           "a source in %s can't be appended to a document in %s".formatted(format, stored));
     }
-    CatalogView view = services.peers().view();
-    if (Backlog.isUnconverted(view.placement(base))) {
+    if (Backlog.isUnconverted(services.peers().view().placement(base))) {
       throw SpinecutException.unavailable(
           "NOT_CONVERTED",
           "the latest version must first be converted to the present format; see 'spinecut status'");
     }
+    requireUpgraded();
+    return base;
+  }
+
+  /** A coordinator of an earlier release would commit an append's upload as a whole version. */
+  void requireUpgraded() {
+    CatalogView view = services.peers().view();
     if (!view.isUpgraded() || view.members().stream().anyMatch(Backlog::isOlder)) {
       throw SpinecutException.unavailable(
           "OLDER_NODES", "appends begin once every node runs this release; see 'spinecut status'");
     }
-    return base;
   }
 }

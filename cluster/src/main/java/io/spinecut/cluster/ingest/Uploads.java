@@ -307,10 +307,22 @@ public final class Uploads {
   }
 
   private Upload open(Request request, int dtdChecksum, String dtdDigest, int fingerprint) {
+    long sizeHint = request.sizeHint();
+    SpinecutException unfit = null;
+    try {
+      sizeHint = request.under().isPresent() ? appender.admit(request) : sizeHint;
+    } catch (SpinecutException e) {
+      if (e.retryable() || request.key().isEmpty()) {
+        throw e;
+      }
+      // Its key may have made a version before the document changed.
+      appender.requireUpgraded();
+      unfit = e;
+    }
     var source =
         SourceDescription.newBuilder()
             .setFormat(request.format().toString())
-            .setSizeHint(request.under().isPresent() ? appender.admit(request) : request.sizeHint())
+            .setSizeHint(sizeHint)
             .setDtdChecksum(dtdChecksum)
             .setDtdDigest(dtdDigest)
             .setFingerprint(fingerprint);
@@ -324,6 +336,12 @@ public final class Uploads {
             ByteString.copyFrom(Envelope.wrap(source.build())),
             request.key().isEmpty() ? KEYLESS_LEASE : services.peers().settings().uploadLease());
     OpenUpload first = new OpenUpload(catalog, record);
+    if (unfit != null && !record.hasVersion()) {
+      if (first.attempts() == 1) {
+        first.abort();
+      }
+      throw unfit;
+    }
     if (first.format() != request.format()
         || first.dtdChecksum() != dtdChecksum
         || differ(first.dtdDigest(), dtdDigest)) {

@@ -90,6 +90,11 @@ class ClusterAppendTest {
     assertThat(append("once", "", "<r><c/></r>", "If-Match", "1").refusal(409))
         .isEqualTo("VERSION_MISMATCH");
     assertThat(content("once")).isEqualTo("<r><a/><b/></r>");
+    admin.send("PUT", "/v1/documents/once?format=json", "[]").expect(201);
+    assertThat(append("once", "", "<r><b/></r>", headers).expect(201)).isEqualTo(first);
+    admin.delete("/v1/documents/once").expect(200);
+    assertThat(append("once", "", "<r><b/></r>", headers).refusal(409)).isEqualTo("UPLOAD_CLOSED");
+    append("once", "", "<r/>", "Idempotency-Key", "new").expect(404);
   }
 
   @Test
