@@ -1,6 +1,8 @@
 package io.spinecut.cluster.scheduler;
 
 import io.spinecut.tree.disk.DiskUse;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -11,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class TaskPool implements AutoCloseable {
   private final RightOfWay rightOfWay;
   private final ReentrantLock lock = new ReentrantLock();
-  private final Condition hasWork = lock.newCondition();
+
+  /** The last is woken first. Each thread that works keeps megabytes of arrays, so few should. */
+  private final Deque<Condition> idle = new ArrayDeque<>();
+
   private final TaskQueue<ServedCall> queue;
   private boolean closed;
 
@@ -35,12 +40,13 @@ final class TaskPool implements AutoCloseable {
   }
 
   private void wakeIfWanted() {
-    if (queue.mayStartAnother(System.nanoTime())) {
-      hasWork.signal();
+    if (!idle.isEmpty() && queue.mayStartAnother(System.nanoTime())) {
+      idle.removeLast().signal();
     }
   }
 
   private final class TaskThread extends Thread implements DiskUse.Waiter {
+    private final Condition wanted = lock.newCondition();
     private TaskQueue.@Nullable Turn<ServedCall> turn;
 
     TaskThread(String name) {
@@ -50,8 +56,8 @@ final class TaskPool implements AutoCloseable {
 
     @Override
     public void run() {
-      for (turn = take(null, 0); turn != null; ) {
-        turn = take(turn, turn.entry().call.run(turn));
+      for (turn = take(null, 0, wanted); turn != null; ) {
+        turn = take(turn, turn.entry().call.run(turn), wanted);
       }
     }
 
@@ -64,7 +70,7 @@ final class TaskPool implements AutoCloseable {
 
   /** Ends the previous turn and waits for the next; null once the pool is closed. */
   private TaskQueue.@Nullable Turn<ServedCall> take(
-      TaskQueue.@Nullable Turn<ServedCall> previous, int done) {
+      TaskQueue.@Nullable Turn<ServedCall> previous, int done, Condition wanted) {
     lock.lock();
     try {
       if (previous != null) {
@@ -77,7 +83,10 @@ final class TaskPool implements AutoCloseable {
           wakeIfWanted();
           return turn;
         }
-        hasWork.awaitUninterruptibly();
+        idle.addLast(wanted);
+        wanted.awaitUninterruptibly();
+        // It may have woken for no reason.
+        idle.remove(wanted);
       }
       return null;
     } finally {
@@ -91,7 +100,7 @@ final class TaskPool implements AutoCloseable {
     try {
       closed = true;
       rightOfWay.setBusy(false);
-      hasWork.signalAll();
+      idle.forEach(Condition::signal);
     } finally {
       lock.unlock();
     }

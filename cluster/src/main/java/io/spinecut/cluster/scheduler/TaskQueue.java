@@ -41,6 +41,9 @@ final class TaskQueue<C> {
   /** A thread takes about this much work at once, so that quick tasks share the cost of a turn. */
   static final long TURN_NANOS = 500_000;
 
+  /** A task that waits for the disk keeps its memory, so only a few places are lent. */
+  private static final int MOST_LENT = 3;
+
   private static final long FORGETTING_NANOS = 10_000_000_000L;
 
   /** One call's tasks, which start in order, the deferred ones last. */
@@ -158,7 +161,7 @@ final class TaskQueue<C> {
 
   /** How many turns may run at once, with those that wait for the disk. */
   int mostTurns() {
-    return 2 * threads + 2;
+    return threads + MOST_LENT;
   }
 
   /** A running task begins to wait for the disk, or has ended that. */
