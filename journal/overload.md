@@ -72,3 +72,12 @@ They went in together, so we don't know each one's share. Over 100% is partly be
 - The slow refusals are probably of the first seconds, in which every coordinator's cores were full.
 - An export by path is charged no task time, and is never evicted.
 - **The script of load/02 has not been seen to pass.** With reuse off and before the eviction, on four busy cores, its quiet user's median was 19 s in the fourth ten seconds and 2.3 s in the last. It has no result on six cores, or with reuse on.
+- **It still fails, and the changes may have made it worse.** One run each with reuse off, on three cores of a host with a load average near 150. In all three the quiet user got fewer than ten of his 100 answers.
+
+  | | Answers | Without a reply in 25 s | 503 |
+  |---|---|---|---|
+  | fa90d114 | 578 | 158 | 0 |
+  | the three changes | 1,261 | 16,364 | 0 |
+  | those, with connections paced only under TLS, which this script lacks. Not kept | 10 | 10,161 | 934 |
+
+  We had blamed the pacing. The next suspect is that a query which hasn't been read was taken to cost nothing, so that most got past the socket's thread. It now counts at its user's mean. That change has not been run under load, here or on the machines above: do that first, on quiet cores.

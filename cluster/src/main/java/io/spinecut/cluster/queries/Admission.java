@@ -148,8 +148,9 @@ final class Admission {
           Math.min(running - passed, pressure.places()) + waiting + coming
                   < pressure.places() + pressure.line()
               && (waiting < pressure.line() || mayStart(user));
-      if (!hasRoom && !(user.coming == 0 && hasPrecedence(user, 0))) {
-        throw refuse(user, user.demand.guess(all.typical(), now));
+      double expected = user.demand.guess(all.typical(), now);
+      if (!hasRoom && !(user.coming == 0 && hasPrecedence(user, expected))) {
+        throw refuse(user, expected);
       }
       countComing(user, 1);
       AtomicBoolean closed = new AtomicBoolean();
