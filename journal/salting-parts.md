@@ -45,3 +45,8 @@ The first build wrote salted checksums into live bytes. `GridWriter` tries a gri
 - Whole pages are still 1.5 times the bytes. Searches for a word read 3.2 to 4.1 times their need, since their blocks are scattered. A look-up of a hash reads 1.9 to 2.6 times: it needs a header and one entry of each synopsis. Entries could be stored by name, as columns are.
 - Four forms on `entities`, and T3, read 1.6 to 2.2 times their pages, so the footprint guesses wrong there. We didn't trace it.
 - Versions that releases stored keep their tables, and weren't measured again.
+
+## The look-up that seemed twice as slow
+
+[An earlier comparison](first-gains-and-costs.md) had form G4 at twice the release's task time. We couldn't repeat that with `bench matrix --forms G4` alone, on a busy VM. In task ms a GB, the release took 1.00 and the build before this change 1.22 in one pair; another run of the release took 2.14.
+After this change, in turn: the release 1.19, 0.82 and 1.11, and this build 1.20, 0.96 and 0.79. Finding a tile's extents, which chunk 4 added, is at most 12% of a profile. A run among all the other forms is still to be made.

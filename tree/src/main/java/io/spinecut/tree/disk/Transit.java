@@ -29,12 +29,8 @@ public final class Transit {
     }
   }
 
-  /**
-   * Off by default. It should keep hot columns in memory, but leaves a new document cold wherever
-   * other files fill the cache, and neither has been measured. Try a sixteenth of memory on workers
-   * that store far more than it holds. See journal/keeping-hot-columns.md.
-   */
-  private static final long ROOM = Tunings.number("spinecut.cache.transitBytes", Long.MAX_VALUE);
+  /** See journal/keeping-hot-columns.md. */
+  private static final long ROOM = Tunings.number("spinecut.cache.transitBytes", Memory.SHARE / 2);
 
   private final long room;
   private final BooleanSupplier isTight;
@@ -52,9 +48,6 @@ public final class Transit {
 
   /** Takes note of bytes that have entered the cache, and how to drop them from it. */
   public void pass(long length, Runnable drop) {
-    if (room == Long.MAX_VALUE) {
-      return;
-    }
     add(new Passed(length, drop));
     for (Passed oldest = overflow(); oldest != null; oldest = overflow()) {
       if (isTight.getAsBoolean()) {
