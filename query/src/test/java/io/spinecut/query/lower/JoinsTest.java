@@ -89,6 +89,13 @@ class JoinsTest {
   }
 
   @Test
+  void reversedPairsTakeAPosition() {
+    String pairs = "for $r in reverse(/json/_[id = (10, 20)]), $p in /json/_ where $r/re = $p/id";
+    assertThat(Answers.of("(" + pairs + " return concat($r/id, '>', $p/id))[last()]", POSTS))
+        .isEqualTo("10>79190");
+  }
+
+  @Test
   void theKeysOfASmallSideSkipTiles() {
     String join =
         "for $r in /json/_[id = (10, 20)], $p in /json/_ where $r/re = $p/id return [$r/id, substring($p/name, 1, 8)]";

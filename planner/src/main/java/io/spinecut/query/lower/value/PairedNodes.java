@@ -188,6 +188,16 @@ public final class PairedNodes {
         : null;
   }
 
+  /** Whether it goes through pairs, which unlike nodes have no place in the document. */
+  static boolean isOnPairs(Value value) {
+    if (value instanceof Value.Arranged arranged) {
+      return isOnPairs(arranged.items());
+    }
+    return value instanceof Value.Each each
+        && ((Crossing.ending(each.over().route()) instanceof Crossing join && join.leadsBack())
+            || isOnPairs(each.body()));
+  }
+
   /** Whether a join leads to the items of some paths. */
   static boolean hasJoin(Value value) {
     return value instanceof Value.Each each

@@ -1,5 +1,6 @@
 package io.spinecut.query.lower.value;
 
+import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.PositionRange;
@@ -32,6 +33,14 @@ public final class Selection {
           throw Positions.refusal();
         }
         yield nodes.along(route);
+      }
+      case Each each when PairedNodes.isOnPairs(each) -> {
+        if (!each.isConstant()) {
+          throw Refusal.unsupported(
+              "take the position among the matches first, as in (//b[@ref = $id])[1]");
+        }
+        Tables.Flat flat = Tables.onePart(context, value, "a position");
+        yield Tables.window(context, new Table(flat.rows(), flat.order(), flat.item()), range);
       }
       case Each(Nodes over, Value body) when Singles.isAtMostOne(body) || range.high() == 1 -> {
         Nodes giving = over.along(over.route().keep(Sequences.exists(context.enter(over), body)));
