@@ -109,6 +109,19 @@ class PruningTest {
   }
 
   @Test
+  void datesAreFoundBesideAChunkOfWhichNothingIsKnown() {
+    String text =
+        records(id ->
+            id < 3_000
+                ? "{\"day\": \"2024-01-%02d\"}\n".formatted(1 + id % 28)
+                : "{\"k%d\": 1}\n".formatted(id - 3_000));
+    LocalDocument days =
+        LocalIngest.inMemory(text, IngestOptions.of(Format.JSONL).withChunkBytes(20_000));
+    assertThat(run(days, "count(/json/_[day >= xs:date('2024-01-01')])", new BitSet()))
+        .isEqualTo("3000");
+  }
+
+  @Test
   void aMissingValueIsStillBelowAnyBound() {
     assertThat(run(ROWS, "count(//r[string(@at) < '1960'])", new BitSet())).isEqualTo("1");
   }

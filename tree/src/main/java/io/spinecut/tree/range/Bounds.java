@@ -138,7 +138,9 @@ public final class Bounds {
 
   @Nullable TimeSpan timeSpan() {
     int reach = mayHave(Fact.OFFSET) ? TimeSpan.MAX_OFFSET : 0;
-    return mayHave(Fact.NO_DATE) == mayHave(Fact.NO_TIME)
+    boolean unknown =
+        words[TIMES.start] == Long.MIN_VALUE || words[TIMES.start + 1] == Long.MAX_VALUE;
+    return unknown || mayHave(Fact.NO_DATE) == mayHave(Fact.NO_TIME)
         ? null
         : new TimeSpan(
             mayHave(Fact.NO_DATE), words[TIMES.start], words[TIMES.start + 1] + 1, -reach, reach);
