@@ -80,4 +80,4 @@ They went in together, so we don't know each one's share. Over 100% is partly be
   | the three changes | 1,261 | 16,364 | 0 |
   | those, with connections paced only under TLS, which this script lacks. Not kept | 10 | 10,161 | 934 |
 
-  We had blamed the pacing. The next suspect is that a query which hasn't been read was taken to cost nothing, so that most got past the socket's thread. It now counts at its user's mean. That change has not been run under load, here or on the machines above: do that first, on quiet cores.
+  We had blamed the pacing. The next suspect is that a query which hasn't been read was taken to cost nothing, so that most got past the socket's thread. It now counts at its user's mean. That was no cure: 200 answers, none of them the quiet user's, and 22,049 without a reply. So the cause is open: the host's load, `PacedConnector`, or admission. Compare the builds in turn on six quiet cores first. The machines above ran without this last change.
