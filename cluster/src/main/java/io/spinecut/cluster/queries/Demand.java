@@ -13,7 +13,6 @@ final class Demand {
   private double work;
   private double runs;
   private double refusals;
-  private double refusedWork;
   private long changedNanos;
 
   Demand(long now) {
@@ -26,9 +25,8 @@ final class Demand {
     runs++;
   }
 
-  void refused(double expectedNanos, long now) {
+  void refused(long now) {
     fade(now);
-    refusedWork += expectedNanos;
     refusals++;
   }
 
@@ -41,14 +39,13 @@ final class Demand {
     return runs == 0 ? 0 : work / runs;
   }
 
-  /** With what was refused. */
-  double asked(long now) {
-    return (work + refusedWork) * left(now);
-  }
-
-  /** For a query that hasn't been read: the mean of his others and one of {@code usualNanos}. */
-  double guess(double usualNanos, long now) {
-    return (asked(now) + usualNanos) / ((runs + refusals) * left(now) + 1);
+  /**
+   * With his next query. That and each refused one count as the mean of his others and one of
+   * {@code usualNanos}.
+   */
+  double asked(double usualNanos, long now) {
+    double left = left(now);
+    return work * left + (refusals * left + 1) * (work * left + usualNanos) / (runs * left + 1);
   }
 
   boolean isForgotten(long now) {
@@ -64,7 +61,6 @@ final class Demand {
     work *= left;
     runs *= left;
     refusals *= left;
-    refusedWork *= left;
     changedNanos = now;
   }
 }

@@ -317,8 +317,7 @@ public final class QueryService implements AutoCloseable {
       this.key = key;
       this.query = query;
       page = key.laterPage() != null ? key.laterPage() : Outcomes.firstPage(asked);
-      var kind = new QueryCosts.Kind(asked.getDocument(), asked.getText().hashCode());
-      ticket = admission.enter(key.user(), Math.max(bytes, asked.getSerializedSize()), kind);
+      ticket = admission.enter(key.user(), Math.max(bytes, asked.getSerializedSize()));
     }
 
     /** Returns how long it waited. Throws if the query loses its place in line meanwhile. */
@@ -345,7 +344,7 @@ public final class QueryService implements AutoCloseable {
         return Optional.empty();
       }
       Evaluation early = evaluate(guess);
-      early.start(evaluator, drivers, ticket);
+      early.start(evaluator, drivers);
       return early
           .await(patience)
           .map(outcome -> timed(outcome, nanos, ticket))
@@ -416,7 +415,7 @@ public final class QueryService implements AutoCloseable {
       return;
     }
     execution.evaluation.pinned();
-    execution.evaluation.start(evaluator, drivers, execution.ticket);
+    execution.evaluation.start(evaluator, drivers);
     Thread.ofVirtual()
         .name("query")
         .start(() -> executions.end(execution, () -> record(execution)));
