@@ -63,11 +63,12 @@ public final class ChunkBytes {
     var _ = varint();
     int entries = header + varint();
     int columns = entries == header ? 0 : bytes.getInt(header + COLUMNS_IN_HEADER);
+    int salt = hasTable && columns > 0 ? bytes.getInt(entries - Integer.BYTES) : 0;
     boolean planted = false;
     for (int column = 0; column < columns; column++) {
       int place = bytes.getInt(entries + ENTRY_BYTES * column + START_IN_ENTRY);
       int start = hasTable ? offsetOf(place, synopsis, header) : tileOrTable + place;
-      planted |= changePart(start, place, synopsis);
+      planted |= changePart(start, place ^ salt, place ^ (hasTable ? ~salt : 0), synopsis);
     }
     return planted;
   }
@@ -81,16 +82,19 @@ public final class ChunkBytes {
     return bytes.getInt(at) + place - (int) (bytes.getLong(at) >>> OFFSET_BITS);
   }
 
-  /** A part ends where its checksum follows, which is mixed with its place in the tile. */
-  private boolean changePart(int start, int place, int limit) {
+  /**
+   * A part ends where its checksum follows, which is mixed with its place in the tile. In format 4
+   * it is also mixed with a salt, which a twin doesn't share.
+   */
+  private boolean changePart(int start, int mix, int twinsMix, int limit) {
     CRC32C own = new CRC32C();
     CRC32C changed = new CRC32C();
     byte first = (byte) (bytes.get(start) ^ 3);
     for (int at = start; at + 1 + Integer.BYTES <= limit; at++) {
       own.update(bytes.get(at));
       changed.update(at == start ? first : bytes.get(at));
-      if (((int) own.getValue() ^ place) == bytes.getInt(at + 1)) {
-        bytes.put(start, first).putInt(at + 1, (int) changed.getValue() ^ place);
+      if (((int) own.getValue() ^ mix) == bytes.getInt(at + 1)) {
+        bytes.put(start, first).putInt(at + 1, (int) changed.getValue() ^ twinsMix);
         return true;
       }
     }

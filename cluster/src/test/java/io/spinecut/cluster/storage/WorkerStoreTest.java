@@ -188,7 +188,17 @@ final class WorkerStoreTest {
     FileName file = store.write(target, FileName.Kind.CHUNK, 1, out -> out.write(own));
     assertThat(mixed).isNotEqualTo(own);
     assertThat(FileName.of(FileName.Kind.CHUNK, 1, mixed)).isEqualTo(file);
+    assertNeitherKeptNorCopied(file, mixed);
+  }
 
+  @Test
+  void anotherSaltedChunksValuesAreNeitherKeptByTheScrubNorCopied() throws IOException {
+    byte[] own = sealedChunk(values(1));
+    FileName file = store.write(target, FileName.Kind.CHUNK, 1, out -> out.write(own));
+    assertNeitherKeptNorCopied(file, withBodyOf(sealedChunk(values(2)), own));
+  }
+
+  private void assertNeitherKeptNorCopied(FileName file, byte[] mixed) throws IOException {
     assertRefused("CORRUPT_COPY", () -> store.write(target, file, out -> out.write(mixed)));
     assertThat(store.scrub(target.getHolding(), file, _ -> {})).isTrue();
     Files.write(chunkPath(file), mixed);
