@@ -16,6 +16,7 @@ Suspicions that models testing the system had no time for. None has a script or 
 - *Seen:* under the tests' flaky workers, `for $n in //* group by $g := name($n), $h := $n/(string(.)) group by $g return [$g, string-join($h, '/'), $h[last()]]` on 2,000 records was still in `RunStore.merge` after a minute.
 
 ## Files and clients
+- *Seen once:* of two appends at the same time with one ID and a failed `If-Match`, one got `UPLOAD_CLOSED` and not `VERSION_MISMATCH`. Neither was applied.
 - *Seen:* refused, a gzip header whose extra field has no subfields; a file whose name isn't UTF-8, as "no such file".
 - *Seen:* the command line's CSV has no heading for an empty table, and a page of mixed values and nodes takes its columns from its own rows.
 - *Seen:* in Python, `timeout=inf` raises `OverflowError`, and `dtd="x.dtd"` an obscure `TypeError`.

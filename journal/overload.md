@@ -81,3 +81,20 @@ They went in together, so we don't know each one's share. Over 100% is partly be
   | those, with connections paced only under TLS, which this script lacks. Not kept | 10 | 10,161 | 934 |
 
   We had blamed the pacing. The next suspect is that a query which hasn't been read was taken to cost nothing, so that most got past the socket's thread. It now counts at its user's mean. That was no cure: 200 answers, none of them the quiet user's, and 22,049 without a reply. So the cause is open: the host's load, `PacedConnector`, or admission. Compare the builds in turn on six quiet cores first. The machines above ran without this last change.
+
+## All three were taken back
+
+load/02 with reuse off, nodes and crowd on six cores, on three quiet VMs. The script takes about 80 s if requests get replies, and we stopped it at 130 s in the first two rows and at 100 s in the others.
+
+| Build | VM 1 | VM 2 | VM 3 |
+|---|---|---|---|
+| fa90d114 | not seen | ends | ends |
+| with the three changes | stopped | stopped | stopped |
+| without the pacing | stopped | stopped, without the bound too | |
+| without the changes to admission | stopped | stopped | stopped |
+| without either, with or without the bound on connections | not ended in time | not ended in time | ends, twice |
+
+So the changes made this crowd worse, and the pacing is enough for that. **Admission's share isn't shown:** only VM 3 ever met the shorter limit, which we shouldn't have shortened. We went back to
+fa90d114's admission and acceptor, and kept the bound. Commits 4078cc64 and b89b0c5a have the code. That gives up what they gained under TLS, where the quiet user's p90 was 18 s without them.
+
+Where the script ended, every request had a reply, but the quiet user was refused with the crowd: his median was 25 to 48 s in the first ten seconds, and 0.7 to 13 s in the last.

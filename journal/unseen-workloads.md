@@ -95,7 +95,7 @@ No query was changed after it had first run. The schemas are from memory, and ea
 | Each set on a5670f57, 15 MB a document | 24 right, and the 6 joins refused with `NOT_LINEAR`. Eight nodes and a build shared two cores, so the times mean nothing |
 | The joins' unchanged texts in Saxon-HE 13.1, at 1.5 MB, with JSON rewritten as XML and groups sorted afterwards | all 12 agree. Three of them are empty or zero at that size |
 
-`SetsTest` reports a join that is refused with `NOT_LINEAR` as skipped, and checks one that is answered. Remove that assumption once all are accepted.
+All twelve joins are now accepted, and `SetsTest` checks them. A failure of that test once showed one of them to the joins' author.
 
 | Problem at 30 to 500 GB | Choice | Not chosen |
 |---|---|---|

@@ -2,7 +2,6 @@ package io.spinecut.bench.analysts;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import io.spinecut.cli.Main;
@@ -79,10 +78,6 @@ class SetsTest {
             "--chunk-size=128KiB",
             "--output=jsonl",
             "--limit=" + question.limit());
-    // A refused join shows as skipped. One that is answered has to be right.
-    assumeFalse(
-        question.isJoin() && status != 0 && err.toString(UTF_8).contains("NOT_LINEAR"),
-        "the join is refused");
     assertThat(status).as("%s%n%s", question.query(), err.toString(UTF_8)).isZero();
     List<String> rows = new ArrayList<>();
     for (String line : out.toString(UTF_8).lines().toList()) {

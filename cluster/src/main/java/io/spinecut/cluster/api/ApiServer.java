@@ -218,8 +218,8 @@ public final class ApiServer implements AutoCloseable {
       http.addCustomizer(new SecureRequestCustomizer(false));
     }
     ServerConnector connector =
-        new PacedConnector(
-            server, tls, new HttpConnectionFactory(http), PacedConnector.MOST_CONNECTIONS);
+        new BoundedConnector(
+            server, tls, new HttpConnectionFactory(http), BoundedConnector.MOST_CONNECTIONS);
     connector.setHost(listener.host());
     connector.setPort(listener.port());
     connector.setIdleTimeout(IDLE_MILLIS);

@@ -12,11 +12,11 @@ import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Server;
 import org.junit.jupiter.api.Test;
 
-class PacedConnectorTest {
+class BoundedConnectorTest {
   @Test
   void aConnectionPastTheBoundWaitsUntilIdleOnesHaveMadeRoom() throws Exception {
     Server server = new Server();
-    var connector = new PacedConnector(server, null, new HttpConnectionFactory(), 2);
+    var connector = new BoundedConnector(server, null, new HttpConnectionFactory(), 2);
     connector.setHost(InetAddress.getLoopbackAddress().getHostAddress());
     connector.setIdleTimeout(600_000);
     server.addConnector(connector);
