@@ -82,7 +82,7 @@ They went in together, so we don't know each one's share. Over 100% is partly be
 
   We had blamed the pacing. The next suspect is that a query which hasn't been read was taken to cost nothing, so that most got past the socket's thread. It now counts at its user's mean. That was no cure: 200 answers, none of them the quiet user's, and 22,049 without a reply. So the cause is open: the host's load, `PacedConnector`, or admission. Compare the builds in turn on six quiet cores first. The machines above ran without this last change.
 
-## All three were taken back
+## All three were taken back, and two restored
 
 load/02 with reuse off, nodes and crowd on six cores, on three quiet VMs. The script takes about 80 s if requests get replies, and we stopped it at 130 s in the first two rows and at 100 s in the others.
 
@@ -98,3 +98,13 @@ So the changes made this crowd worse, and the pacing is enough for that. **Admis
 fa90d114's admission and acceptor, and kept the bound. Commits 4078cc64 and b89b0c5a have the code. That gives up what they gained under TLS, where the quiet user's p90 was 18 s without them.
 
 Where the script ended, every request had a reply, but the quiet user was refused with the crowd: his median was 25 to 48 s in the first ten seconds, and 0.7 to 13 s in the last.
+
+**Taking back the changes to admission was a mistake.** With the longer limit, the script ended on two of the VMs, and on the third with no build. The quiet user's median in the last ten seconds:
+
+| Build | One VM | The other |
+|---|---|---|
+| fa90d114 | 0.28 s | 1.0 s |
+| costs predicted, no pacing | **0.16 s** | **0.21 s** |
+| neither | 7.5 s | 1.0 s |
+
+With the prediction it was 1.7 and 9.2 s in the first ten seconds. These are single runs. The prediction and the head start are back, and the pacing stays out.

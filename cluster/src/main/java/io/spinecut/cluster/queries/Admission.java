@@ -21,10 +21,10 @@ import java.util.function.Supplier;
 
 /**
  * Bounds how many queries run and wait, and their bytes, and shares all three among users. A free
- * place goes to the user with the fewest running, and then to the one who has had least. One user
- * never holds more than three quarters of the places, so another's query need not wait behind a
- * batch of long ones. When the line is full, the newest query of the user with the most waiting is
- * refused.
+ * place goes to the user with the fewest running, and then to the one who will have had least when
+ * his query has run. One user never holds more than three quarters of the places, so another's
+ * query need not wait behind a batch of long ones. When the line is full, the newest query of the
+ * user with the most waiting is refused.
  *
  * <p>Under {@linkplain Pressure overload} there are fewer places and a shorter line. A quiet user,
  * who is among those who ask for least, then passes the line to places that the others can't have.
@@ -52,15 +52,25 @@ final class Admission {
 
     private final User user;
     private final Room.Place bytes;
+    private final QueryCosts.Kind kind;
+    private final double expectedNanos;
     private final long enteredNanos;
     private long startedNanos;
     private boolean running;
     private boolean passed;
 
-    private Ticket(User user, Room.Place bytes, long now) {
+    private Ticket(
+        User user, Room.Place bytes, QueryCosts.Kind kind, double expectedNanos, long now) {
+      this.kind = kind;
+      this.expectedNanos = expectedNanos;
       this.user = user;
       this.bytes = bytes;
       enteredNanos = now;
+    }
+
+    /** Whether it has had its turn as a quiet user's. */
+    boolean hasPassed() {
+      return passed;
     }
 
     /** For a query that has had its turn. */
@@ -94,6 +104,7 @@ final class Admission {
   private final Shares bytes;
   private final LongSupplier clockNanos;
   private final Pressure pressure;
+  private final QueryCosts costs = new QueryCosts();
   private final Map<String, User> users = new HashMap<>();
   private final SequencedSet<Ticket> started = new LinkedHashSet<>();
   private final Set<User> inLine = new LinkedHashSet<>();
@@ -137,8 +148,9 @@ final class Admission {
           Math.min(running - passed, pressure.places()) + waiting + coming
                   < pressure.places() + pressure.line()
               && (waiting < pressure.line() || mayStart(user));
-      if (!hasRoom && !(user.coming == 0 && hasPrecedence(user))) {
-        throw refuse(user);
+      double expected = user.demand.guess(all.typical(), now);
+      if (!hasRoom && !(user.coming == 0 && hasPrecedence(user, expected))) {
+        throw refuse(user, expected);
       }
       countComing(user, 1);
       AtomicBoolean closed = new AtomicBoolean();
@@ -156,16 +168,21 @@ final class Admission {
     coming += change;
   }
 
-  /** Throws {@code TOO_MANY_QUERIES} if it is this query that has no room. */
   Ticket enter(String name, long size) {
+    return enter(name, size, QueryCosts.Kind.UNKNOWN);
+  }
+
+  /** Throws {@code TOO_MANY_QUERIES} if it is this query that has no room. */
+  Ticket enter(String name, long size, QueryCosts.Kind kind) {
     return change(() -> {
       User user = userWithRoomFor(name, size);
-      if (waiting >= pressure.line() && !mayStart(user) && !hasPrecedence(user)) {
-        throw refuse(user);
+      double expected = costs.nanos(kind, all.typical());
+      if (waiting >= pressure.line() && !mayStart(user) && !hasPrecedence(user, expected)) {
+        throw refuse(user, expected);
       }
       pressure.arrived();
-      Ticket ticket = new Ticket(user, bytes.enter(name, size), now);
-      if (mayStart(user) || mayPass(user)) {
+      Ticket ticket = new Ticket(user, bytes.enter(name, size), kind, expected, now);
+      if (mayStart(user) || mayPass(user, expected)) {
         start(ticket);
       } else {
         user.waiting.add(ticket);
@@ -184,6 +201,9 @@ final class Admission {
           if (ticket.running) {
             ticket.user.demand.ran(LEAST_WORK_NANOS + taskNanos, now);
             all.ran(LEAST_WORK_NANOS + taskNanos, now);
+            if (!ticket.eviction.isDone()) {
+              costs.ran(ticket.kind, (double) (LEAST_WORK_NANOS + taskNanos));
+            }
           }
           remove(ticket);
           admit();
@@ -270,8 +290,9 @@ final class Admission {
     return Math.max(left, most);
   }
 
+  /** With his next query. */
   private double askedBy(User user) {
-    return user.demand.asked(all.typical(), now);
+    return user.demand.asked(now) + user.demand.guess(all.typical(), now);
   }
 
   private User userWithRoomFor(String name, long size) {
@@ -280,13 +301,13 @@ final class Admission {
   }
 
   /** Whether a full line is no reason to refuse this user. */
-  private boolean hasPrecedence(User user) {
-    return mayPass(user) || displacesAnother(user);
+  private boolean hasPrecedence(User user, double expected) {
+    return mayPass(user, expected) || displacesAnother(user, expected);
   }
 
-  private SpinecutException refuse(User user) {
+  private SpinecutException refuse(User user, double expected) {
     pressure.arrived();
-    user.demand.refused(now);
+    user.demand.refused(expected, now);
     return full("queries waiting");
   }
 
@@ -295,19 +316,19 @@ final class Admission {
     return running < mostRunning && running - passed < places && user.running < places - places / 4;
   }
 
-  private boolean mayPass(User user) {
+  private boolean mayPass(User user, double expected) {
     return user.running == 0
         && running < mostRunning
         && passed < QUIET_PLACES * pressure.places()
-        && isQuiet(user);
+        && isQuiet(user, expected);
   }
 
-  private boolean isQuiet(User user) {
-    return pressure.isOverloaded() && askedBy(user) <= mostAskedByQuiet;
+  private boolean isQuiet(User user, double expected) {
+    return pressure.isOverloaded() && user.demand.asked(now) + expected <= mostAskedByQuiet;
   }
 
   /** A place in line changes hands only for a plain reason, since its query has been read. */
-  private boolean displacesAnother(User user) {
+  private boolean displacesAnother(User user, double expected) {
     if (inLine.isEmpty()) {
       return false;
     }
@@ -316,27 +337,34 @@ final class Admission {
     if (lead != 0) {
       return lead > 0;
     }
-    Rank own = rank(user);
-    return new Rank(own.busy, 2 * own.work).compareTo(rank(greediest)) < 0;
+    Rank own = rank(user, expected);
+    return new Rank(own.busy, 2 * own.work).compareTo(rankInLine(greediest)) < 0;
   }
 
   private User greediest() {
     return Collections.max(
         inLine,
-        Comparator.<User>comparingInt(user -> user.waiting.size()).thenComparing(this::rank));
+        Comparator.<User>comparingInt(user -> user.waiting.size()).thenComparing(this::rankInLine));
   }
 
-  private Rank rank(User user) {
-    return isQuiet(user)
-        ? new Rank(false, askedBy(user))
-        : new Rank(true, user.demand.had(now) + LEAST_WORK_NANOS);
+  private Rank rankInLine(User user) {
+    return rank(user, user.waiting.getFirst().expectedNanos);
+  }
+
+  /** Short of overload a query's cost is left out, so that cheap ones can't starve it. */
+  private Rank rank(User user, double expected) {
+    return isQuiet(user, expected)
+        ? new Rank(false, user.demand.asked(now) + expected)
+        : new Rank(
+            true,
+            user.demand.had(now) + LEAST_WORK_NANOS + (pressure.isOverloaded() ? expected : 0));
   }
 
   private void shed() {
     while (waiting > pressure.line()) {
       Ticket refused = greediest().waiting.getLast();
       remove(refused);
-      refused.user.demand.refused(now);
+      refused.user.demand.refused(refused.expectedNanos, now);
       news.add(() -> refused.turn.completeExceptionally(full("queries waiting")));
     }
   }
@@ -351,18 +379,18 @@ final class Admission {
       User next =
           Collections.min(
               inLine,
-              Comparator.<User>comparingInt(user -> user.running).thenComparing(this::rank));
-      if (!mayStart(next) && !mayPass(next)) {
+              Comparator.<User>comparingInt(user -> user.running).thenComparing(this::rankInLine));
+      Ticket ticket = next.waiting.getFirst();
+      if (!mayStart(next) && !mayPass(next, ticket.expectedNanos)) {
         break;
       }
-      Ticket ticket = next.waiting.getFirst();
       leaveLine(ticket);
       start(ticket);
     }
   }
 
   private void start(Ticket ticket) {
-    ticket.passed = mayPass(ticket.user);
+    ticket.passed = mayPass(ticket.user, ticket.expectedNanos);
     passed += ticket.passed ? 1 : 0;
     started.add(ticket);
     ticket.running = true;

@@ -13,6 +13,7 @@ final class Demand {
   private double work;
   private double runs;
   private double refusals;
+  private double refusedWork;
   private long changedNanos;
 
   Demand(long now) {
@@ -25,8 +26,9 @@ final class Demand {
     runs++;
   }
 
-  void refused(long now) {
+  void refused(double expectedNanos, long now) {
     fade(now);
+    refusedWork += expectedNanos;
     refusals++;
   }
 
@@ -39,13 +41,14 @@ final class Demand {
     return runs == 0 ? 0 : work / runs;
   }
 
-  /**
-   * With his next query. That and each refused one count as the mean of his others and one of
-   * {@code usualNanos}.
-   */
-  double asked(double usualNanos, long now) {
-    double left = left(now);
-    return work * left + (refusals * left + 1) * (work * left + usualNanos) / (runs * left + 1);
+  /** With what was refused. */
+  double asked(long now) {
+    return (work + refusedWork) * left(now);
+  }
+
+  /** For a query that hasn't been read: the mean of his others and one of {@code usualNanos}. */
+  double guess(double usualNanos, long now) {
+    return (asked(now) + usualNanos) / ((runs + refusals) * left(now) + 1);
   }
 
   boolean isForgotten(long now) {
@@ -61,6 +64,7 @@ final class Demand {
     work *= left;
     runs *= left;
     refusals *= left;
+    refusedWork *= left;
     changedNanos = now;
   }
 }

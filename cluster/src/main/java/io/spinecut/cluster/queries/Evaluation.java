@@ -32,6 +32,9 @@ final class Evaluation {
   /** A search reads all of a document's text, where other queries read a column or two. */
   private static final Duration SEARCH_SETBACK = Duration.ofSeconds(1);
 
+  /** So that a quiet user passes on the workers those whom he has passed in line. */
+  private static final Duration HEAD_START = Duration.ofSeconds(2);
+
   private final Execution.Key key;
   private final Query query;
   private final Page page;
@@ -43,6 +46,7 @@ final class Evaluation {
   private final CompletableFuture<Boolean> needsPin = new CompletableFuture<>();
   private final CompletableFuture<Boolean> pinned = new CompletableFuture<>();
   private volatile @Nullable ClusterExecutor executor;
+  private volatile boolean passes;
 
   /** Gets a page, given a way to run the query and to learn that it is no longer wanted. */
   interface Method {
@@ -78,10 +82,11 @@ final class Evaluation {
   }
 
   /** Does nothing the second time. */
-  void start(Evaluator evaluator, Executor threads) {
+  void start(Evaluator evaluator, Executor threads, Admission.Ticket ticket) {
     if (started.getAndSet(true) || outcome.isDone()) {
       return;
     }
+    passes = ticket.hasPassed();
     try {
       threads.execute(() -> run(evaluator));
     } catch (RejectedExecutionException e) {
@@ -164,9 +169,8 @@ final class Evaluation {
     Evaluator.Opened opened = evaluator.open(key.label(), version);
     executor = opened.executor();
     opened.executor().chargeTo(key.user());
-    if (query.searchesText()) {
-      opened.executor().yieldFor(SEARCH_SETBACK);
-    }
+    Duration setback = query.searchesText() ? SEARCH_SETBACK : Duration.ZERO;
+    opened.executor().yieldFor(passes ? setback.minus(HEAD_START) : setback);
     if (outcome.isDone()) {
       throw stopped();
     }

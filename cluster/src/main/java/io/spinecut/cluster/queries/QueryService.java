@@ -317,7 +317,8 @@ public final class QueryService implements AutoCloseable {
       this.key = key;
       this.query = query;
       page = key.laterPage() != null ? key.laterPage() : Outcomes.firstPage(asked);
-      ticket = admission.enter(key.user(), Math.max(bytes, asked.getSerializedSize()));
+      var kind = new QueryCosts.Kind(asked.getDocument(), asked.getText().hashCode());
+      ticket = admission.enter(key.user(), Math.max(bytes, asked.getSerializedSize()), kind);
     }
 
     /** Returns how long it waited. Throws if the query loses its place in line meanwhile. */
@@ -344,7 +345,7 @@ public final class QueryService implements AutoCloseable {
         return Optional.empty();
       }
       Evaluation early = evaluate(guess);
-      early.start(evaluator, drivers);
+      early.start(evaluator, drivers, ticket);
       return early
           .await(patience)
           .map(outcome -> timed(outcome, nanos, ticket))
@@ -415,7 +416,7 @@ public final class QueryService implements AutoCloseable {
       return;
     }
     execution.evaluation.pinned();
-    execution.evaluation.start(evaluator, drivers);
+    execution.evaluation.start(evaluator, drivers, execution.ticket);
     Thread.ofVirtual()
         .name("query")
         .start(() -> executions.end(execution, () -> record(execution)));

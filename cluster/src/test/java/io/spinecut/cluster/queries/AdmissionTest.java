@@ -150,10 +150,50 @@ class AdmissionTest {
         .isEqualTo(begun.subList(64 - evicted, 64));
   }
 
+  @Test
+  void underOverloadAQueryThatIsKnownToBeCheapIsNotRefusedForCostlyOnes() {
+    admission = new Admission(64, 1_024, 1_000, () -> nanos);
+    var cheap = new QueryCosts.Kind("small", 1);
+    admission.leave(admission.enter("ada", 0, cheap), 0);
+    Random random = new Random(1);
+    List<Ticket> open = new ArrayList<>();
+    List<Ticket> own = new ArrayList<>();
+    int answered = 0;
+    // Ada asks more often than any of the crowd.
+    for (int step = 0; step < 10_000; step++) {
+      nanos += SECOND / 500;
+      try {
+        if (step >= 2_000 && step % 250 == 0) {
+          own.add(admission.enter("ada", 0, cheap));
+        } else {
+          open.add(admission.enter("u" + random.nextInt(1_000), 0));
+        }
+      } catch (SpinecutException refused) {
+        assertThat(refused.code()).isEqualTo("TOO_MANY_QUERIES");
+      }
+      List<Ticket> evicted = open.stream().filter(each -> each.eviction.isDone()).toList();
+      open.removeAll(evicted);
+      evicted.forEach(ticket -> admission.leave(ticket, 0));
+      if (step % 100 == 99) {
+        endOldest(open, SECOND / 5);
+      }
+      for (Ticket ticket : own.stream().filter(each -> each.turn.isDone()).toList()) {
+        answered += ticket.turn.isCompletedExceptionally() ? 0 : 1;
+        own.remove(ticket);
+        admission.leave(ticket, 0);
+      }
+    }
+    assertThat(answered).isEqualTo(32);
+  }
+
   private void endOldest(List<Ticket> open) {
+    endOldest(open, SECOND / 50);
+  }
+
+  private void endOldest(List<Ticket> open, long taskNanos) {
     open.removeIf(ticket -> ticket.turn.isCompletedExceptionally());
     Ticket oldest = open.stream().filter(ticket -> ticket.turn.isDone()).findFirst().orElseThrow();
     open.remove(oldest);
-    admission.leave(oldest, SECOND / 50);
+    admission.leave(oldest, taskNanos);
   }
 }
