@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the checker knows of the inside of a chunk of format 3 or 4. It leaves other files alone.
@@ -23,6 +24,9 @@ public final class ChunkBytes {
   private static final int COLUMNS_IN_HEADER = 72;
   private static final int ENTRY_BYTES = 104;
   private static final int START_IN_ENTRY = 84;
+
+  /** Offsets in the file. Only format 3 keeps a tile together, and so has a start. */
+  private record Tile(int start, int synopsis, int header, int entries, int columns) {}
 
   private final ByteBuffer bytes;
 
@@ -46,14 +50,36 @@ public final class ChunkBytes {
    * changes the first part of each column in the first tile, and returns whether there was any.
    */
   public boolean plantForeignValues() {
-    if (!isChunk()) {
+    if (!(firstTile() instanceof Tile tile)) {
       return false;
+    }
+    boolean hasTable = bytes.getLong(0) == HEADER_4;
+    int salt = firstSalt();
+    boolean planted = false;
+    for (int column = 0; column < tile.columns; column++) {
+      int place = bytes.getInt(tile.entries + ENTRY_BYTES * column + START_IN_ENTRY);
+      int start = hasTable ? offsetOf(place, tile.synopsis, tile.header) : tile.start + place;
+      planted |= changePart(start, place ^ salt, place ^ (hasTable ? ~salt : 0), tile.synopsis);
+    }
+    return planted;
+  }
+
+  /** The salt of the first tile's parts, or 0 if they have none. */
+  int firstSalt() {
+    return firstTile() instanceof Tile tile && bytes.getLong(0) == HEADER_4 && tile.columns > 0
+        ? bytes.getInt(tile.entries - Integer.BYTES)
+        : 0;
+  }
+
+  private @Nullable Tile firstTile() {
+    if (!isChunk()) {
+      return null;
     }
     bytes.position(indexStart() + INDEX_HEADER_BYTES);
     int synopsis = varint();
     int pieces = varint();
     if (pieces == 0 || varint() == 0) {
-      return false;
+      return null;
     }
     var _ = varint();
     boolean hasTable = bytes.getLong(0) == HEADER_4;
@@ -63,14 +89,7 @@ public final class ChunkBytes {
     var _ = varint();
     int entries = header + varint();
     int columns = entries == header ? 0 : bytes.getInt(header + COLUMNS_IN_HEADER);
-    int salt = hasTable && columns > 0 ? bytes.getInt(entries - Integer.BYTES) : 0;
-    boolean planted = false;
-    for (int column = 0; column < columns; column++) {
-      int place = bytes.getInt(entries + ENTRY_BYTES * column + START_IN_ENTRY);
-      int start = hasTable ? offsetOf(place, synopsis, header) : tileOrTable + place;
-      planted |= changePart(start, place ^ salt, place ^ (hasTable ? ~salt : 0), synopsis);
-    }
-    return planted;
+    return new Tile(tileOrTable, synopsis, header, entries, columns);
   }
 
   /** Where a byte of a tile lies, given where the table of its extents starts and ends. */

@@ -11,9 +11,13 @@ import io.spinecut.tree.format.v3.TileHeader.Count;
 import io.spinecut.tree.format.v3.TileHeader.Section;
 import java.util.Arrays;
 import java.util.List;
+import net.jpountz.xxhash.XXHash32;
+import net.jpountz.xxhash.XXHashFactory;
 
 /** Collects the sections of a tile, and puts its synopsis together. See {@link TileHeader}. */
 final class TileOutput implements ColumnOutput {
+  private static final XXHash32 DIGEST = XXHashFactory.safeInstance().hash32();
+
   final TileHeader header = new TileHeader(new byte[TileHeader.FIXED_BYTES]);
   final ByteWriter fieldSets = new ByteWriter();
   final ByteWriter frequentLabels = new ByteWriter();
@@ -180,8 +184,9 @@ final class TileOutput implements ColumnOutput {
     return new Synopsis(out.toArray(), headerBytes);
   }
 
+  /** The salt must not be a CRC too: CRCs are linear, so changes to two parts could cancel. */
   private void saltParts() {
-    int salt = Bytes.checksum(partChecksums.array(), 0, partChecksums.size());
+    int salt = DIGEST.hash(partChecksums.array(), 0, partChecksums.size(), 0);
     for (int at = 0; at < partEnds.size(); at += Integer.BYTES) {
       int salted = Bytes.getInt(partChecksums.array(), at) ^ salt;
       Bytes.setInt(body.array(), Bytes.getInt(partEnds.array(), at), salted);
