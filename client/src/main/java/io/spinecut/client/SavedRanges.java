@@ -46,10 +46,18 @@ record SavedRanges(JsonObject json) {
   /** Where to go on with a range: after the last of it that is saved. */
   long resumePoint(Range wanted) {
     long point = open() ? wanted.start : END;
-    for (Range range : saved()) {
-      point = range.start < wanted.end ? Math.max(point, range.end) : point;
+    for (JsonObject range : json.objects("saved")) {
+      // An error may come of a wrong guess, so it says nothing of the ranges after it.
+      boolean reaches = range.number("end") > wanted.start || !endsInError(range);
+      if (reaches && range.number("start") < wanted.end) {
+        point = Math.max(point, range.has("ending") ? END : range.number("end"));
+      }
     }
     return point;
+  }
+
+  private static boolean endsInError(JsonObject range) {
+    return range.optionalText("ending").orElse("").equals("error");
   }
 
   List<Range> gaps() {

@@ -197,6 +197,9 @@ public final class Splitter {
     long untilStop = (hasSeam ? seamOffset : stopOffset) - boundary.offset();
     boolean isLast = untilStop <= Math.min(sliceBytes, wantedBytes);
     int size = Math.max(skipped + 1, isLast ? (int) untilStop : Math.min(sliceBytes, wantedBytes));
+    if (!boundary.knowsDepth()) {
+      learnDepth(size + seam.to() + MARGIN);
+    }
     Cut best = null;
     if (isLast && hasSeam) {
       best = bestCut(skipped, size + seam.from(), size + seam.to());
@@ -204,6 +207,18 @@ public final class Splitter {
       best = bestCut(skipped, size - size / CHOICE_SHARE, size);
     }
     return best != null ? slice(skipped, best, Ending.CUT) : sliceAfter(skipped, size);
+  }
+
+  /** A range that began inside a record of JSON Lines learns its depth where that record ends. */
+  private void learnDepth(int ahead) throws IOException {
+    window.fill(ahead);
+    int top = skimmer.findTop(window.bytes, window.start, window.limit);
+    if (top >= 0) {
+      Skimmer whole = prolog.skimmer(Long.MAX_VALUE);
+      var _ =
+          whole.findCut(window.bytes, window.start, top, top, boundary.state(), boundary.depth());
+      boundary = boundary.with(boundary.line(), Math.max(0, boundary.depth() - whole.depth()));
+    }
   }
 
   /** The best cut between two distances from the slice's start, if the source goes on past them. */

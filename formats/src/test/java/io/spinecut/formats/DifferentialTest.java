@@ -110,6 +110,19 @@ class DifferentialTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"", "\r\n "})
+  void aGuessInsideALongRecordHoldsPastItsEnd(String indent) {
+    String open = "{~\"s\":~\"%s\",~\"c\":[~".formatted("]x".repeat(200)).replace("~", indent);
+    String record = open.repeat(4_000) + (indent + "]}").repeat(4_000);
+    byte[] source = (record + "\n7\n").repeat(3).getBytes(UTF_8);
+    IngestOptions options = Outcome.whole(Format.JSONL);
+    var ranges = new RangeIngest(source, options.withChunkBytes(50_021));
+    Cuts.assertSame(ranges.outcome(1_800_007), Outcome.of(source, options), "in ranges");
+    assertThat(ranges.guesses()).isEqualTo(2);
+    assertThat(ranges.refuted()).isZero();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", " ", "\n", "\r", "\n\036", ",\n"})
   void valuesAreOneArrayHoweverTheyAreSeparated(String separator) {
     for (String indent : List.of("", "\n", "\r\n  ")) {

@@ -201,6 +201,27 @@ public final class JsonSkimmer implements Skimmer {
     return cut < 0 ? null : Boundary.guessed(offset + cut, Boundary.UNKNOWN_DEPTH, state);
   }
 
+  /**
+   * Only a line feed between two records has neither a comma, a colon nor a bracket's inside by it.
+   */
+  @Override
+  public int findTop(byte[] bytes, int from, int to) {
+    for (int at = from; lines && (at = Bytes.indexOf(bytes, at, to, '\n')) < to; ) {
+      int before = at;
+      while (before >= from && separates(bytes[before])) {
+        before--;
+      }
+      while (at < to && separates(bytes[at])) {
+        at++;
+      }
+      boolean afterValue = before >= from && ",:[{".indexOf(bytes[before]) < 0;
+      if (afterValue && at < to && bytes[at] != ':' && !followsValue(bytes[at])) {
+        return at;
+      }
+    }
+    return -1;
+  }
+
   /** Inside brackets a value follows a comma, colon or opening bracket. Any other is a record. */
   private static @Nullable Boundary nextRecord(
       byte[] window, int from, int length, boolean startsInString, long offset) {

@@ -34,4 +34,9 @@ public interface Skimmer {
    * @return null if the window gives no ground for a guess
    */
   @Nullable Boundary guess(byte[] window, int length, long offset);
+
+  /** The first place that the bytes around it show to have depth 0, or -1. */
+  default int findTop(byte[] bytes, int from, int to) {
+    return -1;
+  }
 }
