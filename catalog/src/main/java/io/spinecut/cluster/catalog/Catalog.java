@@ -265,7 +265,12 @@ public interface Catalog extends AutoCloseable {
    * Stores a token by its hash, as {@code security.Tokens.hash} gives it. A hash that is already
    * known returns its token unchanged, so a revoked one stays revoked.
    */
-  Token addToken(String user, Token.Role role, String hash);
+  default Token addToken(String user, Token.Role role, String hash) {
+    return addToken(Token.newBuilder().setUser(user).setRole(role).build(), hash);
+  }
+
+  /** Likewise, with the user, the role and any limits of {@code grant}. */
+  Token addToken(Token grant, String hash);
 
   /** Revokes for good. Refuses with {@code NO_SUCH_TOKEN} or {@code LAST_ADMIN_TOKEN}. */
   Token revokeToken(String tokenId);

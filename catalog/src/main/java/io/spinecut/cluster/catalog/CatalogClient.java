@@ -353,8 +353,8 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
-  public Token addToken(String user, Token.Role role, String hash) {
-    var token = Token.newBuilder().setUser(user).setRole(role).setHash(ByteString.fromHex(hash));
+  public Token addToken(Token grant, String hash) {
+    var token = grant.toBuilder().setHash(ByteString.fromHex(hash));
     return send(command().setAddToken(token)).getTokens(0);
   }
 

@@ -312,7 +312,7 @@ public final class CatalogView {
   public Optional<String> likelyUser(String secret) {
     return Optional.ofNullable(copy.tokens.get(TokenTable.id(TokenTable.hash(secret))))
         .filter(token -> TokenTable.admits(token, secret))
-        .map(Token::getUser);
+        .map(token -> TokenTable.holder(token).user());
   }
 
   private Optional<Token> lookUp(String id) {

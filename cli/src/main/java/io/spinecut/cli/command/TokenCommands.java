@@ -5,7 +5,10 @@ import io.spinecut.cli.output.TextTable;
 import io.spinecut.client.JsonObject;
 import io.spinecut.client.Request;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -32,6 +35,18 @@ final class TokenCommands extends Documented {
     @Option(names = "--role", paramLabel = "read|write|admin", description = "Default: read.")
     String role = "read";
 
+    @Option(
+        names = "--documents",
+        paramLabel = "GLOB",
+        description = "Only for the documents whose names match, such as 'forum-*'.")
+    @Nullable String documents;
+
+    @Option(
+        names = "--expires",
+        paramLabel = "TIME",
+        description = "Only for so long: 30d, 12h, 15m or 90s. Default: for ever.")
+    @Nullable String expires;
+
     Create(Terminal terminal) {
       super(terminal);
     }
@@ -39,13 +54,29 @@ final class TokenCommands extends Documented {
     @Override
     protected void run() throws IOException {
       Request request = new Request("POST", "admin", "tokens");
-      JsonObject made = client().call(request.json(Map.of("user", user, "role", role)).once());
+      Map<String, Object> body = new HashMap<>(Map.of("user", user, "role", role));
+      if (documents != null) {
+        body.put("documents", documents);
+      }
+      if (expires != null) {
+        body.put("expiresInSeconds", seconds(expires));
+      }
+      JsonObject made = client().call(request.json(body).once());
       terminal.err().println("To revoke it: spinecut token revoke " + made.text("id"));
       terminal.println(made.text("token"));
     }
+
+    private long seconds(String time) {
+      if (!time.matches("[1-9][0-9]{0,8}[dhms]")) {
+        throw usage("--expires takes a time such as 30d, 12h, 15m or 90s");
+      }
+      return Duration.parse((time.endsWith("d") ? "P" : "PT") + time).toSeconds();
+    }
   }
 
-  @Command(description = "List the tokens' IDs, users and roles.", footer = "  spinecut token ls")
+  @Command(
+      description = "List the tokens' IDs, users, roles and limits.",
+      footer = "  spinecut token ls")
   static final class ListAll extends ClientCommand {
     ListAll(Terminal terminal) {
       super(terminal);
@@ -54,7 +85,8 @@ final class TokenCommands extends Documented {
     @Override
     protected void run() throws IOException {
       JsonObject reply = client().call(new Request("GET", "admin", "tokens"));
-      TextTable.of(reply.objects("tokens"), "id", "user", "role").print(terminal);
+      TextTable.of(reply.objects("tokens"), "id", "user", "role", "documents", "expires")
+          .print(terminal);
     }
   }
 

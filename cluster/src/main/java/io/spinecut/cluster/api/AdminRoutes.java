@@ -1,30 +1,24 @@
 package io.spinecut.cluster.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
-import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.catalog.state.Refusals;
-import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.security.Role;
-import io.spinecut.cluster.security.Tokens;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
-/** Tokens, members and the catalog's voters. */
+/** Members and the catalog's voters. */
 public final class AdminRoutes {
   private static final Pattern ADDRESS = Pattern.compile("(\\[[\\w:.]+]|[\\w.-]+):\\d{1,5}");
 
@@ -59,9 +53,6 @@ public final class AdminRoutes {
   }
 
   public void addTo(Routes routes) {
-    add(routes, HandlerType.POST, "tokens", this::createToken);
-    add(routes, HandlerType.GET, "tokens", this::listTokens);
-    add(routes, HandlerType.DELETE, "tokens/{id}", this::revokeToken);
     add(routes, HandlerType.PUT, "workers/{id}/drain", context -> drain(context, true));
     add(routes, HandlerType.DELETE, "workers/{id}/drain", context -> drain(context, false));
     add(routes, HandlerType.DELETE, "nodes/{id}", this::forget);
@@ -71,37 +62,6 @@ public final class AdminRoutes {
 
   private static void add(Routes routes, HandlerType method, String path, Action action) {
     routes.add(method, "/v1/admin/" + path, Role.ADMIN, (context, _) -> action.handle(context));
-  }
-
-  private void createToken(Context context) throws IOException {
-    JsonNode body = Requests.body(context, "user", "role");
-    String user = Requests.name("a user's name", Requests.text(body, "user"));
-    Role role = Role.parse(Requests.text(body, "role"));
-    String secret = Tokens.generate();
-    Token token =
-        tickets.carryOut(
-            context, it -> it.addToken(user, Token.Role.valueOf(role.name()), Tokens.hash(secret)));
-    Guard.audit(context, "token", describe(token));
-    Json.reply(context, 201, describe(token).put("token", secret));
-  }
-
-  private void listTokens(Context context) {
-    ObjectNode body = Json.object();
-    ArrayNode list = body.putArray("tokens");
-    catalog.tokens().stream()
-        .filter(token -> !token.getRevoked())
-        .forEach(token -> list.add(describe(token)));
-    Json.reply(context, 200, body);
-  }
-
-  private void revokeToken(Context context) {
-    String id = id(context);
-    if (!view.isGuarded()) {
-      TokenTable.checkNotLastAdmin(catalog.tokens(), id);
-    }
-    tickets.run(context, it -> it.revokeToken(id));
-    view.refresh();
-    Json.reply(context, 200, Json.object().put("id", id).put("revoked", true));
   }
 
   private void drain(Context context, boolean draining) {
@@ -174,13 +134,5 @@ public final class AdminRoutes {
 
   private static String id(Context context) {
     return Requests.name("an ID", context.pathParam("id"));
-  }
-
-  private static ObjectNode describe(Token token) {
-    return Json.object()
-        .put("id", token.getId())
-        .put("user", token.getUser())
-        .put("role", Role.valueOf(token.getRole().name()).toString())
-        .put("created", Instant.ofEpochMilli(token.getCreatedAt()).toString());
   }
 }

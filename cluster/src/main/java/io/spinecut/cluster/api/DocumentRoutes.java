@@ -7,6 +7,7 @@ import io.javalin.http.HandlerType;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.tree.Description;
@@ -35,17 +36,17 @@ public final class DocumentRoutes {
 
   public void addTo(Routes routes) {
     String document = "/v1/documents/{name}";
-    routes.add(HandlerType.GET, "/v1/documents", Role.READ, (context, _) -> list(context));
-    routes.add(HandlerType.GET, document, Role.READ, (context, _) -> describe(context));
-    routes.add(HandlerType.DELETE, document, Role.WRITE, (context, _) -> remove(context));
-    routes.add(
-        HandlerType.PUT, document + "/retention", Role.WRITE, (context, _) -> retain(context));
+    routes.add(HandlerType.GET, "/v1/documents", Role.READ, this::list);
+    routes.add(HandlerType.GET, document, Role.READ, this::describe);
+    routes.add(HandlerType.DELETE, document, Role.WRITE, this::remove);
+    routes.add(HandlerType.PUT, document + "/retention", Role.WRITE, this::retain);
   }
 
-  private void list(Context context) {
+  private void list(Context context, Caller caller) {
     // Only one document's tree is on the heap at a time.
     Iterator<ObjectNode> documents =
         catalog.documents().stream()
+            .filter(each -> caller.sees(each.getLatest().getDocument()))
             .map(each ->
                 summary(each.getLatest())
                     .put("keepVersions", each.getKeepVersions())
@@ -54,12 +55,12 @@ public final class DocumentRoutes {
     Json.reply(context, 200, Json.object().putPOJO("documents", documents));
   }
 
-  private void describe(Context context) {
+  private void describe(Context context, Caller caller) {
     long number = Requests.version(context).orElse(Conventions.LATEST);
-    Version version = catalog.resolve(name(context), number, HOLD_WHILE_READING);
+    Version version = catalog.resolve(name(context, caller), number, HOLD_WHILE_READING);
     ObjectNode body = summary(version);
     ArrayNode versions = body.putArray("versions");
-    catalog.versions(name(context)).forEach(each -> versions.add(each.getNumber()));
+    catalog.versions(name(context, caller)).forEach(each -> versions.add(each.getNumber()));
     Description description = manifests.load(version).description();
     ArrayNode names = body.putArray("names");
     for (Description.Name name : description.names()) {
@@ -89,33 +90,35 @@ public final class DocumentRoutes {
     Json.reply(context, 200, body);
   }
 
-  private void remove(Context context) throws IOException {
+  private void remove(Context context, Caller caller) throws IOException {
     Requests.allowNoBody(context);
     Requests.allowOnly(context, "version", Tickets.PARAMETER);
     OptionalLong version = Requests.version(context);
-    ObjectNode body = Json.object().put("document", name(context)).put("removed", true);
+    ObjectNode body = Json.object().put("document", name(context, caller)).put("removed", true);
     ArrayNode versions = body.putArray("versions");
     if (version.isPresent()) {
-      tickets.run(context, it -> it.removeVersion(name(context), version.getAsLong()));
+      tickets.run(context, it -> it.removeVersion(name(context, caller), version.getAsLong()));
       versions.add(version.getAsLong());
     } else {
       tickets
-          .carryOut(context, it -> it.removeDocument(name(context)))
+          .carryOut(context, it -> it.removeDocument(name(context, caller)))
           .forEach(each -> versions.add(each.getNumber()));
     }
     Guard.audit(context, "versions", versions);
     Json.reply(context, 200, body);
   }
 
-  private void retain(Context context) throws IOException {
+  private void retain(Context context, Caller caller) throws IOException {
     long keep =
         Requests.number(Requests.body(context, "keepVersions"), "keepVersions", 0, 1_000_000)
             .orElseThrow(
                 () -> SpinecutException.invalid("BAD_REQUEST", "'keepVersions' is missing"));
-    tickets.run(context, it -> it.setRetention(name(context), (int) keep));
+    tickets.run(context, it -> it.setRetention(name(context, caller), (int) keep));
     Guard.audit(context, "keepVersions", keep);
     Json.reply(
-        context, 200, Json.object().put("document", name(context)).put("keepVersions", keep));
+        context,
+        200,
+        Json.object().put("document", name(context, caller)).put("keepVersions", keep));
   }
 
   private static ObjectNode summary(Version version) {
@@ -123,8 +126,8 @@ public final class DocumentRoutes {
         .put("created", Instant.ofEpochMilli(version.getCommittedAt()).toString());
   }
 
-  private static String name(Context context) {
-    return Requests.document(context.pathParam("name"));
+  private static String name(Context context, Caller caller) {
+    return Requests.document(context.pathParam("name"), caller);
   }
 
   private static @Nullable String plain(@Nullable BigDecimal number) {

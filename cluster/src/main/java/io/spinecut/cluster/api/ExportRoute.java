@@ -24,7 +24,7 @@ public final class ExportRoute {
   }
 
   private void export(Context context, Caller caller) throws IOException {
-    String document = Requests.document(context.pathParam("name"));
+    String document = Requests.document(context.pathParam("name"), caller);
     long number = Requests.version(context).orElse(Conventions.LATEST);
     Download download =
         Download.find(exports, new Download.Request(caller.user(), document, number, ""), context);

@@ -118,7 +118,7 @@ public final class Guard {
 
   private static Map<String, Object> describe(Context context, Caller caller) {
     Map<String, Object> fields = new LinkedHashMap<>();
-    fields.put("user", caller.user());
+    fields.put("user", caller.name());
     fields.put("from", context.req().getRemoteAddr());
     fields.put("request", context.method().name() + " " + context.path());
     return fields;

@@ -77,7 +77,7 @@ public final class QueryRoutes {
     routes.add(HandlerType.GET, "/v1/queries/{id}", Role.READ, auditingErrors(catalog, this::get));
     routes.add(HandlerType.DELETE, "/v1/queries/{id}", Role.READ, this::cancel);
     routes.add(HandlerType.GET, "/v1/queries", Role.READ, this::history);
-    routes.add(HandlerType.POST, "/v1/explain", Role.READ, (context, _) -> explain(context));
+    routes.add(HandlerType.POST, "/v1/explain", Role.READ, this::explain);
   }
 
   private void submit(Context context, Caller caller) throws IOException {
@@ -86,7 +86,7 @@ public final class QueryRoutes {
             context, "document", "query", "version", "limit", "timeoutMillis", Requests.PARAMETERS);
     QueryService.Request request =
         new QueryService.Request(
-            document(body),
+            document(body, caller),
             Requests.versionOrLatest(context, body),
             text(body),
             Requests.queryParameters(body),
@@ -144,12 +144,12 @@ public final class QueryRoutes {
     Json.reply(context, 200, body);
   }
 
-  private void explain(Context context) throws IOException {
+  private void explain(Context context, Caller caller) throws IOException {
     JsonNode body = Requests.body(context, "query", "document", Requests.PARAMETERS);
     Query query = Query.parse(text(body), Requests.queryParameters(body));
     String plan;
     if (body.hasNonNull("document")) {
-      Version version = catalog.resolve(document(body), Conventions.LATEST, Duration.ZERO);
+      Version version = catalog.resolve(document(body, caller), Conventions.LATEST, Duration.ZERO);
       plan = query.explain(manifests.load(version));
     } else {
       plan = query.explain();
@@ -157,8 +157,8 @@ public final class QueryRoutes {
     Json.reply(context, 200, Json.object().put("plan", plan));
   }
 
-  static String document(JsonNode body) {
-    return Requests.document(Requests.text(body, "document"));
+  static String document(JsonNode body, Caller caller) {
+    return Requests.document(Requests.text(body, "document"), caller);
   }
 
   private void reply(Context context, QueryState state) {

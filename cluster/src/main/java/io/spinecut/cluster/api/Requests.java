@@ -8,6 +8,8 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.javalin.http.Context;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.Refusals;
+import io.spinecut.cluster.security.Caller;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
@@ -59,8 +61,23 @@ final class Requests {
     return value;
   }
 
-  static String document(String name) {
-    return name("a document's name", name);
+  /** One that the caller's token is not for seems not to exist. */
+  static String document(String name, Caller caller) {
+    if (!caller.sees(name("a document's name", name))) {
+      throw Refusals.noSuchDocument(name);
+    }
+    return name;
+  }
+
+  /** The name under which the caller would store a version. */
+  static String documentToStore(String name, Caller caller) {
+    if (!caller.sees(name("a document's name", name))) {
+      throw new SpinecutException(
+          SpinecutException.Kind.FORBIDDEN,
+          "NAME_NOT_ALLOWED",
+          "your token is only for the documents '" + caller.documents() + "'");
+    }
+    return name;
   }
 
   /** The parameter that names one version of a document, if it is there. */

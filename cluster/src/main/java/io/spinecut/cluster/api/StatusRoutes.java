@@ -65,7 +65,7 @@ public final class StatusRoutes {
   }
 
   public void addTo(Routes routes) {
-    routes.add(HandlerType.GET, "/v1/status", Role.READ, (context, _) -> status(context));
+    routes.add(HandlerType.GET, "/v1/status", Role.READ, this::status);
     routes.add(HandlerType.GET, "/v1/whoami", Role.READ, StatusRoutes::whoami);
     routes.add(HandlerType.GET, "/v1/openapi.json", Role.READ, (context, _) -> describe(context));
     routes.add(
@@ -110,7 +110,7 @@ public final class StatusRoutes {
         queries.queued());
   }
 
-  private void status(Context context) {
+  private void status(Context context, Caller caller) {
     ClusterStatus status = look();
     ObjectNode body =
         Json.object()
@@ -134,6 +134,7 @@ public final class StatusRoutes {
       List<Version> versions =
           status.storage().unavailableUploads().stream()
               .flatMap(view::versionsOf)
+              .filter(it -> caller.sees(it.getDocument()))
               .distinct()
               .limit(MOST_NAMED + 1)
               .toList();
@@ -180,10 +181,12 @@ public final class StatusRoutes {
   }
 
   private static void whoami(Context context, Caller caller) {
-    Json.reply(
-        context,
-        200,
-        Json.object().put("user", caller.user()).put("role", caller.role().toString()));
+    ObjectNode body =
+        Json.object().put("user", caller.name()).put("role", caller.role().toString());
+    if (!caller.documents().isEmpty()) {
+      body.put("documents", caller.documents());
+    }
+    Json.reply(context, 200, body);
   }
 
   private static void describe(Context context) {

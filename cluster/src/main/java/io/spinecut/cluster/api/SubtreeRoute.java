@@ -31,7 +31,7 @@ public final class SubtreeRoute {
 
   private void export(Context context, Caller caller) throws IOException {
     var body = Requests.body(context, "document", "query", "version", Requests.PARAMETERS);
-    String document = QueryRoutes.document(body);
+    String document = QueryRoutes.document(body, caller);
     String text = QueryRoutes.text(body);
     Guard.audit(context, "document", document);
     Guard.audit(context, "query", text);

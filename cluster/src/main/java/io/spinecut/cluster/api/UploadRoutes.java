@@ -276,7 +276,7 @@ public final class UploadRoutes {
     String key = context.header("Idempotency-Key");
     return new Uploads.Request(
         caller.user(),
-        Requests.document(name),
+        Requests.documentToStore(name, caller),
         key == null ? "" : Requests.name("an Idempotency-Key", key),
         Conditions.latestVersion(context),
         format,

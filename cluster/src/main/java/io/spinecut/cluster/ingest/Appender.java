@@ -1,6 +1,5 @@
 package io.spinecut.cluster.ingest;
 
-import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.Backlog;
@@ -83,10 +82,6 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
 
   /** A coordinator of an earlier release would commit an append's upload as a whole version. */
   void requireUpgraded() {
-    CatalogView view = services.peers().view();
-    if (!view.isUpgraded() || view.members().stream().anyMatch(Backlog::isOlder)) {
-      throw SpinecutException.unavailable(
-          "OLDER_NODES", "appends begin once every node runs this release; see 'spinecut status'");
-    }
+    Backlog.requireUpgraded(services.peers().view(), "appends");
   }
 }

@@ -14,6 +14,7 @@ import io.spinecut.cluster.api.Routes;
 import io.spinecut.cluster.api.StatusRoutes;
 import io.spinecut.cluster.api.SubtreeRoute;
 import io.spinecut.cluster.api.Tickets;
+import io.spinecut.cluster.api.TokenRoutes;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.CatalogView;
@@ -39,13 +40,13 @@ import io.spinecut.cluster.security.AuditLog;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.KeyFiles;
 import io.spinecut.cluster.security.NodeIdentity;
-import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Standing;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import io.spinecut.tree.spine.Manifest;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -154,6 +155,7 @@ final class Coordinator {
             metrics)
         .addTo(routes);
     new AdminRoutes(catalog, view, voters, tickets, storage::dependsOn, config.dir()).addTo(routes);
+    new TokenRoutes(catalog, view, tickets).addTo(routes);
     storage.addRoutes(routes, tickets);
     new SubtreeRoute(storage.exports(), queries, stored).addTo(routes);
 
@@ -203,7 +205,7 @@ final class Coordinator {
     if (live.isEmpty() && !view.hasTokens()) {
       throw SpinecutException.unavailable("NOT_READY", "the catalog has no token yet");
     }
-    return live.map(token -> new Caller(token.getUser(), Role.valueOf(token.getRole().name())));
+    return live.map(token -> TokenRoutes.holderOf(token, Instant.now()));
   }
 
   private String address(String worker) {

@@ -4,6 +4,7 @@ import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.file.StoredFormat;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,15 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
 
   public static boolean isUnconverted(Placement placement) {
     return placement.getChunkFormat() < OLDEST_KEPT_FORMAT;
+  }
+
+  /** Refuses, for now, what a node of an earlier release would get wrong. */
+  public static void requireUpgraded(CatalogView view, String things) {
+    if (!view.isUpgraded() || view.members().stream().anyMatch(Backlog::isOlder)) {
+      throw SpinecutException.unavailable(
+          "OLDER_NODES",
+          things + " begin once every node runs this release; see 'spinecut status'");
+    }
   }
 
   public static boolean isOlder(Member member) {

@@ -123,6 +123,58 @@ class ClusterAccessTest {
         .allMatch(route -> route.path().matches("/v1/(queries/.*|explain|export)"));
   }
 
+  private ApiUser holder(Map<String, Object> grant) {
+    return admin.withToken(
+        admin.post("/v1/admin/tokens", grant).expect(201).path("token").asText());
+  }
+
+  @Test
+  void aTokenForSomeDocumentsLearnsNothingOfTheOthers() {
+    ApiUser wide = cluster.newUser("c1", "cy", "write");
+    ApiUser narrow = holder(Map.of("user", "cy", "role", "write", "documents", "cy-*"));
+    assertThat(wide.query("doc", "doc", "count(//a)").answer()).isEqualTo("2");
+    for (Routes.Route route : routes) {
+      if (route.path().contains("{")) {
+        String path = route.path().replaceAll("\\{\\w+}", "absent");
+        ApiUser.Reply absent = narrow.send(route.method().name(), path, "");
+        ApiUser.Reply hidden = call(narrow, route);
+        assertThat(hidden.status()).as(route.path()).isEqualTo(absent.status());
+        assertThat(hidden.body()).isEqualTo(absent.body().replace("absent", "doc"));
+      }
+    }
+    var question = Map.of("document", "doc", "query", "//a");
+    assertThat(narrow.query("q", "doc", "count(//a)").refusal(404)).isEqualTo("NO_SUCH_DOCUMENT");
+    assertThat(narrow.post("/v1/explain", question).refusal(404)).isEqualTo("NO_SUCH_DOCUMENT");
+    assertThat(narrow.post("/v1/export", question).refusal(404)).isEqualTo("NO_SUCH_DOCUMENT");
+    assertThat(narrow.send("PUT", "/v1/documents/doc", "<r/>").refusal(403))
+        .isEqualTo("NAME_NOT_ALLOWED");
+    assertThat(narrow.get("/v1/queries").expect(200).path("queries")).isEmpty();
+
+    narrow.ingest("cy-1", "<r><a/></r>");
+    assertThat(narrow.query("own", "cy-1", "count(//a)").answer()).isEqualTo("1");
+    assertThat(narrow.get("/v1/documents").expect(200).findValuesAsText("document"))
+        .containsExactly("cy-1");
+    assertThat(narrow.get("/v1/whoami").expect(200).path("user").asText()).isEqualTo("cy");
+    narrow.delete("/v1/documents/cy-1").expect(200);
+    admin
+        .post("/v1/admin/tokens", Map.of("user", "cy", "role", "admin", "documents", "a"))
+        .expect(400);
+    admin
+        .post("/v1/admin/tokens", Map.of("user", "cy", "role", "read", "documents", ""))
+        .expect(400);
+  }
+
+  @Test
+  void everyRouteRefusesAnExpiredToken() {
+    ApiUser brief = holder(Map.of("user", "di", "role", "admin", "expiresInSeconds", 1));
+    ApiUser lasting = holder(Map.of("user", "di", "role", "read", "expiresInSeconds", 86_400));
+    await(() -> brief.get("/v1/whoami").status() == 401);
+    for (Routes.Route route : routes) {
+      assertThat(call(brief, route).refusal(401)).isEqualTo("TOKEN_EXPIRED");
+    }
+    lasting.get("/v1/whoami").expect(200);
+  }
+
   @Test
   void usersCannotReadCancelOrCollideWithOneAnothersIds() {
     ApiUser ada = cluster.newUser("c1", "ada", "read");

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.security.Caller;
+import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.security.Tokens;
 import io.spinecut.tree.error.SpinecutException;
 import java.security.MessageDigest;
@@ -40,6 +42,10 @@ public final class TokenTable {
         && MessageDigest.isEqual(token.getHash().toByteArray(), hash(secret).toByteArray());
   }
 
+  public static Caller holder(Token token) {
+    return new Caller(token.getUser(), Role.valueOf(token.getRole().name()), token.getDocuments());
+  }
+
   /** Refuses with {@code LAST_ADMIN_TOKEN} if no other of these tokens is a live admin's. */
   public static void checkNotLastAdmin(List<Token> tokens, String id) {
     if (tokens.stream()
@@ -66,13 +72,15 @@ public final class TokenTable {
     return tokens.values().stream().filter(TokenTable::isLiveAdmin).count();
   }
 
+  /** One that expires can't be the one that remains. */
   private static boolean isLiveAdmin(Token token) {
-    return !token.getRevoked() && token.getRole() == Token.Role.ADMIN;
+    return !token.getRevoked() && token.getExpiresAt() == 0 && token.getRole() == Token.Role.ADMIN;
   }
 
   private static SpinecutException lastAdmin() {
     return Refusals.conflict(
-        "LAST_ADMIN_TOKEN", "this is the last admin token; create another first");
+        "LAST_ADMIN_TOKEN",
+        "this is the last admin token that never expires; create another first");
   }
 
   Optional<Token> get(String id) {
