@@ -1,5 +1,6 @@
 package io.spinecut.cli.command;
 
+import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
 import io.spinecut.client.JsonObject;
@@ -68,7 +69,7 @@ final class TokenCommands extends Documented {
 
     private long seconds(String time) {
       if (!time.matches("[1-9][0-9]{0,8}[dhms]")) {
-        throw usage("--expires takes a time such as 30d, 12h, 15m or 90s");
+        throw new UsageException("--expires takes a time such as 30d, 12h, 15m or 90s");
       }
       return Duration.parse((time.endsWith("d") ? "P" : "PT") + time).toSeconds();
     }
