@@ -3,7 +3,6 @@ package io.spinecut.cluster.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
@@ -22,7 +21,6 @@ import java.util.regex.Pattern;
 public final class AdminRoutes {
   private static final Pattern ADDRESS = Pattern.compile("(\\[[\\w:.]+]|[\\w.-]+):\\d{1,5}");
 
-  private final Catalog catalog;
   private final CatalogView view;
   private final CatalogAdmin voters;
   private final Tickets tickets;
@@ -34,13 +32,11 @@ public final class AdminRoutes {
    * few others have. A backup passes through {@code scratch}, so that a broken one is never sent.
    */
   public AdminRoutes(
-      Catalog catalog,
       CatalogView view,
       CatalogAdmin voters,
       Tickets tickets,
       Predicate<Member> isNeeded,
       Path scratch) {
-    this.catalog = catalog;
     this.view = view;
     this.voters = voters;
     this.tickets = tickets;

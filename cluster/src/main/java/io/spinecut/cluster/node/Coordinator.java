@@ -154,7 +154,7 @@ final class Coordinator {
             queries,
             metrics)
         .addTo(routes);
-    new AdminRoutes(catalog, view, voters, tickets, storage::dependsOn, config.dir()).addTo(routes);
+    new AdminRoutes(view, voters, tickets, storage::dependsOn, config.dir()).addTo(routes);
     new TokenRoutes(catalog, view, tickets).addTo(routes);
     storage.addRoutes(routes, tickets);
     new SubtreeRoute(storage.exports(), queries, stored).addTo(routes);
