@@ -18,6 +18,7 @@ import io.spinecut.query.physical.Assumptions;
 import io.spinecut.query.physical.Output;
 import io.spinecut.query.rewrite.Rewrites;
 import io.spinecut.query.wire.Wire;
+import io.spinecut.tree.DocumentName;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.error.SpinecutException;
@@ -46,6 +47,8 @@ final class Planner {
       @Nullable List<String> columns,
       boolean expanded,
       boolean searchesText,
+      List<DocumentName> documentNames,
+      boolean namesDocuments,
       int weight) {}
 
   private record OnVersion(ByteBuffer form, Object version) {}
@@ -89,6 +92,8 @@ final class Planner {
               output.expanded(),
               plan.contains(it ->
                   it instanceof Expr.Call call && call.name().matches("contains|matches|replace")),
+              plan.documentNames(),
+              plan.namesDocuments(),
               weight(form.bytes().capacity()));
         });
   }

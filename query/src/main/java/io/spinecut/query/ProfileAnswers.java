@@ -1,5 +1,6 @@
 package io.spinecut.query;
 
+import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
@@ -7,6 +8,7 @@ import io.spinecut.tree.Profile;
 import io.spinecut.tree.StringForms;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +80,26 @@ final class ProfileAnswers implements Profile {
         known.computeIfAbsent(
             List.of("forms", test),
             _ -> StringForms.read(answerer.apply((it, out) -> it.stringForms(test).write(out))));
+  }
+
+  @Override
+  public DocumentList documents() {
+    return (DocumentList)
+        known.computeIfAbsent(
+            List.of("documents"),
+            _ -> DocumentList.read(answerer.apply((it, out) -> it.documents().write(out))));
+  }
+
+  @Override
+  public Profile within(BitSet documents) {
+    return (Profile)
+        known.computeIfAbsent(
+            List.of(documents),
+            _ ->
+                new ProfileAnswers(
+                    deepest,
+                    question ->
+                        answerer.apply((it, out) -> question.accept(it.within(documents), out))));
   }
 
   private boolean ask(Object topic, LabelTest test, Predicate<Profile> question) {

@@ -27,6 +27,8 @@ import io.spinecut.query.syntax.Parser;
 import io.spinecut.results.rows.CellKind;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
+import io.spinecut.tree.DocumentName;
+import io.spinecut.tree.DocumentSet;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
@@ -115,6 +117,16 @@ public final class Query {
     return source.text();
   }
 
+  /** What its {@code doc} and {@code collection} ask for. */
+  public List<DocumentName> documentNames() {
+    return accepted.documentNames();
+  }
+
+  /** Whether it runs only on a {@link DocumentSet}, which has to have those. */
+  public boolean namesDocuments() {
+    return accepted.namesDocuments();
+  }
+
   public boolean searchesText() {
     return accepted.searchesText();
   }
@@ -198,7 +210,21 @@ public final class Query {
     return DeepStack.run(isDeep, () -> plan(layout, page, general));
   }
 
+  private void requireDocuments(Layout layout) {
+    if (namesDocuments() != layout instanceof DocumentSet) {
+      throw SpinecutException.invalid(
+          "UNSUPPORTED",
+          "this reads one document, which has no name here: doc, collection, document-uri and base-uri are for 'query'");
+    }
+    for (DocumentName name : documentNames()) {
+      if (layout.profile().documents().find(name).isEmpty()) {
+        throw new IllegalArgumentException("no version was given for " + name);
+      }
+    }
+  }
+
   private Prepared plan(Layout layout, Page page, boolean general) {
+    requireDocuments(layout);
     Advice advice = PLANNER.advise(form, layout);
     List<Misreading> misreadings =
         advice.misreadings(written, source, form.places(), layout.profile());

@@ -4,9 +4,11 @@ import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * The ancestors of each piece, by their labels. On records they are a few nodes at the top of the
@@ -47,6 +49,22 @@ public final class Crown {
       ofPiece[piece] = numbers.getOrDefault(above, -1);
     }
     return new Crown(lineages, ofPiece);
+  }
+
+  /** Of documents whose pieces are numbered one after another. */
+  static Crown sideBySide(List<Crown> crowns) {
+    Map<Lineage, Integer> numbers = new LinkedHashMap<>();
+    IntStream.Builder ofPiece = IntStream.builder();
+    for (Crown crown : crowns) {
+      int[] renumbered = new int[crown.lineages.size()];
+      for (int at = 0; at < renumbered.length; at++) {
+        Lineage own = crown.lineages.get(at);
+        boolean fits = numbers.containsKey(own) || numbers.size() < MAX_LINEAGES;
+        renumbered[at] = numbers.computeIfAbsent(fits ? own : Lineage.UNKNOWN, _ -> numbers.size());
+      }
+      IntStream.of(crown.ofPiece).forEach(own -> ofPiece.add(renumbered[own]));
+    }
+    return new Crown(List.copyOf(numbers.keySet()), ofPiece.build().toArray());
   }
 
   /** The distinct lists of ancestors, each from the document node down. */

@@ -1,5 +1,7 @@
 package io.spinecut.tree;
 
+import java.util.BitSet;
+
 /**
  * Facts about a whole version that let a plan leave work out. Each answer errs on the side of true,
  * as it must when a document has too many names to list.
@@ -27,5 +29,15 @@ public interface Profile {
   /** The forms that the JSON strings which pass may have. */
   default StringForms stringForms(LabelTest test) {
     return StringForms.ANY;
+  }
+
+  /** For a {@link DocumentSet}, its versions. */
+  default DocumentList documents() {
+    return DocumentList.UNNAMED;
+  }
+
+  /** The facts about only some of those. */
+  default Profile within(BitSet documents) {
+    return this;
   }
 }

@@ -185,6 +185,7 @@ public final class ArrayUses {
   private Origin visit(Expr expr, Scope scope) {
     return switch (expr) {
       case Expr.Root _ -> Origin.ONE;
+      case Expr.Documents(_, var name) -> name.isCollection() ? Origin.ANY : Origin.ONE;
       case Expr.ContextItem _ -> scope.item;
       case Expr.Variable variable -> scope.variable(variable.name());
       case Expr.Step step -> step(step, scope);
@@ -276,6 +277,7 @@ public final class ArrayUses {
   private static boolean startsAtRoot(Expr expr, Scope scope) {
     return switch (expr) {
       case Expr.Root _ -> true;
+      case Expr.Documents(_, var name) -> !name.isCollection();
       case Expr.Step _, Expr.ContextItem _ -> scope.atRoot;
       case Expr.Path(_, Expr left, Expr.Step _) -> startsAtRoot(left, scope);
       default -> false;

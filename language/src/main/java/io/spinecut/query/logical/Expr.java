@@ -1,7 +1,9 @@
 package io.spinecut.query.logical;
 
+import io.spinecut.tree.DocumentName;
 import java.math.BigDecimal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An expression, with abbreviations spelled out: {@code a//b} is {@code
@@ -43,8 +45,15 @@ public sealed interface Expr {
 
   record ContextItem(int position) implements Expr {}
 
-  /** The leading {@code /}: the document node. */
-  record Root(int position) implements Expr {}
+  /**
+   * The leading {@code /}: the document node of the context item.
+   *
+   * @param within where the planner has found that item to be, or null for the query's own document
+   */
+  record Root(int position, @Nullable DocumentName within) implements Expr {}
+
+  /** {@code doc} or {@code collection}. */
+  record Documents(int position, DocumentName name) implements Expr {}
 
   /** An axis step. Positions in its predicates count along the axis. */
   record Step(int position, Axis axis, NodeTest test, List<Expr> predicates) implements Expr {}

@@ -16,7 +16,8 @@ public final class Exprs {
   public static List<Expr> operands(Expr expr) {
     return switch (expr) {
       case Expr.NumberLiteral _, Expr.StringLiteral _, Expr.Variable _ -> List.of();
-      case Expr.ContextItem _, Expr.Root _, Expr.LongList _, Expr.Parameter _ -> List.of();
+      case Expr.ContextItem _, Expr.LongList _, Expr.Parameter _ -> List.of();
+      case Expr.Root _, Expr.Documents _ -> List.of();
       case Expr.UnquotedDate date -> List.of(date.value());
       case Expr.Step step -> step.predicates();
       case Expr.Path path -> List.of(path.left(), path.right());
@@ -44,7 +45,8 @@ public final class Exprs {
     int at = expr.position();
     return switch (expr) {
       case Expr.NumberLiteral _, Expr.StringLiteral _, Expr.Variable _ -> expr;
-      case Expr.ContextItem _, Expr.Root _, Expr.LongList _, Expr.Parameter _ -> expr;
+      case Expr.ContextItem _, Expr.LongList _, Expr.Parameter _ -> expr;
+      case Expr.Root _, Expr.Documents _ -> expr;
       case Expr.UnquotedDate date ->
           new Expr.UnquotedDate(at, date.spelling(), change.apply(date.value()));
       case Expr.Step step ->

@@ -2,6 +2,7 @@ package io.spinecut.query.logical;
 
 import io.spinecut.query.logical.PlanWriter.Tag;
 import io.spinecut.query.wire.Wire;
+import io.spinecut.tree.DocumentName;
 import io.spinecut.tree.NodeKind;
 import java.io.DataInput;
 import java.io.IOException;
@@ -46,7 +47,8 @@ public final class PlanReader {
       case UNQUOTED_DATE -> new Expr.UnquotedDate(at, string(), expr());
       case VARIABLE -> new Expr.Variable(at, string());
       case CONTEXT_ITEM -> new Expr.ContextItem(at);
-      case ROOT -> new Expr.Root(at);
+      case ROOT -> new Expr.Root(at, in.readBoolean() ? documents() : null);
+      case DOCUMENTS -> new Expr.Documents(at, documents());
       case STEP -> new Expr.Step(at, choice(Axis.values()), test(), list(this::expr));
       case PATH -> new Expr.Path(at, expr(), expr());
       case SIMPLE_MAP -> new Expr.SimpleMap(at, expr(), expr());
@@ -70,6 +72,10 @@ public final class PlanReader {
       case FLWOR -> new Expr.Flwor(at, list(this::clause), expr());
       case FOR, LET, WHERE, GROUP_BY, ORDER_BY -> throw new IOException("expected an expression");
     };
+  }
+
+  private DocumentName documents() throws IOException {
+    return new DocumentName(string(), Wire.readLong(in), in.readBoolean());
   }
 
   private NodeTest test() throws IOException {

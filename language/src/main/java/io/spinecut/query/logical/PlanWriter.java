@@ -1,6 +1,7 @@
 package io.spinecut.query.logical;
 
 import io.spinecut.query.wire.Wire;
+import io.spinecut.tree.DocumentName;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
@@ -25,6 +26,7 @@ public final class PlanWriter {
     VARIABLE,
     CONTEXT_ITEM,
     ROOT,
+    DOCUMENTS,
     STEP,
     PATH,
     SIMPLE_MAP,
@@ -93,6 +95,12 @@ public final class PlanWriter {
     expr(function.body());
   }
 
+  private void documents(DocumentName name) throws IOException {
+    string(name.name());
+    Wire.writeLong(out, name.version());
+    out.writeBoolean(name.isCollection());
+  }
+
   private void type(DeclaredType type) throws IOException {
     optional(type.cast());
     out.writeBoolean(type.many());
@@ -126,7 +134,17 @@ public final class PlanWriter {
         string(variable.name());
       }
       case Expr.ContextItem _ -> node(Tag.CONTEXT_ITEM);
-      case Expr.Root _ -> node(Tag.ROOT);
+      case Expr.Root(_, var within) -> {
+        choice(Tag.ROOT);
+        out.writeBoolean(within != null);
+        if (within != null) {
+          documents(within);
+        }
+      }
+      case Expr.Documents(_, DocumentName name) -> {
+        choice(Tag.DOCUMENTS);
+        documents(name);
+      }
       case Expr.Step(_, Axis axis, NodeTest test, List<Expr> predicates) -> {
         choice(Tag.STEP);
         choice(axis);

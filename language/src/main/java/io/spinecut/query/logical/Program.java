@@ -1,9 +1,12 @@
 package io.spinecut.query.logical;
 
+import io.spinecut.tree.DocumentName;
 import io.spinecut.tree.NodeKind;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -38,6 +41,27 @@ public record Program(List<FunctionDeclaration> functions, Expr body) {
   public boolean contains(Predicate<Expr> test) {
     return Exprs.contains(body, test)
         || functions.stream().anyMatch(it -> Exprs.contains(it.body(), test));
+  }
+
+  /** What its {@code doc} and {@code collection} ask for, each once. */
+  public List<DocumentName> documentNames() {
+    Set<DocumentName> names = new LinkedHashSet<>();
+    var _ =
+        contains(it -> {
+          if (it instanceof Expr.Documents(_, DocumentName name)) {
+            names.add(name);
+          }
+          return false;
+        });
+    return List.copyOf(names);
+  }
+
+  /** Whether it has any of those, or asks for a document's name. */
+  public boolean namesDocuments() {
+    return contains(it ->
+        it instanceof Expr.Documents
+            || (it instanceof Expr.Call(_, String name, _)
+                && (name.equals("document-uri") || name.equals("base-uri"))));
   }
 
   /** The steps that test the name of an element or an attribute, in the order written. */

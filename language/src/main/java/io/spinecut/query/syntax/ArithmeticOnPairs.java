@@ -75,7 +75,7 @@ final class ArithmeticOnPairs {
   private static boolean startsAtRoot(Expr expr) {
     return expr instanceof Expr.Path || expr instanceof Expr.Filter
         ? startsAtRoot(Exprs.operands(expr).getFirst())
-        : expr instanceof Expr.Root;
+        : expr instanceof Expr.Root || expr instanceof Expr.Documents;
   }
 
   private Expr lift(Expr expr) {

@@ -462,7 +462,7 @@ public final class Parser {
   private Expr path() {
     Expr path;
     if (tokens.at("/") || tokens.at("//")) {
-      path = new Expr.Root(tokens.position());
+      path = new Expr.Root(tokens.position(), null);
       if (tokens.at("/") && !startsStep(tokens.peek(1))) {
         tokens.take();
         return path;
@@ -576,6 +576,9 @@ public final class Parser {
   }
 
   private Expr call(int position, String name, List<Expr> arguments) {
+    if (DocumentCalls.of(source, position, name, arguments) instanceof Expr documents) {
+      return documents;
+    }
     if (!name.equals("sort") || arguments.size() != 1) {
       return Statistics.expand(
           new Expr.Call(position, name, arguments), reason -> tokens.error("UNSUPPORTED", reason));

@@ -2,6 +2,7 @@ package io.spinecut.query.physical;
 
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
+import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.Extent;
 import io.spinecut.tree.Tile;
 import java.util.List;
@@ -136,6 +137,11 @@ public interface Frame {
   Shape shape();
 
   Origin origin();
+
+  /** Which of the query's documents the rows are in. */
+  default int document() {
+    return DocumentList.documentAt(origin().start());
+  }
 
   /** For a tile: the positions at which its piece starts, and goes on after its hole. */
   default long[] runStarts() {

@@ -80,7 +80,7 @@ final class JsonSlips {
 
     String nameOf(Expr expr) {
       return switch (expr) {
-        case Expr.Root _ -> AT_DOCUMENT;
+        case Expr.Root _, Expr.Documents _ -> AT_DOCUMENT;
         case Expr.ContextItem _ -> item;
         case Expr.Step step -> plainName(step.test(), NodeKind.ELEMENT).orElse(UNKNOWN);
         case Expr.Path path -> new Scope(UNKNOWN, variables).nameOf(path.right());

@@ -77,7 +77,7 @@ public final class Views {
     return switch (expr) {
       case Expr.Variable variable -> scope.variables.getOrDefault(variable.name(), Type.NOTHING);
       case Expr.ContextItem _ -> scope.item;
-      case Expr.Root _ -> Type.ofRows(Labels.DOCUMENT);
+      case Expr.Root _, Expr.Documents _ -> Type.ofRows(Labels.DOCUMENT);
       case Expr.Step step -> step(step, scope);
       case Expr.Path path -> path(path, scope);
       case Expr.SimpleMap(_, Expr left, Expr right) -> each(type(left, scope), right, scope);

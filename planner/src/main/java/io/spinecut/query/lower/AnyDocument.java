@@ -1,23 +1,31 @@
 package io.spinecut.query.lower;
 
+import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.Set;
 
 /** The profile of any document whose elements have only these types. */
-public record AnyDocument(Set<JsonType> types) implements Profile {
-  public static final Profile AT_ALL = new AnyDocument(EnumSet.allOf(JsonType.class));
+public record AnyDocument(Set<JsonType> types, DocumentList documents) implements Profile {
+  public static final Profile AT_ALL =
+      new AnyDocument(EnumSet.allOf(JsonType.class), DocumentList.UNNAMED);
 
   /** It knows only whether a document is XML, whose values compare in other ways. */
   public static Profile like(Profile profile) {
     EnumSet<JsonType> xml = EnumSet.of(JsonType.NONE);
-    return new AnyDocument(
-        profile.mayHaveType(LabelTest.of(NodeKind.ELEMENT), JsonType.NONE)
-            ? xml
-            : EnumSet.complementOf(xml));
+    Set<JsonType> types = EnumSet.noneOf(JsonType.class);
+    for (int at = 0; at < profile.documents().entries().size(); at++) {
+      BitSet one = new BitSet();
+      one.set(at);
+      boolean isXml =
+          profile.within(one).mayHaveType(LabelTest.of(NodeKind.ELEMENT), JsonType.NONE);
+      types.addAll(isXml ? xml : EnumSet.complementOf(xml));
+    }
+    return new AnyDocument(types, profile.documents());
   }
 
   @Override

@@ -65,15 +65,18 @@ public final class Compiler {
           DeepStack.isNeededFor(plan),
           () ->
               Effort.bounded(() -> {
+                boolean names = plan.namesDocuments();
                 boolean expanded = Views.needsExpanded(plan, profile);
                 try {
                   return lower(
                       plan,
-                      new Compilation(arguments, profile, form, sets, guarding, expanded),
+                      new Compilation(arguments, profile, form, sets, guarding, expanded, names),
                       form);
                 } catch (Compilation.NeedsExpandedView _) {
                   return lower(
-                      plan, new Compilation(arguments, profile, form, sets, guarding, true), form);
+                      plan,
+                      new Compilation(arguments, profile, form, sets, guarding, true, names),
+                      form);
                 }
               }));
     } catch (Refusal refusal) {

@@ -63,6 +63,10 @@ final class Steps {
                           ? keeping(from, Labels.CHILDREN)
                           : Mask.of(from.meets(Labels.CHILDREN)))
                   .then(toward(Reach.valueOf(axis.name()), others));
+          case FOLLOWING, PRECEDING ->
+              compilation.namesDocuments()
+                  ? withinDocument(axis, others)
+                  : toward(Reach.valueOf(axis.name()), others);
           // A document has one root element.
           case CHILD ->
               Route.SELF
@@ -83,6 +87,14 @@ final class Steps {
 
   private static Route toward(Reach reach, Labels test) {
     return Route.move(reach).keep(Mask.of(test));
+  }
+
+  /** A plain scan for what follows or precedes would go on into the next document. */
+  private static Route withinDocument(Axis axis, Labels test) {
+    return toward(Reach.ANCESTOR_OR_SELF, Labels.CHILDREN.or(Labels.ATTRIBUTES))
+        .then(
+            Route.move(axis == Axis.FOLLOWING ? Reach.FOLLOWING_SIBLING : Reach.PRECEDING_SIBLING))
+        .then(toward(Reach.DESCENDANT_OR_SELF, test));
   }
 
   private static Route selfAndDescendants(Labels self, Labels descendants) {

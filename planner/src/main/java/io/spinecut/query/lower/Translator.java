@@ -141,7 +141,8 @@ final class Translator implements Translation {
       case Expr.UnquotedDate date -> dispatch(context, date.value());
       case Expr.Variable variable -> context.variable(variable.name());
       case Expr.ContextItem _ -> context.contextItem();
-      case Expr.Root _ -> context.root();
+      case Expr.Root root -> context.root(root.within());
+      case Expr.Documents(_, var name) -> new Value.Nodes(context.compilation().roots(name), null);
       case Expr.Step step -> paths.step(context, step);
       case Expr.Path path -> paths.path(context, path, Use.IN_ORDER);
       case Expr.SimpleMap(_, Expr left, Expr right) ->

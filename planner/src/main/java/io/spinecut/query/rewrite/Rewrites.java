@@ -15,7 +15,7 @@ public final class Rewrites {
   private Rewrites() {}
 
   public static Program apply(Program plan) {
-    return plan.map(Rewrites::rewrite);
+    return RootsOfItems.apply(plan).map(Rewrites::rewrite);
   }
 
   private static Expr rewrite(Expr expr) {

@@ -24,6 +24,7 @@ final class IndexFrame extends MemoFrame {
   private final IntFunction<@Nullable Object> results;
   private IntFunction<@Nullable Boundary<Object>> boundaries = _ -> null;
   private @Nullable IndexedTile tile;
+  private int document;
 
   /** {@code results} gives null for a sink whose result isn't at hand. */
   IndexFrame(Graph graph, IntFunction<@Nullable Object> results, byte[] never) {
@@ -32,7 +33,8 @@ final class IndexFrame extends MemoFrame {
   }
 
   /** {@code boundaries} gives a scan's boundary if all of the pieces are known to have it. */
-  void open(IndexedTile tile, IntFunction<@Nullable Boundary<Object>> boundaries) {
+  void open(int document, IndexedTile tile, IntFunction<@Nullable Boundary<Object>> boundaries) {
+    this.document = document;
     this.tile = tile;
     this.boundaries = boundaries;
     scratch().reset(1);
@@ -126,6 +128,11 @@ final class IndexFrame extends MemoFrame {
   @Override
   public Origin origin() {
     throw new NotIndexed();
+  }
+
+  @Override
+  public int document() {
+    return document;
   }
 
   @Override

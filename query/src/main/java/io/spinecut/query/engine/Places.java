@@ -5,6 +5,8 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.physical.Origin;
 import io.spinecut.query.wire.Wire;
+import io.spinecut.tree.DocumentList;
+import io.spinecut.tree.DocumentSet;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.memory.GrowingBytes;
 import java.io.DataOutput;
@@ -60,7 +62,7 @@ final class Places {
     for (int piece = 0; piece < size; piece++) {
       pieces[next[layout.chunkOf(piece)]++] = piece;
     }
-    Origin[] origins = Solver.origins(layout.skeleton(), new Origin(0, 0, 0));
+    Origin[] origins = origins(layout);
     depths = Arrays.stream(origins).mapToLong(Origin::depth).toArray();
     greatestDepth = Arrays.stream(depths).max().orElse(0);
     offsets = new int[size + 1];
@@ -75,6 +77,16 @@ final class Places {
         });
     plainTasks = new Superstep.Recurring(tasks(_ -> true, (_, _) -> {}));
     plainChunks = plainTasks.stream().mapToInt(Superstep.Task::chunk).toArray();
+  }
+
+  private static Origin[] origins(Layout layout) {
+    List<Layout> members = layout instanceof DocumentSet set ? set.members() : List.of(layout);
+    return IntStream.range(0, members.size())
+        .mapToObj(at ->
+            Solver.origins(
+                members.get(at).skeleton(), new Origin(DocumentList.firstPosition(at), 0, 0)))
+        .flatMap(Arrays::stream)
+        .toArray(Origin[]::new);
   }
 
   static Places of(Layout layout) {

@@ -1,6 +1,7 @@
 package io.spinecut.query.engine;
 
 import io.spinecut.query.physical.Boundary;
+import io.spinecut.tree.DocumentSet;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.range.IndexedLayout;
 import io.spinecut.tree.range.IndexedTile;
@@ -24,12 +25,12 @@ final class Pruning {
   /** If none of so many evenly spread pieces is ruled out, it isn't worth looking for others. */
   private static final int PROBES = 4;
 
-  /** Some of the {@link Places}. */
+  /** Some of the {@link Places}, all in one document. */
   private record Stretch(int first, int end) {}
 
   private final Plan plan;
   private final Layout layout;
-  private final RangeIndex index;
+
   private final Places places;
   private final IntFunction<@Nullable List<Boundary<Object>>> solved;
   private final IndexFrame frame;
@@ -45,7 +46,7 @@ final class Pruning {
       IndexFrame frame) {
     this.plan = plan;
     this.layout = layout;
-    this.index = layout instanceof IndexedLayout it ? it.ranges() : RangeIndex.UNKNOWN;
+
     this.places = Places.of(layout);
     this.solved = solved;
     this.frame = frame;
@@ -54,16 +55,32 @@ final class Pruning {
   /** Pieces on which an operator is empty. They must not be changed. */
   BitSet lacking(int id) {
     BitSet known = ruledOut.computeIfAbsent(id, _ -> new BitSet());
-    if (index.tellsChunksApart() && isPromising(id)) {
-      known.or(search(id));
+    if (!(layout instanceof DocumentSet set)) {
+      search(id, layout, new Stretch(0, layout.skeleton().size()), known);
+      return known;
+    }
+    for (int at = 0; at < set.members().size(); at++) {
+      Stretch whole = new Stretch(set.firstPiece(at), set.firstPiece(at + 1));
+      if (known.nextClearBit(whole.first) < whole.end) {
+        IndexedTile tile = open(whole);
+        if (frame.lacks(id)) {
+          known.set(whole.first, whole.end);
+        } else if (tile.mayVary()) {
+          search(id, set.members().get(at), whole, known);
+        }
+      }
     }
     return known;
   }
 
-  private boolean isPromising(int id) {
-    int pieces = layout.skeleton().size();
+  private static RangeIndex index(Layout version) {
+    return version instanceof IndexedLayout it ? it.ranges() : RangeIndex.UNKNOWN;
+  }
+
+  private boolean isPromising(int id, Stretch whole) {
+    int pieces = whole.end - whole.first;
     for (int probe = 0, probes = Math.min(PROBES, pieces); probe < probes; probe++) {
-      int place = (int) ((2L * probe + 1) * pieces / (2L * probes));
+      int place = whole.first + (int) ((2L * probe + 1) * pieces / (2L * probes));
       IndexedTile tile = open(new Stretch(place, place + 1));
       if (frame.lacks(id)) {
         return true;
@@ -75,9 +92,11 @@ final class Pruning {
     return false;
   }
 
-  private BitSet search(int id) {
-    BitSet found = new BitSet();
-    List<Stretch> stretches = List.of(new Stretch(0, layout.skeleton().size()));
+  private void search(int id, Layout version, Stretch whole, BitSet found) {
+    if (!index(version).tellsChunksApart() || !isPromising(id, whole)) {
+      return;
+    }
+    List<Stretch> stretches = List.of(whole);
     while (!stretches.isEmpty() && stretches.size() <= 2 * MOST_STRETCHES) {
       List<Stretch> halves = new ArrayList<>();
       for (Stretch stretch : stretches) {
@@ -94,13 +113,22 @@ final class Pruning {
       }
       stretches = halves;
     }
-    return found;
   }
 
   private IndexedTile open(Stretch stretch) {
-    var stored = new IndexedTile(index, chunkAt(stretch.first), chunkAt(stretch.end - 1) + 1);
+    int document = 0;
+    int before = 0;
+    Layout version = layout;
+    if (layout instanceof DocumentSet set) {
+      document = set.documentOf(places.piece(stretch.first));
+      before = set.firstChunk(document);
+      version = set.members().get(document);
+    }
+    var stored =
+        new IndexedTile(
+            index(version), chunkAt(stretch.first) - before, chunkAt(stretch.end - 1) + 1 - before);
     IndexedTile tile = plan.isExpanded() ? stored.expanded() : stored;
-    frame.open(tile, scan -> sharedBoundary(scan, stretch));
+    frame.open(document, tile, scan -> sharedBoundary(scan, stretch));
     return tile;
   }
 

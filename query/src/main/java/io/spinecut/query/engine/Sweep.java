@@ -12,6 +12,7 @@ import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.Reading;
 import io.spinecut.query.operator.sink.Stretches;
+import io.spinecut.query.physical.Origin;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.disk.DiskUse;
@@ -38,7 +39,10 @@ public final class Sweep {
    * them. A task that doesn't find them makes them again.
    */
   public static final class TileSummaries {
-    private final Map<Integer, Map<Integer, Summaries>> bySlot = new ConcurrentHashMap<>();
+    /** A query may read two versions that share the chunk. */
+    private record Place(int slot, Origin origin) {}
+
+    private final Map<Place, Map<Integer, Summaries>> byPlace = new ConcurrentHashMap<>();
 
     private final int firstPass;
 
@@ -47,8 +51,8 @@ public final class Sweep {
     }
 
     /** One piece's, by scan. */
-    private Map<Integer, Summaries> of(int slot) {
-      return bySlot.computeIfAbsent(slot, _ -> new ConcurrentHashMap<>());
+    private Map<Integer, Summaries> of(int slot, Origin origin) {
+      return byPlace.computeIfAbsent(new Place(slot, origin), _ -> new ConcurrentHashMap<>());
     }
   }
 
@@ -202,15 +206,16 @@ public final class Sweep {
       throws IOException {
     int slot = Wire.readInt(in);
     int lineage = Wire.readInt(in);
+    Origin origin = Messages.readOrigin(in);
     PieceSweep sweep =
         new PieceSweep(
             plan,
             pass,
             chunk.piece(slot),
-            Messages.readOrigin(in),
+            origin,
             readErrands(in),
             frame,
-            isOnly() || isRepeat() ? new HashMap<>() : kept.of(slot),
+            isOnly() || isRepeat() ? new HashMap<>() : kept.of(slot, origin),
             footprint);
     for (int id : pass.known()) {
       sweep.learn(

@@ -100,6 +100,7 @@ class PlanLimitsTest {
                   AnswerForm.EITHER,
                   SetPlan.IN_PLACE,
                   Guarding.EXACT,
+                  false,
                   false);
           IntStream.range(0, count).forEach(_ -> compilation.spend());
         });

@@ -7,6 +7,7 @@ import io.spinecut.query.logical.Program;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.reference.evaluator.Values.Row;
 import io.spinecut.reference.evaluator.Values.Special;
+import io.spinecut.tree.DocumentName;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ public final class Evaluator {
   private final ArrayRule arrays;
   private final Map<Invocation, List<Object>> results = new HashMap<>();
   final StringRule strings = new StringRule();
+  private List<TreeNode> documents = List.of();
   private int callNesting;
   private long workLeft;
   private @Nullable Peaks peaks;
@@ -83,6 +86,7 @@ public final class Evaluator {
   }
 
   private List<Object> run(TreeNode document) {
+    documents = document.documents();
     LinkedHashSet<Invocation> waiting = new LinkedHashSet<>();
     while (true) {
       callNesting = 0;
@@ -141,6 +145,7 @@ public final class Evaluator {
       case Expr.Variable variable -> scope.variable(variable.name());
       case Expr.ContextItem _ -> List.of(scope.item());
       case Expr.Root _ -> List.of(Values.node(scope.item()).root());
+      case Expr.Documents(_, DocumentName name) -> named(name);
       case Expr.Step step -> step(step, scope);
       case Expr.Path path -> path(path, scope);
       case Expr.SimpleMap map -> map(value(map.left(), scope), map.right(), scope);
@@ -354,13 +359,25 @@ public final class Evaluator {
     return List.of(holds);
   }
 
+  private List<Object> named(DocumentName name) {
+    Map<String, Object> latest = new TreeMap<>();
+    for (TreeNode document : documents) {
+      var own = document.version();
+      if (name.matches(own.name())
+          && (name.version() == DocumentName.LATEST || name.version() == own.version())) {
+        latest.put(own.name(), document);
+      }
+    }
+    return List.copyOf(latest.values());
+  }
+
   private List<Object> compareNodes(Expr.NodeComparison comparison, Scope scope) {
     List<Object> left = value(comparison.left(), scope);
     List<Object> right = value(comparison.right(), scope);
     if (left.isEmpty() || right.isEmpty()) {
       return List.of();
     }
-    int order = Integer.compare(onlyNode(left).position, onlyNode(right).position);
+    int order = Long.compare(onlyNode(left).order(), onlyNode(right).order());
     return List.of(new Comparison(comparison.relation()).holdsFor(order));
   }
 

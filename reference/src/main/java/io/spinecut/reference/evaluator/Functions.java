@@ -44,6 +44,12 @@ final class Functions {
       case "tail" -> first().stream().skip(1).toList();
       case "reverse" -> first().reversed();
       case "subsequence" -> window(first());
+      case "base-uri", "document-uri" ->
+          node()
+              .filter(it -> name.equals("base-uri") || it.parent == null)
+              .<Object>map(it -> it.version().name())
+              .stream()
+              .toList();
       case "root" -> node().<Object>map(TreeNode::root).stream().toList();
       case "outermost" -> outermost();
       case "innermost" -> innermost();

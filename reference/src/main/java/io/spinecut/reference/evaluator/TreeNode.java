@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.joining;
 
 import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.NodeTest;
+import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,10 @@ public final class TreeNode {
   private final List<TreeNode> document;
 
   private final Map<NodeTest, List<TreeNode>> nodesByTest;
+
+  private record Naming(DocumentList.Entry version, int index, List<TreeNode> all) {}
+
+  private @Nullable Naming naming;
 
   TreeNode(NodeKind kind, String name, JsonType jsonType, @Nullable TreeNode parent) {
     this.kind = kind;
@@ -110,6 +116,31 @@ public final class TreeNode {
     return axis == Axis.FOLLOWING
         ? passing.filter(node -> node.position >= end).toList()
         : passing.filter(node -> node.end <= position).toList().reversed();
+  }
+
+  /** Has a query on one of these document nodes see the others. A tree is in one such list. */
+  public static void name(DocumentList list, List<TreeNode> documents) {
+    for (int at = 0; at < documents.size(); at++) {
+      documents.get(at).naming = new Naming(list.entries().get(at), at, documents);
+    }
+  }
+
+  /** The nodes of all documents that a query on this one sees, in their order. */
+  public List<TreeNode> documents() {
+    return root().naming instanceof Naming known ? known.all : List.of(root());
+  }
+
+  DocumentList.Entry version() {
+    if (!(root().naming instanceof Naming known)) {
+      throw SpinecutException.invalid("UNSUPPORTED", "the document has no name");
+    }
+    return known.version;
+  }
+
+  /** Its place among the nodes of all those documents. */
+  long order() {
+    return (root().naming instanceof Naming known ? (long) known.index << Integer.SIZE : 0)
+        + position;
   }
 
   TreeNode root() {

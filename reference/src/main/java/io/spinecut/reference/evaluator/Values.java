@@ -73,8 +73,8 @@ final class Values {
   }
 
   static List<Object> inDocumentOrder(List<Object> nodes) {
-    Map<Integer, Object> byPosition = new TreeMap<>();
-    nodes.forEach(item -> byPosition.put(node(item).position, item));
+    Map<Long, Object> byPosition = new TreeMap<>();
+    nodes.forEach(item -> byPosition.put(node(item).order(), item));
     return List.copyOf(byPosition.values());
   }
 

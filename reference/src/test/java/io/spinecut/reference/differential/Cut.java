@@ -13,6 +13,10 @@ import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.synthetic.Notation;
+import io.spinecut.tree.Chunk;
+import io.spinecut.tree.DocumentList;
+import io.spinecut.tree.DocumentSet;
+import io.spinecut.tree.Layout;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
@@ -35,7 +39,8 @@ final class Cut {
   private static final TaskRunner MERGER = new TaskRunner();
 
   private final String name;
-  private final Grown document;
+  private final Layout layout;
+  private final List<Chunk> chunks;
   private final SerialExecutor oneThread;
   private final SerialExecutor otherThread;
   private final ColdWorker coldWorker;
@@ -53,11 +58,24 @@ final class Cut {
   }
 
   Cut(Grown document, String name) {
-    this.document = document;
+    this(document.manifest(), document.chunks(), name);
+  }
+
+  /** Several documents, as one query reads them. */
+  static Cut together(DocumentList list, List<Cut> cuts) {
+    return new Cut(
+        new DocumentSet(list, cuts.stream().map(it -> it.layout).toList()),
+        cuts.stream().flatMap(it -> it.chunks.stream()).toList(),
+        cuts.toString());
+  }
+
+  private Cut(Layout layout, List<Chunk> chunks, String name) {
+    this.layout = layout;
+    this.chunks = chunks;
     this.name = name;
-    oneThread = new SerialExecutor(document.chunks());
-    otherThread = new SerialExecutor(document.chunks());
-    coldWorker = new ColdWorker(document.chunks());
+    oneThread = new SerialExecutor(chunks);
+    otherThread = new SerialExecutor(chunks);
+    coldWorker = new ColdWorker(chunks);
   }
 
   static Cut of(byte[] text, Notation notation, int chunkBytes) {
@@ -114,16 +132,16 @@ final class Cut {
   }
 
   FlakyWorkers flakyWorkers(long seed) {
-    return new FlakyWorkers(document.chunks(), seed);
+    return new FlakyWorkers(chunks, seed);
   }
 
   FlakyWorkers flakyWorkers(long seed, Function<RandomGenerator, ExchangeSettings> settings) {
-    return new FlakyWorkers(document.chunks(), seed, settings);
+    return new FlakyWorkers(chunks, seed, settings);
   }
 
   Outcome run(Query query, Page page, SuperstepExecutor executor) {
     try {
-      return Outcome.of(query.run(document.manifest(), page, executor).answer());
+      return Outcome.of(query.run(layout, page, executor).answer());
     } catch (SpinecutException e) {
       return Outcome.of(e);
     }

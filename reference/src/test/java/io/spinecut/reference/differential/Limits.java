@@ -81,7 +81,8 @@ record Limits(String query, TreeNode document) {
   }
 
   private Stream<TreeNode> nodes() {
-    return document.along(Axis.DESCENDANT_OR_SELF).stream()
+    return document.documents().stream()
+        .flatMap(it -> it.along(Axis.DESCENDANT_OR_SELF).stream())
         .flatMap(it -> Stream.concat(Stream.of(it), it.along(Axis.ATTRIBUTE).stream()));
   }
 
@@ -112,6 +113,7 @@ record Limits(String query, TreeNode document) {
     if (expr instanceof Expr.Path(_, Expr left, Expr right)) {
       boolean mayBeRoot =
           left instanceof Expr.Root
+              || left instanceof Expr.Documents
               || left instanceof Expr.Variable
               || (atRoot && left instanceof Expr.ContextItem);
       return asksFor(name, left, atRoot) || asksFor(name, right, mayBeRoot);

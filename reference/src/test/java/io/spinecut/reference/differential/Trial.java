@@ -198,7 +198,7 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   /** The position of the node that an error names, or -1. An attribute counts as its element. */
   private int culprit(Failure failure) {
     Matcher match = POSITION.matcher(failure.message());
-    if (!match.find()) {
+    if (!match.find() || tree.documents().size() > 1) {
       return -1;
     }
     TreeNode node = tree.nodeAt(Integer.parseInt(match.group(1)));

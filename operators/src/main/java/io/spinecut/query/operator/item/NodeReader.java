@@ -6,6 +6,7 @@ import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Frame;
+import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
@@ -95,7 +96,7 @@ final class NodeReader {
     boolean textIsCut = !leaf && shorten(value);
     return new Datum.Reference(
         new Answer.Node(
-            position,
+            DocumentList.withinDocument(position),
             frame.origin().depth()
                 + rows.shape().depths()[row]
                 + (rows == frame ? 0 : 1)

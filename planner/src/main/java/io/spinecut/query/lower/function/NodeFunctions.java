@@ -19,6 +19,7 @@ import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.query.operator.scalar.InDocuments;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.Serialization;
 import java.util.function.BiFunction;
@@ -45,6 +46,9 @@ final class NodeFunctions {
                 context,
                 ofNode(context, value, NodeFunctions::serialize),
                 (_, atom) -> Textual.of(Atoms.text(atom))));
+    library.addOfItem("base-uri", (context, value) -> documentName(context, value, Labels.ROWS));
+    library.addOfItem(
+        "document-uri", (context, value) -> documentName(context, value, Labels.DOCUMENT));
     library.addOfItem("root", NodeFunctions::root);
     library.add("outermost", (context, value) -> without(context, value, Reach.ANCESTOR));
     library.add("innermost", (context, value) -> without(context, value, Reach.DESCENDANT));
@@ -100,10 +104,16 @@ final class NodeFunctions {
     return Textual.of(Text.of(Strings.choose(tooLong, Strings.EMPTY, text)));
   }
 
+  /** The name of a node's document, if the node has one of some labels. */
+  private static Atom documentName(Context context, Value value, Labels labels) {
+    Atom name = Textual.of(Text.of(InDocuments.names(context.compilation().profile().documents())));
+    return ofNode(context, value, (_, _) -> name.where(Mask.of(labels)));
+  }
+
   private static Value root(Context context, Value value) {
     Nodes nodes = NodeSets.nodes(context, value);
     Singles.requireAtMostOne(context, value);
-    return new Nodes(nodes.route().then(Route.ROOT), null);
+    return new Nodes(nodes.route().then(context.compilation().toOwnRoot()), null);
   }
 
   /** The nodes that see no other of them within reach. */

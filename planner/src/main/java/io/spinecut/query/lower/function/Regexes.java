@@ -1,6 +1,5 @@
 package io.spinecut.query.lower.function;
 
-import io.spinecut.query.logical.Labels;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.lower.value.Atoms;
@@ -35,7 +34,7 @@ final class Regexes {
       return Mask.of(regex.test(Slice.of(known.decide())));
     }
     // On the document node one task does the work, and only for as long as the query is wanted.
-    Mask root = Mask.of(Labels.DOCUMENT);
+    Mask root = context.compilation().root().forward(Mask.ALL);
     return root.and(Text.choose(root, text, Text.of("")).matches(context, regex)).any();
   }
 

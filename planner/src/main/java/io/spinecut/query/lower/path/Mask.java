@@ -3,13 +3,16 @@ package io.spinecut.query.lower.path;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.logical.Effort;
 import io.spinecut.query.logical.Labels;
+import io.spinecut.query.operator.scalar.InDocuments;
 import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.scan.Scans;
 import io.spinecut.query.operator.scan.Totals;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.tree.Profile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,9 @@ public final class Mask {
 
   /** How many factors stand on one another. A chain of all might be too tall for a plan. */
   private static final int RUN = 16;
+
+  private static final Set<Axis> VERTICAL =
+      Set.of(Axis.PARENT, Axis.CHILD, Axis.ANCESTOR, Axis.DESCENDANT);
 
   private final Labels labels;
   private final List<Factor> factors;
@@ -195,6 +201,10 @@ public final class Mask {
     if (implies(other) || other.implies(this)) {
       return implies(other) ? other : this;
     }
+    Mask documents = documents();
+    if (!documents.isAll() && documents.equals(other.documents())) {
+      return inAnyDocument().or(other.inAnyDocument()).and(documents);
+    }
     Labels either = labels.or(other.labels);
     if (factors.isEmpty() && other.factors.isEmpty()) {
       return of(either);
@@ -217,6 +227,11 @@ public final class Mask {
 
   /** The rows that see one of these on an axis. */
   public Mask scan(Axis axis) {
+    Mask documents = documents();
+    if (!documents.isAll() && VERTICAL.contains(axis)) {
+      // The scan itself then goes by labels, as on one document, and mostly takes no pass.
+      return inAnyDocument().scan(axis).and(documents);
+    }
     boolean aboveAll =
         (axis == Axis.ANCESTOR && of(Labels.DOCUMENT).implies(this))
             || (axis == Axis.PARENT && of(Labels.CONTAINERS).implies(this));
@@ -228,7 +243,28 @@ public final class Mask {
     if (isConstant()) {
       return this;
     }
-    return of(Labels.DOCUMENT).implies(this) ? ALL : of(Totals.any(operator()));
+    boolean hasRoot =
+        documents().factors.size() <= 1 && of(Labels.DOCUMENT).implies(inAnyDocument());
+    return hasRoot ? ALL : of(Totals.any(operator()));
+  }
+
+  /** All rows of the documents that these can be seen to be in. */
+  public Mask documents() {
+    return new Mask(Labels.ROWS, only(InDocuments.class::isInstance).factors);
+  }
+
+  private Mask inAnyDocument() {
+    return only(it -> !(it instanceof InDocuments));
+  }
+
+  /** The facts about the documents that these rows are in. */
+  public Profile narrow(Profile profile) {
+    for (Factor factor : factors) {
+      if (factor.operator instanceof InDocuments within) {
+        return profile.within(within.documents());
+      }
+    }
+    return profile;
   }
 
   /** The number 1 on each of these rows. */

@@ -30,7 +30,7 @@ public final class Atoms {
 
   /** The untyped value of the node on the row in hand. */
   public static Textual valueOf(Context context, Nodes self) {
-    Profile profile = context.compilation().profile();
+    Profile profile = context.wanted().narrow(context.compilation().profile());
     Text text =
         self.attribute() != null && !self.isOwnText()
             ? new Text.Attribute(

@@ -3,9 +3,13 @@ package io.spinecut.query.lower.value;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Link;
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Reach;
+import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.operator.scalar.InDocuments;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.scalar.Strings;
@@ -17,12 +21,15 @@ import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Output;
 import io.spinecut.query.physical.Parts;
+import io.spinecut.tree.DocumentList;
+import io.spinecut.tree.DocumentName;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.StringForms;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +57,7 @@ public final class Compilation {
   private final SetPlan sets;
   private final Guarding guarding;
   private final boolean expanded;
+  private final boolean namesDocuments;
   private final List<Output.Check> checks = new ArrayList<>();
   private boolean lacksRows;
   private boolean gathersByKey;
@@ -66,7 +74,9 @@ public final class Compilation {
       AnswerForm form,
       SetPlan sets,
       Guarding guarding,
-      boolean expanded) {
+      boolean expanded,
+      boolean namesDocuments) {
+    this.namesDocuments = namesDocuments;
     this.arguments = arguments;
     this.profile = expanded ? new ExpandedProfile(profile) : profile;
     this.form = form;
@@ -106,10 +116,48 @@ public final class Compilation {
     public StringForms stringForms(LabelTest test) {
       return stored.stringForms(test);
     }
+
+    @Override
+    public DocumentList documents() {
+      return stored.documents();
+    }
+
+    @Override
+    public Profile within(BitSet documents) {
+      return new ExpandedProfile(stored.within(documents));
+    }
   }
 
   public Profile profile() {
     return profile;
+  }
+
+  /** Whether the rows may be those of several documents, side by side. */
+  public boolean namesDocuments() {
+    return namesDocuments;
+  }
+
+  /** To the node of the query's own document. */
+  public Route root() {
+    return roots(null);
+  }
+
+  /** To the nodes of the documents with a name, or for null of the query's own. */
+  public Route roots(@Nullable DocumentName name) {
+    if (!namesDocuments) {
+      return Route.ROOT;
+    }
+    Mask nodes = Mask.of(Labels.DOCUMENT).and(Mask.of(new InDocuments(profile.documents(), name)));
+    return Route.SELF.then(new Link.Jump(nodes, name == null || !name.isCollection(), true));
+  }
+
+  /** From each node to that of its document. */
+  public Route toOwnRoot() {
+    return namesDocuments
+        ? Route.SELF
+            .then(new Link.Move(Reach.ANCESTOR_OR_SELF, true))
+            .keep(Mask.of(Labels.DOCUMENT))
+        : Route.ROOT;
   }
 
   public boolean mayOccur(Labels labels) {
@@ -296,7 +344,8 @@ public final class Compilation {
 
   static String place(String name, @Nullable Number position) {
     String node = name.isEmpty() ? "the node" : "'" + quoted(name) + "'";
-    return " (at " + node + ", position " + position + " in the document)";
+    long within = DocumentList.withinDocument(position == null ? 0 : position.longValue());
+    return " (at " + node + ", position " + within + " in the document)";
   }
 
   static String quoted(String text) {

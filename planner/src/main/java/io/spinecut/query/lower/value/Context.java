@@ -10,6 +10,7 @@ import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.tree.DocumentName;
 import io.spinecut.tree.NodeKind;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -56,7 +57,7 @@ public record Context(
 
   public static Context outermost(Compilation compilation) {
     return new Context(compilation, Focus.outermost(), Mask.ALL, Mask.ALL, null, null, Map.of())
-        .withItem(new Nodes(Route.ROOT, null), _ -> Amounts.ONE);
+        .withItem(new Nodes(compilation.root(), null), _ -> Amounts.ONE);
   }
 
   /** The context for the rows of some nodes. The context item and variables stay what they were. */
@@ -140,7 +141,7 @@ public record Context(
    * The same tuples on rows that a sink can tell from others: a single one on the document node.
    */
   public Context onRows() {
-    return focus.isSingle() ? enter(new Nodes(Route.ROOT, null)) : this;
+    return focus.isSingle() ? enter(new Nodes(compilation.root(), null)) : this;
   }
 
   /** The context for the parts of the rows in hand. */
@@ -309,12 +310,16 @@ public record Context(
     return adopt(binding.value(), binding.focus());
   }
 
-  /** The document node, which a query can only reach from a node. */
-  public Nodes root() {
+  /** The document node of the context item, which is known to be in some documents. */
+  public Nodes root(@Nullable DocumentName within) {
     if (requireItem().binding().value() instanceof Atom atom) {
       throw Refusal.type("a path can't start at " + atom.type() + ": bind '/' to a variable first");
     }
-    return new Nodes(Route.ROOT, null);
+    return new Nodes(
+        within != null && within.isCollection()
+            ? NodeSets.nodes(this, contextItem()).route().then(compilation.toOwnRoot())
+            : compilation.roots(within),
+        null);
   }
 
   /** The context item's position, counted from the first item or from the last. */

@@ -36,6 +36,11 @@ record JsonTypes(Map<JsonType, Mask> masks, StringForms forms) {
   private static final Set<JsonType> WITH_TEXT =
       Set.of(JsonType.NONE, JsonType.STRING, JsonType.NUMBER, JsonType.BOOLEAN);
 
+  private static final Labels NEVER_JSON =
+      Labels.ATTRIBUTES
+          .or(Labels.of(NodeKind.COMMENT))
+          .or(Labels.of(NodeKind.PROCESSING_INSTRUCTION));
+
   static JsonTypes only(JsonType type) {
     return new JsonTypes(Map.of(type, Mask.ALL), StringForms.ANY);
   }
@@ -74,11 +79,19 @@ record JsonTypes(Map<JsonType, Mask> masks, StringForms forms) {
     if (!document.isEmpty()) {
       all.addAll(ofRoot);
     }
+    // XML may be read beside JSON.
+    Labels untyped = labels.and(NEVER_JSON);
+    if (profile.documents().entries().size() > 1
+        && !untyped.or(document).isEmpty()
+        && profile.mayHaveType(Labels.ELEMENTS.toTest(), JsonType.NONE)) {
+      all.add(JsonType.NONE);
+    }
     return of(
             all,
             type -> {
               Mask any = labelled(null, type);
               Mask own = elements.isEmpty() ? Mask.NONE : labelled(elements.exactName(), type);
+              own = type == JsonType.NONE ? own.or(Mask.of(untyped)) : own;
               return own.or(Mask.of(text).and(any.scan(Axis.PARENT)))
                   .or(Mask.of(document).and(any.scan(Axis.CHILD)));
             })

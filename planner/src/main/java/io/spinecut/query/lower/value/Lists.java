@@ -136,7 +136,9 @@ public final class Lists {
       if (!rows.isInDocument() && !rows.focus().isSingle()) {
         return null;
       }
-      Mask own = rows.wanted().and(Mask.of(rows.isInDocument() ? Labels.ROWS : Labels.DOCUMENT));
+      Mask own =
+          rows.wanted()
+              .and(rows.isInDocument() ? Mask.ALL : context.compilation().root().forward(Mask.ALL));
       values.add(Fields.key(rows, ((Atom) flat.item()).here().where(own)));
       owners = owners.or(own);
     }
@@ -148,7 +150,7 @@ public final class Lists {
   /** Some constant sequences one after another, sorted by constant keys that each has. */
   public static Value sorted(
       Context context, List<Mask> present, List<List<SortKey>> keys, List<Value> results) {
-    Context root = context.enter(new Nodes(Route.ROOT, null));
+    Context root = context.enter(new Nodes(context.compilation().root(), null));
     List<Field> indexes = new ArrayList<>();
     for (Mask kept : present) {
       indexes.add(Fields.key(root, Numeric.of(Amounts.of(indexes.size()).where(kept))));

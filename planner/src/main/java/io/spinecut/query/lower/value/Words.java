@@ -32,7 +32,7 @@ public record Words(Textual source, Regex separator) implements Value {
   /** The same parts on rows of their own, for what has to go through them. */
   public Value onRows(Context context) {
     if (!context.isInDocument() && isConstant()) {
-      Nodes root = new Nodes(Route.ROOT, null);
+      Nodes root = new Nodes(context.compilation().root(), null);
       return new Each(root, onRows(context.enter(root)));
     }
     var text = Atoms.text(source).whole(context);

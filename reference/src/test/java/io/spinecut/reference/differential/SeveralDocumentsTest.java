@@ -1,0 +1,198 @@
+package io.spinecut.reference.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.syntax.Parser;
+import io.spinecut.reference.differential.Trial.Verdict;
+import io.spinecut.reference.evaluator.Evaluator;
+import io.spinecut.reference.evaluator.TreeNode;
+import io.spinecut.reference.evaluator.TreeReader;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.tree.DocumentList;
+import io.spinecut.tree.DocumentList.Entry;
+import io.spinecut.tree.error.SpinecutException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Random queries whose paths start in any of four versions, of which two share their chunks. */
+class SeveralDocumentsTest {
+  private static final List<Entry> VERSIONS =
+      List.of(new Entry("a", 1), new Entry("b-1", 1), new Entry("b-1", 3), new Entry("b-2", 1));
+  private static final List<String> STARTS =
+      List.of(
+          "",
+          "doc('a')",
+          "doc('b-1')",
+          "doc('b-1', 1)",
+          "doc('b-2')",
+          "collection('b-*')",
+          "collection('*')");
+
+  @Test
+  void treesAgree() {
+    check("trees", 800, 0.15, seed -> Cases.ofTree(seed, List.of(Cases.Palette.values())));
+  }
+
+  @Test
+  void recordsAgree() {
+    check("records", 300, 0.15, Cases::ofRecords);
+  }
+
+  @Test
+  void joinsAgree() {
+    check("joins", 100, 0.15, Cases::ofJoins);
+  }
+
+  @Test
+  void stringsThatMeanSomethingElseAgree() {
+    check("strings", 200, 0.15, Cases::ofStrings);
+  }
+
+  @Test
+  void composedQueriesAgree() {
+    check("composed queries", 400, 0.25, Cases::ofComposed);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          string-join(collection('*') ! document-uri(.), ' ') => a b-1 b-2
+          base-uri((//k)[1]) || count(document-uri(/*)) => b-10
+          string-join(for $k in collection('*')//k group by $d := base-uri($k) return $d || ':' || sum($k), ' ') => a:3 b-1:6 b-2:9
+          doc('b-1', 1) is (/) and not(doc('b-1') is (/)) and doc('a') << doc('b-2') => true
+          count(doc('a')//k | collection('*')//k | //k) => 9
+          sum(doc('b-2')//k[. = /r/k[1]]) => 4
+          sum(collection('*')//k[. = /*/k[1]]) => 4
+          sum(collection('b-*') ! count(//k)) => 5
+          count(collection('*')//k/following::k) || count(doc('a')//k/preceding::k) => 41
+          string(root((doc('b-2')//k)[1])/*/name()) => r
+          sum(for $u in doc('b-1')/json/_, $p in doc('a')/json/_ where $u/k = $p/k return $p/k) => 3
+          count(doc('b-2')/r/k[. - 2 = doc('b-1')/json/_/k]) => 2
+          """)
+  void examplesGiveTheseAnswers(String query, String answer) {
+    List<Trial> documents =
+        Stream.of(
+                "[{'k':1},{'k':2}]",
+                "[{'k':7},{'k':8}]",
+                "[{'k':1},{'k':2},{'k':3}]",
+                "<r><k>4</k><k>5</k></r>")
+            .map(it ->
+                Trial.of(
+                    it.replace('\'', '"'),
+                    it.startsWith("<") ? Notation.XML : Notation.JSON,
+                    IntStream.of(9)))
+            .toList();
+    Trial trial = together(documents, 1, at -> at, 5);
+    assertThat(Evaluator.evaluate(query, trial.tree())).hasToString(answer);
+    assertThat(trial.judge(query)).isEqualTo(new Verdict(Trial.ANSWERED, ""));
+  }
+
+  private static Trial together(List<Trial> documents, int own, IntUnaryOperator cutOf, int cuts) {
+    DocumentList list = new DocumentList(VERSIONS, own);
+    TreeNode.name(list, documents.stream().map(Trial::tree).toList());
+    return new Trial(
+        documents.get(own).tree(),
+        IntStream.range(0, cuts)
+            .mapToObj(at ->
+                Cut.together(
+                    list,
+                    documents.stream().map(it -> it.cuts().get(cutOf.applyAsInt(at))).toList()))
+            .toList(),
+        Cases.MAX_WORK);
+  }
+
+  private static void check(
+      String title, int usual, double mostRefused, LongFunction<Cases> cases) {
+    Tally tally = new Tally();
+    Seeds.forCases(usual, seed -> check(cases, seed, tally));
+    tally.conclude("Several documents, of " + title);
+    if (tally.total("") >= usual) {
+      assertThat(tally.share(Trial.REFUSED)).as("the share refused").isLessThan(mostRefused);
+      assertThat(tally.share(Trial.ANSWERED)).as("the share answered").isGreaterThan(0.4);
+    }
+  }
+
+  private static void check(LongFunction<Cases> draw, long seed, Tally tally) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Cases> cases = LongStream.range(0, 3).mapToObj(at -> draw.apply(3 * seed + at)).toList();
+    List<Trial> documents = new ArrayList<>();
+    for (Cases each : cases) {
+      documents.add(
+          Trial.of(
+              each.document(), each.notation, random.ints(2, 2, each.document().length() / 2 + 3)));
+    }
+    Cases twice = cases.get(1);
+    TreeNode again =
+        TreeReader.read(twice.document().getBytes(StandardCharsets.UTF_8), twice.notation);
+    documents.add(1, new Trial(again, documents.get(1).cuts(), Cases.MAX_WORK));
+    int own = random.nextInt(VERSIONS.size());
+    Trial trial = together(documents, own, at -> at == 0 ? 0 : random.nextInt(6), 4);
+    for (int at = 0; at < Cases.QUERIES; at++) {
+      String query = spread(cases.get(at % cases.size()).queries.get(at).toString(), random);
+      Verdict verdict = trial.judge(query);
+      if (verdict.failed() || verdict.name().matches(System.getProperty("spinecut.show", ""))) {
+        tally.fail(
+            verdict.name(),
+            () ->
+                "%s: %s, at %d of %s, seed %d"
+                    .formatted(
+                        query,
+                        verdict.detail(),
+                        own,
+                        cases.stream().map(Cases::document).toList(),
+                        seed)
+                    .replace("\n", "\\n"));
+      } else {
+        tally.count(verdict.name());
+      }
+    }
+  }
+
+  /** Has at least one path start in a named document, or else the whole query. */
+  private static String spread(String query, RandomGenerator random) {
+    var roots = new TreeSet<Integer>();
+    try {
+      var _ =
+          Parser.parse(query)
+              .contains(it -> {
+                if (it instanceof Expr.Root) {
+                  roots.add(it.position());
+                }
+                return false;
+              });
+    } catch (SpinecutException _) {
+      return query;
+    }
+    StringBuilder text = new StringBuilder(query);
+    for (int root : roots.reversed()) {
+      String start = STARTS.get(random.nextInt(STARTS.size()));
+      boolean isAlone = !start.isEmpty() && query.substring(root).matches("(?s)/ *([),\\]].*)?");
+      text.replace(root, isAlone ? root + 1 : root, start);
+    }
+    if (text.length() > query.length()) {
+      return text.toString();
+    }
+    int body = query.contains("};") ? query.lastIndexOf("};") + 2 : 0;
+    return "%s %s ! (%s)"
+        .formatted(
+            query.substring(0, body),
+            STARTS.get(random.nextInt(1, STARTS.size())),
+            query.substring(body));
+  }
+}

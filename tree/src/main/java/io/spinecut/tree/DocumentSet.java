@@ -1,0 +1,143 @@
+package io.spinecut.tree;
+
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Several versions side by side, as one forest. So joins, unions, groups and order work across them
+ * as they do within one. Pieces and chunks are numbered through, one version after another.
+ */
+public final class DocumentSet implements Layout {
+  private final List<Layout> members;
+  private final Profile profile;
+  private final int[] firstPieces;
+  private final int[] firstChunks;
+  private final int[] documentOfPiece;
+  private final Skeleton skeleton;
+  private final Rim rim;
+  private final Crown crown;
+
+  /** There is a layout for each entry of the list. */
+  public DocumentSet(DocumentList list, List<? extends Layout> layouts) {
+    members = List.copyOf(layouts);
+    firstPieces = new int[members.size() + 1];
+    firstChunks = new int[members.size() + 1];
+    for (int at = 0; at < members.size(); at++) {
+      firstPieces[at + 1] = firstPieces[at] + members.get(at).skeleton().size();
+      firstChunks[at + 1] = firstChunks[at] + members.get(at).chunkCount();
+    }
+    documentOfPiece = new int[firstPieces[members.size()]];
+    int[] parents = new int[documentOfPiece.length];
+    Extent[] extents = new Extent[parents.length];
+    for (int at = 0; at < members.size(); at++) {
+      Skeleton own = members.get(at).skeleton();
+      for (int part = 0, first = firstPieces[at]; part < own.size(); part++) {
+        documentOfPiece[first + part] = at;
+        parents[first + part] = own.parent(part) < 0 ? -1 : first + own.parent(part);
+        extents[first + part] = own.extent(part);
+      }
+    }
+    skeleton = new Skeleton(parents, extents, -1);
+    rim = members.stream().map(Layout::rim).reduce(Rim.NONE, Rim::or);
+    crown = Crown.sideBySide(members.stream().map(Layout::crown).toList());
+    List<Profile> profiles = members.stream().map(Layout::profile).toList();
+    profile = new Either(list, profiles, profiles);
+  }
+
+  public List<Layout> members() {
+    return members;
+  }
+
+  /** A member's pieces run from its first up to the next one's first. */
+  public int firstPiece(int document) {
+    return firstPieces[document];
+  }
+
+  /** The same for its chunks. */
+  public int firstChunk(int document) {
+    return firstChunks[document];
+  }
+
+  public int documentOf(int piece) {
+    return documentOfPiece[piece];
+  }
+
+  @Override
+  public Skeleton skeleton() {
+    return skeleton;
+  }
+
+  @Override
+  public int chunkCount() {
+    return firstChunks[members.size()];
+  }
+
+  @Override
+  public int chunkOf(int piece) {
+    int at = documentOfPiece[piece];
+    return firstChunks[at] + members.get(at).chunkOf(piece - firstPieces[at]);
+  }
+
+  @Override
+  public int slotOf(int piece) {
+    int at = documentOfPiece[piece];
+    return members.get(at).slotOf(piece - firstPieces[at]);
+  }
+
+  @Override
+  public Profile profile() {
+    return profile;
+  }
+
+  @Override
+  public long depth() {
+    return members.stream().mapToLong(Layout::depth).max().orElseThrow();
+  }
+
+  @Override
+  public Rim rim() {
+    return rim;
+  }
+
+  @Override
+  public Crown crown() {
+    return crown;
+  }
+
+  /** What may be in any of some members. */
+  private record Either(DocumentList documents, List<Profile> all, List<Profile> some)
+      implements Profile {
+    @Override
+    public Profile within(BitSet chosen) {
+      return new Either(documents, all, chosen.stream().mapToObj(all::get).toList());
+    }
+
+    @Override
+    public boolean mayOccur(LabelTest test) {
+      return some.stream().anyMatch(it -> it.mayOccur(test));
+    }
+
+    @Override
+    public boolean mayHaveChildRows(LabelTest test) {
+      return some.stream().anyMatch(it -> it.mayHaveChildRows(test));
+    }
+
+    @Override
+    public boolean mayBeNonNumeric(LabelTest test) {
+      return some.stream().anyMatch(it -> it.mayBeNonNumeric(test));
+    }
+
+    @Override
+    public boolean mayHaveType(LabelTest test, JsonType type) {
+      return some.stream().anyMatch(it -> it.mayHaveType(test, type));
+    }
+
+    @Override
+    public StringForms stringForms(LabelTest test) {
+      return some.stream()
+          .map(it -> it.stringForms(test))
+          .reduce(StringForms::or)
+          .orElse(StringForms.ANY);
+    }
+  }
+}
