@@ -59,7 +59,10 @@ class Table:
 
 @dataclass(frozen=True)
 class Result:
-    """A finished query. `stats` is as the API gives it, as is a scalar date's `column_type`."""
+    """A finished query. `stats` is as the API gives it, as is a scalar date's `column_type`.
+
+    `versions` has the name and number of its own version, and of those that it named.
+    """
 
     id: str
     document: str
@@ -68,6 +71,7 @@ class Result:
     hints: list[str]
     stats: Json
     column_type: str = ""
+    versions: tuple[tuple[str, int], ...] = ()
 
     def _repr_html_(self) -> str:
         answer = self.answer
@@ -131,6 +135,7 @@ def read_result(reply: Json) -> Result:
         reply["hints"],
         reply["stats"],
         reply.get("columnType", ""),
+        tuple((read["document"], read["version"]) for read in reply.get("versions", [reply])),
     )
 
 

@@ -21,6 +21,15 @@ public record QueryResult(JsonObject json) {
     return json.number("version");
   }
 
+  /** A version that a query has read. */
+  public record Read(String document, long version) {}
+
+  /** Its own version and those of its {@code doc} and {@code collection}, by name and number. */
+  public List<Read> versions() {
+    return (json.has("versions") ? json.objects("versions") : List.of(json))
+        .stream().map(it -> new Read(it.text("document"), it.number("version"))).toList();
+  }
+
   public Answer answer() {
     return Answer.of(json);
   }

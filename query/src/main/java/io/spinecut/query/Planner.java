@@ -24,6 +24,7 @@ import io.spinecut.tree.Profile;
 import io.spinecut.tree.error.SpinecutException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,7 @@ final class Planner {
       boolean namesDocuments,
       int weight) {}
 
-  private record OnVersion(ByteBuffer form, Object version) {}
+  private record OnVersion(ByteBuffer form, long version) {}
 
   private record Variant(
       OnVersion query,
@@ -61,9 +62,12 @@ final class Planner {
       SetPlan sets,
       boolean general) {}
 
-  /** Stands for a layout in keys, which must not keep it in memory. */
-  private final LoadingCache<Layout, Object> versions =
-      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(_ -> new Object());
+  /** Stands for a layout in keys, which must not keep it in memory, and on workers. */
+  private final LoadingCache<Layout, Long> versions =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .executor(Runnable::run)
+          .build(_ -> ThreadLocalRandom.current().nextLong());
 
   private final KeptPlans<ByteBuffer, Accepted> accepted = new KeptPlans<>(Accepted::weight);
   private final KeptPlans<OnVersion, Weighed<Advice>> advice = new KeptPlans<>(Weighed::weight);
@@ -114,6 +118,10 @@ final class Planner {
     } catch (SpinecutException _) {
       return false;
     }
+  }
+
+  long numberOf(Layout layout) {
+    return versions.get(layout);
   }
 
   Advice advise(Form form, Layout layout) {

@@ -214,11 +214,11 @@ public final class Query {
     if (namesDocuments() != layout instanceof DocumentSet) {
       throw SpinecutException.invalid(
           "UNSUPPORTED",
-          "this reads one document, which has no name here: doc, collection, document-uri and base-uri are for 'query'");
+          "this takes nodes of one document, so it can't use doc, collection, document-uri or base-uri");
     }
     for (DocumentName name : documentNames()) {
       if (layout.profile().documents().find(name).isEmpty()) {
-        throw new IllegalArgumentException("no version was given for " + name);
+        throw SpinecutException.invalid("NO_SUCH_DOCUMENT", "no document was given for " + name);
       }
     }
   }
@@ -235,7 +235,8 @@ public final class Query {
     Shelf shelf = givesScalar() ? null : page.shelf();
     return new Prepared(
         recipe.plan().bind(shelf == null ? arguments : arguments.with(shelf)),
-        recipe.bytes(arguments, shelf == null ? new byte[0] : shelf.address()),
+        recipe.bytes(
+            PLANNER.numberOf(layout), arguments, shelf == null ? new byte[0] : shelf.address()),
         advice.hints());
   }
 }

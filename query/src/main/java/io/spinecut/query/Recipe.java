@@ -60,10 +60,15 @@ record Recipe(Plan plan, byte[] shared) {
         }));
   }
 
-  /** What workers are sent for one query. */
-  byte[] bytes(Arguments arguments, byte[] shelf) {
+  /**
+   * What workers are sent for one query. They keep tile summaries by these bytes.
+   *
+   * @param layout tells versions apart, since they may share a chunk and have other summaries of it
+   */
+  byte[] bytes(long layout, Arguments arguments, byte[] shelf) {
     return Wire.encode(out -> {
       Wire.writeLong(out, ENGINE_VERSION);
+      out.writeLong(layout);
       Wire.writeBytes(out, shared);
       Wire.writeBytes(out, shelf);
       writeValues(arguments.values(), out);
@@ -76,6 +81,7 @@ record Recipe(Plan plan, byte[] shared) {
       throw SpinecutException.unavailable(
           "ENGINE_MISMATCH", "this worker runs another version of the engine than the coordinator");
     }
+    var _ = in.readLong();
     byte[] shared = Wire.readBytes(in);
     byte[] shelf = Wire.readBytes(in);
     Arguments arguments = new Arguments(readValues(in));

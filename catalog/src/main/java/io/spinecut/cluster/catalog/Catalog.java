@@ -14,6 +14,7 @@ import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -212,7 +213,15 @@ public interface Catalog extends AutoCloseable {
   Version resolve(String document, long version, Duration hold);
 
   /** Renews the hold on the files that {@link #resolve} found, unless they are gone. */
-  void hold(Version version, Duration hold);
+  default void hold(Version version, Duration hold) {
+    holdAll(List.of(version), hold);
+  }
+
+  /** The same for several, in one entry. */
+  void holdAll(List<Version> versions, Duration hold);
+
+  /** Does {@link #resolve} for the same names and numbers, in one entry. */
+  QueryVersions resolveAgain(QueryVersions pinned, Duration hold);
 
   /** Removes every version and aborts the document's open uploads. Returns their numbers. */
   List<Version> removeDocument(String document);
@@ -226,12 +235,13 @@ public interface Catalog extends AutoCloseable {
   void setRetention(String document, int keepVersions);
 
   /**
-   * Binds a query ID to its text and one version, and holds that version for {@code lease}.
+   * Binds a query ID to its text and its versions, which are those of one moment, and holds them
+   * for {@code lease}.
    *
-   * <p>The request gives user, id, document, requested version, text and options. A known ID
-   * returns its entry, in whatever state, and renews the hold if it is running; with anything else
-   * different it is refused ({@code QUERY_ID_CONFLICT}). A running query whose version was deleted
-   * after its lease ran out becomes {@code EXPIRED}.
+   * <p>The request gives user, id, document, requested version, text, options and the text's names.
+   * A known ID returns its entry, in whatever state, and renews the hold if it is running; with
+   * anything else different it is refused ({@code QUERY_ID_CONFLICT}). A running query whose
+   * version was deleted after its lease ran out becomes {@code EXPIRED}.
    */
   QueryEntry pin(QueryEntry request, Duration lease);
 

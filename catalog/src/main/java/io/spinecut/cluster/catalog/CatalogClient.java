@@ -18,6 +18,7 @@ import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.Limits;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.security.Tokens;
@@ -260,12 +261,28 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
-  public void hold(Version version, Duration hold) {
-    var name =
-        versionName(version.getDocument(), version.getNumber())
-            .setHoldMillis(hold.toMillis())
-            .setUploadId(version.getUploadId());
-    send(command().setResolve(name));
+  public void holdAll(List<Version> versions, Duration hold) {
+    var _ = resolveAll(versions, Version::getUploadId, hold);
+  }
+
+  @Override
+  public QueryVersions resolveAgain(QueryVersions pinned, Duration hold) {
+    return pinned.with(resolveAll(pinned.all(), _ -> "", hold));
+  }
+
+  private List<Version> resolveAll(
+      List<Version> versions, Function<Version, String> files, Duration hold) {
+    List<Command.VersionName> names =
+        versions.stream()
+            .map(it ->
+                versionName(it.getDocument(), it.getNumber())
+                    .setHoldMillis(hold.toMillis())
+                    .setUploadId(files.apply(it))
+                    .build())
+            .toList();
+    return send(command()
+            .setResolve(names.getFirst().toBuilder().addAllMore(names.subList(1, names.size()))))
+        .getVersionsList();
   }
 
   @Override

@@ -53,6 +53,7 @@ public final class Workload implements AutoCloseable {
   private final List<Document> documents;
   private final String repeated;
   private final Growers growers;
+  private final SetReaders sets;
   private final Shelf shelf;
   private final List<Thread> threads = new ArrayList<>();
   private final Map<Thread, Long> busySince = new ConcurrentHashMap<>();
@@ -117,6 +118,8 @@ public final class Workload implements AutoCloseable {
     start((_, random) -> repeaters.take(random), new Random(seeds.nextLong()), 40);
     growers = new Growers(api, "grown-" + seed);
     start(growers::take, new Random(seeds.nextLong()), 5);
+    sets = new SetReaders(api, "set-" + seed + "-");
+    start(sets::take, new Random(seeds.nextLong()), 10);
   }
 
   /** Sends one coordinator several queries at once, which differ only in their literals. */
@@ -368,6 +371,9 @@ public final class Workload implements AutoCloseable {
           }
           client.remove(repeated);
           client.remove(growers.document());
+          for (String member : sets.documents()) {
+            client.remove(member);
+          }
           // A request that got no reply may have had rows stored after their first release.
           for (Api.Paging table : shelf.tables()) {
             client.release(table);

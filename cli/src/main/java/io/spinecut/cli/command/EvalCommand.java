@@ -8,6 +8,7 @@ import io.spinecut.cli.output.Terminal;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
+import io.spinecut.formats.LocalSet;
 import io.spinecut.formats.input.Reading;
 import io.spinecut.query.LocalExecutor;
 import io.spinecut.query.Query;
@@ -15,7 +16,11 @@ import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,6 +54,12 @@ final class EvalCommand extends BaseCommand {
   @Option(names = "--explain", description = "Show the plan for this file instead of the answer.")
   boolean explain;
 
+  @Option(
+      names = "--doc",
+      paramLabel = "NAME=FILE",
+      description = "A file for doc() and collection(), whose extension gives its format.")
+  Map<String, Path> others = new LinkedHashMap<>();
+
   @Mixin RowOptions rows;
 
   EvalCommand(Terminal terminal) {
@@ -70,18 +81,37 @@ final class EvalCommand extends BaseCommand {
         Query.parse(
             QueryText.resolve(text, terminal),
             io.spinecut.query.syntax.Parameters.of(parameters.values()));
-    try (LocalDocument document = ingest(files)) {
-      if (explain) {
-        terminal.println(query.explain(document.manifest()).stripTrailing());
-        return;
+    String own = String.valueOf(files.getFirst().getFileName()).replaceFirst("\\..*", "");
+    if (others.containsKey(own)) {
+      throw new UsageException("--doc needs another name, since FILE is named " + own);
+    }
+    var documents = new TreeMap<String, LocalDocument>();
+    try {
+      documents.put(own, ingest(input, files));
+      for (var other : others.entrySet()) {
+        documents.put(other.getKey(), ingest(new SourceOptions(), List.of(other.getValue())));
       }
-      var executor = new LocalExecutor(document.chunks());
-      new LocalAnswer(terminal, rows, page -> query.run(document.manifest(), page, executor))
-          .print(query.givesScalar());
+      answer(
+          query,
+          query.namesDocuments()
+              ? LocalSet.of(documents, own)
+              : LocalSet.of(Objects.requireNonNull(documents.get(own))));
+    } finally {
+      documents.values().forEach(LocalDocument::close);
     }
   }
 
-  private LocalDocument ingest(List<Path> files) throws IOException {
+  private void answer(Query query, LocalSet read) throws IOException {
+    if (explain) {
+      terminal.println(query.explain(read.layout()).stripTrailing());
+      return;
+    }
+    var executor = new LocalExecutor(read.chunks());
+    new LocalAnswer(terminal, rows, page -> query.run(read.layout(), page, executor))
+        .print(query.givesScalar());
+  }
+
+  private LocalDocument ingest(SourceOptions input, List<Path> files) throws IOException {
     Reading reading = input.reading(files);
     IngestOptions options =
         IngestOptions.of(reading.stored())

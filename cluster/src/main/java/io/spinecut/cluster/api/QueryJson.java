@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.queries.QueryState;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
@@ -30,12 +31,20 @@ final class QueryJson {
   }
 
   static ObjectNode heading(QueryEntry entry) {
-    return Json.object()
-        .put("id", entry.getId())
-        .put("state", Json.word(entry.getState()))
-        .put("document", entry.getDocument())
-        .put("version", entry.getVersion().getNumber())
-        .put("query", entry.getText());
+    ObjectNode body =
+        Json.object()
+            .put("id", entry.getId())
+            .put("state", Json.word(entry.getState()))
+            .put("document", entry.getDocument())
+            .put("version", entry.getVersion().getNumber())
+            .put("query", entry.getText());
+    for (Version version : entry.getNamedList()) {
+      body.withArrayProperty("versions")
+          .addObject()
+          .put("document", version.getDocument())
+          .put("version", version.getNumber());
+    }
+    return body;
   }
 
   private static void addProgress(ObjectNode body, QueryState.Running running) {

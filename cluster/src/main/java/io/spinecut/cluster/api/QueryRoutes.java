@@ -9,8 +9,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
-import io.spinecut.cluster.catalog.proto.Version;
-import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.queries.NamedDocuments;
 import io.spinecut.cluster.queries.PastErrors;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.queries.QueryState;
@@ -96,7 +95,8 @@ public final class QueryRoutes {
                     .orElse(QueryService.DEFAULT_TIMEOUT.toMillis())),
             Requests.flag(context, "store") ? results.storing(ResultRoutes.isWhole(context)) : null,
             Requests.flag(context, "reuse", true),
-            Requests.declaredBytes(context));
+            Requests.declaredBytes(context),
+            caller.documents());
     Guard.audit(context, "document", request.document());
     Guard.audit(context, "query", request.text());
     Intake.arrive(context);
@@ -149,8 +149,13 @@ public final class QueryRoutes {
     Query query = Query.parse(text(body), Requests.queryParameters(body));
     String plan;
     if (body.hasNonNull("document")) {
-      Version version = catalog.resolve(document(body, caller), Conventions.LATEST, Duration.ZERO);
-      plan = query.explain(manifests.load(version));
+      QueryEntry asked =
+          QueryEntry.newBuilder()
+              .setDocument(document(body, caller))
+              .setVisible(caller.documents())
+              .build();
+      var versions = NamedDocuments.lookUp(catalog, NamedDocuments.addTo(asked, query));
+      plan = query.explain(new NamedDocuments(manifests::load).layout(versions));
     } else {
       plan = query.explain();
     }
@@ -185,6 +190,16 @@ public final class QueryRoutes {
   static void audit(Context context, QueryEntry fetched) {
     Guard.audit(context, "document", fetched.getDocument());
     Guard.audit(context, "version", fetched.getVersion().getNumber());
+    if (fetched.getNamedCount() > 0) {
+      Guard.audit(
+          context,
+          "versions",
+          String.join(
+              " ",
+              fetched.getNamedList().stream()
+                  .map(it -> it.getDocument() + ":" + it.getNumber())
+                  .toList()));
+    }
   }
 
   /** An error that the data causes is an answer too, and may quote the document. */

@@ -21,10 +21,11 @@ import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.VotersTokens;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Token;
-import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.exchange.Exchanger;
 import io.spinecut.cluster.queries.AnswerHomes;
 import io.spinecut.cluster.queries.Evaluator;
+import io.spinecut.cluster.queries.NamedDocuments;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.queries.RecentAnswers;
 import io.spinecut.cluster.queries.ResultGuard;
@@ -35,6 +36,7 @@ import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.Dispatcher;
 import io.spinecut.cluster.scheduler.HedgePolicy;
+import io.spinecut.cluster.scheduler.Locations;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.security.AuditLog;
 import io.spinecut.cluster.security.Caller;
@@ -42,6 +44,8 @@ import io.spinecut.cluster.security.KeyFiles;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Standing;
+import io.spinecut.tree.DocumentSet;
+import io.spinecut.tree.Layout;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import io.spinecut.tree.spine.Manifest;
@@ -69,6 +73,7 @@ final class Coordinator {
   private final Dispatcher dispatcher;
   private final Exchanger exchanger;
   private final CoordinatorStorage storage;
+  private final NamedDocuments documents;
   private volatile long refreshedNanos = System.nanoTime() - OUT_OF_TOUCH.toNanos();
 
   private Coordinator(NodeConfig config, NodeIdentity identity, CatalogLink link, Parts parts) {
@@ -84,6 +89,7 @@ final class Coordinator {
         parts.add(
             CoordinatorStorage.start(
                 config.id(), catalog, view, transfers, new QueryTargets(started::join)));
+    documents = new NamedDocuments(storage.manifests()::load);
   }
 
   /** {@code leads} tells whether the catalog's leader is in this process. */
@@ -215,12 +221,12 @@ final class Coordinator {
         .getAddress();
   }
 
-  private Evaluator.Opened open(String queryId, Version version) {
-    Manifest manifest = storage.manifests().load(version);
-    return new Evaluator.Opened(
-        manifest,
-        dispatcher.executor(queryId, new VersionLocations(view, version, manifest)),
-        guard,
-        exchanger);
+  private Evaluator.Opened open(String queryId, QueryVersions versions) {
+    Layout layout = documents.layout(versions);
+    Locations locations =
+        layout instanceof DocumentSet set
+            ? new SetLocations(view, versions.named(), set)
+            : new VersionLocations(view, versions.own(), (Manifest) layout);
+    return new Evaluator.Opened(layout, dispatcher.executor(queryId, locations), guard, exchanger);
   }
 }

@@ -341,10 +341,10 @@ final class Warmup implements AutoCloseable {
 
   private static Evaluator evaluator(Dispatcher dispatcher, List<Manifest> manifests) {
     ResultGuard guard = new ResultGuard(Heap::admits);
-    return (id, version) ->
+    return (id, versions) ->
         new Evaluator.Opened(
-            manifests.get(Integer.parseInt(version.getDocument())),
-            dispatcher.executor(id, new OnOneWorker(version.getDocument())),
+            manifests.get(Integer.parseInt(versions.own().getDocument())),
+            dispatcher.executor(id, new OnOneWorker(versions.own().getDocument())),
             guard,
             null);
   }

@@ -1,6 +1,6 @@
 package io.spinecut.cluster.queries;
 
-import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.exchange.Pin;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.scheduler.ClusterExecutor;
@@ -27,7 +27,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Computes one page of one query on one version. It knows nothing of the ledger. */
+/** Computes one page of one query on its versions. It knows nothing of the ledger. */
 final class Evaluation {
   /** A search reads all of a document's text, where other queries read a column or two. */
   private static final Duration SEARCH_SETBACK = Duration.ofSeconds(1);
@@ -38,7 +38,7 @@ final class Evaluation {
   private final Execution.Key key;
   private final Query query;
   private final Page page;
-  private final Version version;
+  private final QueryVersions versions;
   private final Method method;
   private final Shortcut shortcut;
   private final AtomicBoolean started = new AtomicBoolean();
@@ -59,14 +59,15 @@ final class Evaluation {
   interface Shortcut {
     Shortcut NONE = (_, compute, _) -> compute.get();
 
-    QueryOutcome get(Version version, Supplier<QueryOutcome> compute, BooleanSupplier stopped);
+    QueryOutcome get(
+        QueryVersions versions, Supplier<QueryOutcome> compute, BooleanSupplier stopped);
   }
 
   Evaluation(
       Execution.Key key,
       Query query,
       Page page,
-      Version version,
+      QueryVersions versions,
       Method method,
       Shortcut shortcut) {
     this.shortcut = shortcut;
@@ -74,11 +75,11 @@ final class Evaluation {
     this.key = key;
     this.query = query;
     this.page = page;
-    this.version = version;
+    this.versions = versions;
   }
 
-  boolean reads(Version other) {
-    return version.getUploadId().equals(other.getUploadId());
+  boolean reads(QueryVersions other) {
+    return versions.hasFilesOf(other);
   }
 
   /** Does nothing the second time. */
@@ -102,7 +103,7 @@ final class Evaluation {
     return outcome.join();
   }
 
-  /** The query's ID is pinned to this version. */
+  /** The query's ID is pinned to these versions. */
   void pinned() {
     pinned.complete(true);
   }
@@ -156,7 +157,7 @@ final class Evaluation {
 
   private void run(Evaluator evaluator) {
     try {
-      outcome.complete(shortcut.get(version, () -> compute(evaluator), outcome::isDone));
+      outcome.complete(shortcut.get(versions, () -> compute(evaluator), outcome::isDone));
     } catch (OutOfMemoryError e) {
       outcome.completeExceptionally(
           new SpinecutException(Kind.OVERLOADED, "COORDINATOR_OUT_OF_MEMORY", e.toString()));
@@ -166,7 +167,7 @@ final class Evaluation {
   }
 
   private QueryOutcome compute(Evaluator evaluator) {
-    Evaluator.Opened opened = evaluator.open(key.label(), version);
+    Evaluator.Opened opened = evaluator.open(key.label(), versions);
     executor = opened.executor();
     opened.executor().chargeTo(key.user());
     Duration setback = query.searchesText() ? SEARCH_SETBACK : Duration.ZERO;

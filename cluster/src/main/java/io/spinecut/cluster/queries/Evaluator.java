@@ -1,6 +1,6 @@
 package io.spinecut.cluster.queries;
 
-import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.exchange.Exchanger;
 import io.spinecut.cluster.exchange.Pin;
 import io.spinecut.cluster.scheduler.ClusterExecutor;
@@ -10,7 +10,7 @@ import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.tree.Layout;
 import org.jspecify.annotations.Nullable;
 
-/** Gets a version ready for a query. */
+/** Gets a query's versions ready. */
 public interface Evaluator {
   /** Without an exchanger, all groups come to the coordinator. */
   record Opened(
@@ -21,6 +21,6 @@ public interface Evaluator {
     }
   }
 
-  /** Throws a retryable error if the version's manifest is out of reach. */
-  Opened open(String queryId, Version version);
+  /** Throws a retryable error if a manifest is out of reach. */
+  Opened open(String queryId, QueryVersions versions);
 }

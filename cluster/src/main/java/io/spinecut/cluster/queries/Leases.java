@@ -2,7 +2,7 @@ package io.spinecut.cluster.queries;
 
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
-import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.results.ResultName;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.tree.error.SpinecutException;
@@ -72,16 +72,16 @@ final class Leases implements AutoCloseable {
   }
 
   private void renew(Execution execution) {
-    Version reading = execution.entry.getVersion();
+    QueryVersions reading = QueryVersions.of(execution.entry);
     try {
       if (execution.key.laterPage() != null) {
-        catalog.hold(reading, LEASE);
+        catalog.holdAll(reading.all(), LEASE);
         return;
       }
       QueryEntry entry = catalog.renew(execution.entry, PIN_LEASE);
       if (entry.getState() != QueryEntry.State.RUNNING) {
         executions.end(execution, () -> Outcomes.shown(entry));
-      } else if (!entry.getVersion().getUploadId().equals(reading.getUploadId())) {
+      } else if (!QueryVersions.of(entry).hasFilesOf(reading)) {
         holdOldFiles(reading);
       }
     } catch (SpinecutException e) {
@@ -94,9 +94,9 @@ final class Leases implements AutoCloseable {
   }
 
   /** The pin has moved on to converted files, and an attempt that loses these runs again there. */
-  private void holdOldFiles(Version reading) {
+  private void holdOldFiles(QueryVersions reading) {
     try {
-      catalog.hold(reading, LEASE);
+      catalog.holdAll(reading.all(), LEASE);
     } catch (SpinecutException e) {
       if (e.kind() != SpinecutException.Kind.NOT_FOUND) {
         throw e;
@@ -104,11 +104,9 @@ final class Leases implements AutoCloseable {
     }
   }
 
-  /** Holds the version of a query that has its answer, for a later page. */
+  /** Holds the versions of a query that has its answer, for a later page. */
   QueryEntry hold(QueryEntry entry) {
-    return entry.toBuilder()
-        .setVersion(catalog.resolve(entry.getDocument(), entry.getVersion().getNumber(), LEASE))
-        .build();
+    return catalog.resolveAgain(QueryVersions.of(entry), LEASE).putInto(entry.toBuilder()).build();
   }
 
   /**
@@ -124,7 +122,7 @@ final class Leases implements AutoCloseable {
       if (e.kind() != SpinecutException.Kind.NOT_FOUND || !storing.results().isOwed(name)) {
         throw e;
       }
-      catalog.hold(entry.getVersion(), LEASE);
+      catalog.holdAll(QueryVersions.of(entry).all(), LEASE);
       return entry;
     }
     storing.results().accept(name);

@@ -4,6 +4,7 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.queries.Execution.Key;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.results.Room;
@@ -42,6 +43,7 @@ public final class QueryService implements AutoCloseable {
    * @param storing has a table that takes long stored by the run that gives its first page
    * @param reuse whether the answer may be that of an equal query
    * @param bytes what it took as it was sent, or 0 if that is unknown
+   * @param visible a glob of the documents that the caller may read, or empty for all
    */
   public record Request(
       String document,
@@ -52,7 +54,8 @@ public final class QueryService implements AutoCloseable {
       Duration timeout,
       @Nullable Storing storing,
       boolean reuse,
-      long bytes) {}
+      long bytes,
+      String visible) {}
 
   /** Hears how each of this coordinator's attempts ended. */
   public interface Observer {
@@ -129,6 +132,7 @@ public final class QueryService implements AutoCloseable {
             .setDocument(request.document())
             .setRequestedVersion(request.version())
             .setText(request.text())
+            .setVisible(request.visible())
             .setOptions(Outcomes.options(request.limit(), request.parameters()))
             .build();
     Key key = new Key(user, id, null);
@@ -240,7 +244,8 @@ public final class QueryService implements AutoCloseable {
 
   /** A query that this coordinator has not seen, which may be new. */
   private QueryState begin(Key key, QueryEntry asked, Request request, Duration wait) {
-    return withParsed(key, asked, query -> begin(key, asked, query, request, wait));
+    return withParsed(
+        key, asked, query -> begin(key, NamedDocuments.addTo(asked, query), query, request, wait));
   }
 
   private QueryState begin(Key key, QueryEntry asked, Query query, Request request, Duration wait) {
@@ -340,7 +345,7 @@ public final class QueryService implements AutoCloseable {
     }
 
     /** Begins on a version that is only a guess, unless the query must wait for its turn. */
-    Optional<Speculation.Early> tryOn(Version guess, Duration patience) {
+    Optional<Speculation.Early> tryOn(QueryVersions guess, Duration patience) {
       if (ticket.turn.state() != Future.State.SUCCESS) {
         return Optional.empty();
       }
@@ -353,10 +358,10 @@ public final class QueryService implements AutoCloseable {
     }
 
     /** Keeps the work so far only if it reads this version. */
-    private Evaluation evaluate(Version version) {
-      if (evaluation == null || !evaluation.reads(version)) {
+    private Evaluation evaluate(QueryVersions versions) {
+      if (evaluation == null || !evaluation.reads(versions)) {
         stop(evaluation);
-        evaluation = new Evaluation(key, query, page, version, Evaluation.Method.DIRECT, shortcut);
+        evaluation = new Evaluation(key, query, page, versions, Evaluation.Method.DIRECT, shortcut);
       }
       return evaluation;
     }
@@ -368,7 +373,7 @@ public final class QueryService implements AutoCloseable {
           key.laterPage() == null
               ? (first, run, stopped) -> storing.firstPage(pinned, first, run, stopped)
               : (_, run, stopped) -> storing.later(pinned, run, stopped);
-      evaluation = new Evaluation(key, query, page, pinned.getVersion(), method, shortcut);
+      evaluation = new Evaluation(key, query, page, QueryVersions.of(pinned), method, shortcut);
       return evaluation;
     }
 
@@ -378,7 +383,7 @@ public final class QueryService implements AutoCloseable {
       }
       Evaluation work =
           storing == null || query.givesScalar()
-              ? evaluate(entry.getVersion())
+              ? evaluate(QueryVersions.of(entry))
               : evaluate(entry, storing);
       Execution fresh = new Execution(key, entry, work, ticket, timeout, nanos);
       Execution rival = executions.add(fresh);

@@ -2,6 +2,7 @@ package io.spinecut.cluster.queries;
 
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.scheduler.Failures;
@@ -61,7 +62,7 @@ final class Recorder {
       if (failure.kind() != Kind.NOT_FOUND) {
         throw failure;
       }
-      var _ = catalog.resolve(entry.getDocument(), entry.getVersion().getNumber(), Leases.LEASE);
+      var _ = catalog.resolveAgain(QueryVersions.of(entry), Leases.LEASE);
       throw outdated(failure);
     }
   }

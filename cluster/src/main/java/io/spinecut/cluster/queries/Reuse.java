@@ -2,7 +2,7 @@ package io.spinecut.cluster.queries;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
-import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.queries.proto.AnswerClaim;
 import io.spinecut.cluster.queries.proto.ClaimReply;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -21,9 +22,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * Answers a query from an equal one on the same version, which has ended or is under way on any
+ * Answers a query from an equal one on the same versions, which has ended or is under way on any
  * coordinator. This only replaces the computation. The query is admitted, pinned and recorded like
- * any other, so the catalog alone says which version it reads, and its ID has one answer.
+ * any other, so the catalog alone says which versions it reads, and its ID has one answer.
  */
 public final class Reuse implements AutoCloseable {
   /** After so many others have failed to give the answer, a query computes it by itself. */
@@ -49,8 +50,8 @@ public final class Reuse implements AutoCloseable {
    * @param needsAllRows whether every row is wanted, so that a part of them is not worth having
    */
   Evaluation.Shortcut shortcut(QueryEntry asked, String label, boolean needsAllRows) {
-    return (version, compute, stopped) -> {
-      ByteString key = keyOf(asked, version);
+    return (versions, compute, stopped) -> {
+      ByteString key = keyOf(asked, versions);
       AnswerClaim claim = AnswerClaim.newBuilder().setKey(key).setClaimant(label).build();
       Optional<String> home = homes.of(key);
       if (home.isEmpty()) {
@@ -72,7 +73,7 @@ public final class Reuse implements AutoCloseable {
    * A version's number may come again after a restore. Its upload's ID is random, and its
    * description has the checksum of its manifest.
    */
-  static ByteString keyOf(QueryEntry asked, Version version) {
+  static ByteString keyOf(QueryEntry asked, QueryVersions versions) {
     MessageDigest digest;
     try {
       digest = MessageDigest.getInstance("SHA-256");
@@ -80,12 +81,11 @@ public final class Reuse implements AutoCloseable {
       throw new IllegalStateException(e);
     }
     digest.update(ByteBuffer.allocate(Integer.BYTES).putInt(0, Outcomes.ENGINE));
-    for (ByteString part :
-        List.of(
-            version.getUploadIdBytes(),
-            version.getInfo(),
-            asked.getTextBytes(),
-            asked.getOptions())) {
+    List<ByteString> parts =
+        new ArrayList<>(
+            List.of(asked.getTextBytes(), asked.getOptions(), versions.own().getUploadIdBytes()));
+    versions.all().forEach(it -> parts.addAll(List.of(it.getUploadIdBytes(), it.getInfo())));
+    for (ByteString part : parts) {
       digest.update(ByteBuffer.allocate(Integer.BYTES).putInt(0, part.size()));
       digest.update(part.asReadOnlyByteBuffer());
     }

@@ -9,6 +9,7 @@ import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.results.Room;
 import io.spinecut.tree.error.SpinecutException;
@@ -30,10 +31,14 @@ final class Speculation {
   /** How long the pin waits for an answer to take along. It is what a wrong guess can cost. */
   static final Duration LONGEST = Duration.ofMillis(50);
 
-  private record Name(String document, long version) {}
+  private record Name(String document, long version, List<QueryEntry.Name> others, String visible) {
+    Name(String document, long version) {
+      this(document, version, List.of(), "");
+    }
+  }
 
   /** What a query gave on the version that was guessed. */
-  record Early(Version version, QueryOutcome outcome) {}
+  record Early(QueryVersions versions, QueryOutcome outcome) {}
 
   /** An entry as the pin left it, and whether it holds the outcome that the pin offered. */
   record Pinned(QueryEntry entry, boolean recorded) {}
@@ -44,14 +49,18 @@ final class Speculation {
   private final Room largePins = new Room(1 << 20, () -> Admission.full("large queries"));
 
   private final Catalog catalog;
-  private final Cache<Name, Version> resolved =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(1_000).build();
+  private final Cache<Name, QueryVersions> resolved =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(10_000)
+          .weigher((Name _, QueryVersions it) -> it.all().size())
+          .build();
 
   Speculation(Catalog catalog) {
     this.catalog = catalog;
   }
 
-  Optional<Version> guess(QueryEntry asked) {
+  Optional<QueryVersions> guess(QueryEntry asked) {
     return Optional.ofNullable(resolved.getIfPresent(nameIn(asked)));
   }
 
@@ -66,9 +75,9 @@ final class Speculation {
     for (Document document : catalog.documents()) {
       Name name = new Name(document.getName(), Conventions.LATEST);
       Version latest = document.getLatest();
-      Version guess = resolved.policy().getIfPresentQuietly(name);
-      if (guess != null && !guess.getUploadId().equals(latest.getUploadId())) {
-        resolved.put(name, latest);
+      QueryVersions guess = resolved.policy().getIfPresentQuietly(name);
+      if (guess != null && !guess.own().getUploadId().equals(latest.getUploadId())) {
+        resolved.put(name, QueryVersions.of(latest));
         moved.add(latest);
       }
     }
@@ -81,7 +90,8 @@ final class Speculation {
     Proposal.Builder proposal = Proposal.newBuilder();
     if (early != null && answer.size() <= Conventions.MAX_ANSWER_BYTES) {
       proposal
-          .setUploadId(early.version.getUploadId())
+          .setUploadId(early.versions.own().getUploadId())
+          .addAllNamedUploadIds(early.versions.namedUploadIds())
           .setAnswer(answer)
           .setKeepMillis(Leases.KEEP_ANSWER.toMillis());
     }
@@ -99,14 +109,19 @@ final class Speculation {
     // An ID that was pinned before says nothing about the latest version, and a right guess is
     // kept.
     if (entry.getPins() == 1 && entry.getState() == QueryEntry.State.RUNNING) {
-      resolved.put(nameIn(asked), entry.getVersion());
+      resolved.put(nameIn(asked), QueryVersions.of(entry));
       resolved.put(
-          new Name(entry.getDocument(), entry.getVersion().getNumber()), entry.getVersion());
+          new Name(entry.getDocument(), entry.getVersion().getNumber()),
+          QueryVersions.of(entry.getVersion()));
     }
     return new Pinned(entry, recorded);
   }
 
   private static Name nameIn(QueryEntry asked) {
-    return new Name(asked.getDocument(), asked.getRequestedVersion());
+    return new Name(
+        asked.getDocument(),
+        asked.getRequestedVersion(),
+        asked.getNamesList(),
+        asked.getNamesCount() == 0 ? "" : asked.getVisible());
   }
 }

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.queries;
 
 import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.results.ResultName;
 import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.query.Query;
@@ -51,7 +52,9 @@ public record Storing(StoredResults results, boolean whole) {
         throw e;
       }
       Query.Result alone = run.apply(page);
-      if (lacksMeans && hasMore(alone) && !results.isListed(entry.getVersion())) {
+      if (lacksMeans
+          && hasMore(alone)
+          && !QueryVersions.of(entry).all().stream().allMatch(results::isListed)) {
         throw e;
       }
       return alone;

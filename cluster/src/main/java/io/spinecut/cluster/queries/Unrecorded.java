@@ -2,6 +2,7 @@ package io.spinecut.cluster.queries;
 
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.exchange.Pin;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.query.Query;
@@ -44,7 +45,9 @@ final class Unrecorded {
       Query query,
       Page page) {
     Evaluator.Opened opened =
-        await(ticket.turn.thenApplyAsync(_ -> evaluator.open(user + "/export", version), drivers));
+        await(
+            ticket.turn.thenApplyAsync(
+                _ -> evaluator.open(user + "/export", QueryVersions.of(version)), drivers));
     opened.executor().chargeTo(user);
     try {
       return await(

@@ -152,6 +152,15 @@ class ClusterAccessTest {
 
     narrow.ingest("cy-1", "<r><a/></r>");
     assertThat(narrow.query("own", "cy-1", "count(//a)").answer()).isEqualTo("1");
+    String all = "string-join(collection('*') ! document-uri(.), ' ')";
+    assertThat(wide.query("all", "cy-1", all).answer()).contains("doc");
+    assertThat(narrow.query("all", "cy-1", all).answer()).isEqualTo("cy-1");
+    for (String text : List.of("doc('doc')/*", "doc('doc', 99)/*", "collection('d*')/*")) {
+      var named = Map.of("document", "cy-1", "query", text);
+      assertThat(narrow.query("named", "cy-1", text).refusal(404)).isEqualTo("NO_SUCH_DOCUMENT");
+      assertThat(narrow.post("/v1/explain", named).refusal(404)).isEqualTo("NO_SUCH_DOCUMENT");
+      assertThat(narrow.post("/v1/export", named).refusal(400)).isEqualTo("UNSUPPORTED");
+    }
     assertThat(narrow.get("/v1/documents").expect(200).findValuesAsText("document"))
         .containsExactly("cy-1");
     assertThat(narrow.get("/v1/whoami").expect(200).path("user").asText()).isEqualTo("cy");

@@ -60,6 +60,35 @@ class ClusterAppendTest {
   }
 
   @Test
+  void aQueryReadsSeveralDocumentsAndVersionsThatShareChunks() {
+    admin.ingest("month-1", RECORDS);
+    admin.ingest("month-2", "<r><a w='2'>y</a></r>");
+    append("month-1", "", "<r><a w='3'>y</a></r>").expect(201);
+    admin.send("PUT", "/v1/documents/names?format=csv", "k,name\nx,ex\ny,why\n").expect(201);
+    String join =
+        "for $a in collection('month-*')/r/a, $n in /json/_ where $a = $n/k group by $g := $n/name return [$g, sum($a/@w)]";
+    JsonNode reply = admin.query("joined", "names", join).expect(200);
+    assertThat(reply.at("/answer/rows").toString().replace("\"", ""))
+        .isEqualTo("[[ex,20000],[why,5]]");
+    assertThat(
+            reply
+                .path("versions")
+                .valueStream()
+                .map(it -> it.path("document").asText() + ":" + it.path("version")))
+        .containsExactly("month-1:2", "month-2:1", "names:1");
+    assertThat(ask("month-1", "sum(//@w) - sum(doc('month-1', 1)//@w)")).isEqualTo("3");
+    assertThat(admin.query("lacking", "names", "count(doc('month-1', 9)/*)").status())
+        .isEqualTo(404);
+    admin.post("/v1/explain", Map.of("document", "names", "query", join)).expect(200);
+    admin.post("/v1/export", Map.of("document", "names", "query", "doc('month-2')/r")).expect(400);
+
+    admin.query("listed", "names", "collection('month-*')/r/a/string(@w)").expect(200);
+    admin.ingest("month-2", "<r/>");
+    assertThat(admin.get("/v1/queries/listed?offset=20000").expect(200).at("/answer/rows"))
+        .hasToString("[[\"3\"],[\"2\"]]");
+  }
+
+  @Test
   void appendsThatRaceAreAllApplied() {
     admin.ingest("raced", RECORDS);
     IntStream.rangeClosed(1, 8)

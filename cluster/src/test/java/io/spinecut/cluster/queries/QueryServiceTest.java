@@ -21,6 +21,7 @@ import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.results.ResultName;
 import io.spinecut.cluster.results.StoredResult;
@@ -71,9 +72,9 @@ class QueryServiceTest {
     queries.close();
   }
 
-  private Evaluator.Opened open(String queryId, Version pinned) {
+  private Evaluator.Opened open(String queryId, QueryVersions pinned) {
     meanwhile.run();
-    var _ = new CatalogView(catalog).placement(pinned);
+    var _ = new CatalogView(catalog).placement(pinned.own());
     throw new IllegalStateException("a bug");
   }
 
@@ -444,7 +445,7 @@ class QueryServiceTest {
     meanwhile = over::join;
     var request =
         new QueryService.Request(
-            "doc", Conventions.LATEST, TEXT, Parameters.NONE, 10, WAIT, null, false, 0);
+            "doc", Conventions.LATEST, TEXT, Parameters.NONE, 10, WAIT, null, false, 0, "");
     for (int id = 0; id < 7; id++) {
       queries.submit(USER, "q" + id, request, Duration.ZERO);
     }
@@ -465,7 +466,7 @@ class QueryServiceTest {
   private QueryState submit(String text, Duration timeout, Duration wait) {
     var request =
         new QueryService.Request(
-            "doc", Conventions.LATEST, text, Parameters.NONE, 10, timeout, null, false, 0);
+            "doc", Conventions.LATEST, text, Parameters.NONE, 10, timeout, null, false, 0, "");
     return queries.submit(USER, "q", request, wait);
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
@@ -52,7 +53,7 @@ class ReuseTest {
     String address = home.address();
     var homes = new AnswerHomes(() -> List.of(address), channels::get, Duration.ofMinutes(1));
     Reuse reuse = new Reuse(homes);
-    await(() -> homes.of(Reuse.keyOf(ASKED, VERSION)).isPresent());
+    await(() -> homes.of(Reuse.keyOf(ASKED, QueryVersions.of(VERSION))).isPresent());
     return reuse;
   }
 
@@ -76,7 +77,7 @@ class ReuseTest {
         () ->
             through
                 .shortcut(ASKED, id, needsAllRows)
-                .get(VERSION, counted, () -> polls.incrementAndGet() < 0),
+                .get(QueryVersions.of(VERSION), counted, () -> polls.incrementAndGet() < 0),
         Thread::startVirtualThread);
   }
 
@@ -174,8 +175,8 @@ class ReuseTest {
 
     assertThat(
             Stream.concat(
-                queries.map(each -> Reuse.keyOf(each.build(), VERSION)),
-                versions.map(each -> Reuse.keyOf(ASKED, each.build()))))
+                queries.map(each -> Reuse.keyOf(each.build(), QueryVersions.of(VERSION))),
+                versions.map(each -> Reuse.keyOf(ASKED, QueryVersions.of(each.build())))))
         .doesNotHaveDuplicates();
   }
 
@@ -187,13 +188,18 @@ class ReuseTest {
             .mapToObj(n -> VERSION.toBuilder().setUploadId("u" + n).build())
             .toList();
     for (Version version : versions) {
-      var _ = one.shortcut(ASKED, "first", false).get(version, () -> large, () -> false);
+      var _ =
+          one.shortcut(ASKED, "first", false)
+              .get(QueryVersions.of(version), () -> large, () -> false);
     }
 
     // Each waits for its first run to be settled, and adds nothing that could be kept.
     var failed = QueryOutcome.newBuilder().setFailure(Failures.encode(QueryService.shuttingDown()));
     assertThat(versions)
-        .map(each -> other.shortcut(ASKED, "second", false).get(each, failed::build, () -> false))
+        .map(each ->
+            other
+                .shortcut(ASKED, "second", false)
+                .get(QueryVersions.of(each), failed::build, () -> false))
         .filteredOn(QueryOutcome::getReused)
         .hasSizeBetween(1, 4);
   }

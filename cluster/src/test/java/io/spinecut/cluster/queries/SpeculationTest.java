@@ -14,6 +14,7 @@ import io.spinecut.cluster.catalog.InProcessCatalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,7 +45,7 @@ class SpeculationTest {
   @Test
   void anAnswerFromAVersionThatIsNoLongerTheLatestIsDroppedAndTheGuessMoves() {
     speculation.pin(query("before", "doc"), null);
-    assertThat(speculation.guess(query("q", "doc"))).contains(first);
+    assertThat(speculation.guess(query("q", "doc"))).contains(QueryVersions.of(first));
     Version second = ingest(catalog, "doc");
 
     Speculation.Pinned pinned = speculation.pin(query("q", "doc"), early(first, "stale"));
@@ -53,7 +54,7 @@ class SpeculationTest {
     assertThat(pinned.entry().getState()).isEqualTo(QueryEntry.State.RUNNING);
     assertThat(pinned.entry().getVersion()).isEqualTo(second);
     speculation.pin(query("before", "doc"), null);
-    assertThat(speculation.guess(query("next", "doc"))).contains(second);
+    assertThat(speculation.guess(query("next", "doc"))).contains(QueryVersions.of(second));
   }
 
   @Test
@@ -64,8 +65,8 @@ class SpeculationTest {
     ingest(catalog, "unasked");
 
     assertThat(speculation.catchUp()).containsExactly(second);
-    assertThat(speculation.guess(query("q", "doc"))).contains(second);
-    assertThat(speculation.guess(ofVersionOne("q"))).contains(first);
+    assertThat(speculation.guess(query("q", "doc"))).contains(QueryVersions.of(second));
+    assertThat(speculation.guess(ofVersionOne("q"))).contains(QueryVersions.of(first));
     assertThat(speculation.guess(query("q", "unasked"))).isEmpty();
   }
 
@@ -111,6 +112,6 @@ class SpeculationTest {
 
   private static Speculation.Early early(Version version, String answer) {
     return new Speculation.Early(
-        version, QueryOutcome.newBuilder().setAnswer(bytes(answer)).build());
+        QueryVersions.of(version), QueryOutcome.newBuilder().setAnswer(bytes(answer)).build());
   }
 }

@@ -15,6 +15,7 @@ import io.spinecut.query.operator.sink.Stretches;
 import io.spinecut.query.physical.Origin;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.Chunk;
+import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.disk.DiskUse;
 import io.spinecut.tree.disk.ReadPlan;
 import io.spinecut.tree.format.v3.Footprint;
@@ -40,7 +41,7 @@ public final class Sweep {
    */
   public static final class TileSummaries {
     /** A query may read two versions that share the chunk. */
-    private record Place(int slot, Origin origin) {}
+    private record Place(int document, int slot) {}
 
     private final Map<Place, Map<Integer, Summaries>> byPlace = new ConcurrentHashMap<>();
 
@@ -52,7 +53,8 @@ public final class Sweep {
 
     /** One piece's, by scan. */
     private Map<Integer, Summaries> of(int slot, Origin origin) {
-      return byPlace.computeIfAbsent(new Place(slot, origin), _ -> new ConcurrentHashMap<>());
+      return byPlace.computeIfAbsent(
+          new Place(DocumentList.documentAt(origin.start()), slot), _ -> new ConcurrentHashMap<>());
     }
   }
 

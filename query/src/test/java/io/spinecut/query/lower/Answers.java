@@ -3,6 +3,7 @@ package io.spinecut.query.lower;
 import static java.util.stream.Collectors.joining;
 
 import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalSet;
 import io.spinecut.query.LocalExecutor;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
@@ -24,8 +25,12 @@ final class Answers {
   }
 
   static String of(String query, Map<String, ?> parameters, LocalDocument document) {
+    return of(query, parameters, LocalSet.of(document));
+  }
+
+  static String of(String query, Map<String, ?> parameters, LocalSet documents) {
     try {
-      return switch (run(Query.parse(query, Parameters.of(parameters)), document).answer()) {
+      return switch (run(Query.parse(query, Parameters.of(parameters)), documents).answer()) {
         case Answer.Scalar scalar -> scalar.value().text();
         case Answer.Table table ->
             table.rows().stream()
@@ -38,11 +43,11 @@ final class Answers {
   }
 
   static Query.Result run(String query, LocalDocument document) {
-    return run(Query.parse(query), document);
+    return run(Query.parse(query), LocalSet.of(document));
   }
 
-  private static Query.Result run(Query query, LocalDocument document) {
-    return query.run(document.manifest(), Page.FIRST, new LocalExecutor(document.chunks()));
+  private static Query.Result run(Query query, LocalSet read) {
+    return query.run(read.layout(), Page.FIRST, new LocalExecutor(read.chunks()));
   }
 
   private static String print(Answer.Cell cell) {

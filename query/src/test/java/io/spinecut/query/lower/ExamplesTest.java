@@ -6,11 +6,14 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
+import io.spinecut.formats.LocalSet;
 import io.spinecut.tree.TileLimits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -55,10 +58,13 @@ class ExamplesTest {
   @ParameterizedTest
   @MethodSource("caseFiles")
   void casesHaveTheirAnswers(String file) throws IOException {
-    check(Files.readString(CASES.resolve(file)), CASES.resolve(file.replace(".xq", "")));
+    check(Files.readString(CASES.resolve(file)), CASES, List.of(file.replace(".xq", "")));
   }
 
-  /** A block of {@code xquery} names its document, in docs/examples, after the language. */
+  /**
+   * A block of {@code xquery} names its document, in docs/examples, after the language. Others may
+   * follow, after commas.
+   */
   @ParameterizedTest
   @ValueSource(strings = {"queries.md", "cookbook.md", "departures.md"})
   void theDocsAreRight(String page) throws IOException {
@@ -66,25 +72,37 @@ class ExamplesTest {
         BLOCK.matcher(Files.readString(DOCS.resolve(page))).results().toList();
     assertThat(blocks).isNotEmpty();
     for (MatchResult block : blocks) {
-      check(block.group(2), DOCS.resolve("examples").resolve(block.group(1)));
+      check(block.group(2), DOCS.resolve("examples"), List.of(block.group(1).split(",", -1)));
     }
   }
 
-  private static void check(String text, Path source) throws IOException {
+  private static String nameOf(String file) {
+    return file.substring(0, file.indexOf('.'));
+  }
+
+  private static void check(String text, Path folder, List<String> files) throws IOException {
     List<MatchResult> examples = EXAMPLE.matcher(text).results().toList();
     assertThat(examples.getLast().end()).as("the end of the last example").isEqualTo(text.length());
     SoftAssertions softly = new SoftAssertions();
     for (Cut cut : CUTS) {
-      LocalDocument document =
-          LocalIngest.inMemory(
-              Files.readAllBytes(source),
-              IngestOptions.of(Format.ofFileName(source.toString()))
-                  .withChunkBytes(cut.chunkBytes)
-                  .withTiles(cut.tiles)
-                  .withThreads(1));
+      var documents = new TreeMap<String, LocalDocument>();
+      for (String file : files) {
+        documents.put(
+            nameOf(file),
+            LocalIngest.inMemory(
+                Files.readAllBytes(folder.resolve(file)),
+                IngestOptions.of(Format.ofFileName(file))
+                    .withChunkBytes(cut.chunkBytes)
+                    .withTiles(cut.tiles)
+                    .withThreads(1)));
+      }
+      LocalSet read =
+          files.size() == 1
+              ? LocalSet.of(documents.firstEntry().getValue())
+              : LocalSet.of(documents, nameOf(files.getFirst()));
       for (MatchResult example : examples) {
         softly
-            .assertThat(Answers.of(example.group(1), document))
+            .assertThat(Answers.of(example.group(1), Map.of(), read))
             .as("%s under %s", example.group(1).strip(), cut)
             .isEqualTo(example.group(2));
       }

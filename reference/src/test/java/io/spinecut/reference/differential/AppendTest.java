@@ -6,6 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
+import io.spinecut.query.Query;
+import io.spinecut.query.SerialExecutor;
+import io.spinecut.query.TaskRunner;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.model.Page;
+import io.spinecut.query.model.Superstep;
+import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.reference.evaluator.TreeReader;
 import io.spinecut.reference.grammar.Derivation;
 import io.spinecut.tree.Description;
@@ -14,6 +21,7 @@ import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.splice.Splice;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -70,6 +78,44 @@ class AppendTest {
         assertSame(grown, expected, "%s into %s at %s".formatted(source, base, target));
       }
     }
+  }
+
+  @Test
+  void oneQueryOnTwoVersionsAtOnceKeepsTheirSummariesApart() {
+    IngestOptions options =
+        IngestOptions.of(Format.XML).withChunkBytes(120).withTiles(new TileLimits(2, 4));
+    Grown first = Grown.of("<a>".repeat(200) + "</a>".repeat(200), options);
+    Grown second = first.append("<r><a/><a/></r>", options, 200, 200, 1);
+    Query query = Query.parse("sum(//a/sum(descendant::a/sum(ancestor::a/count(descendant::a))))");
+    Answer alone =
+        query.run(first.manifest(), Page.FIRST, new SerialExecutor(first.chunks())).answer();
+    TaskRunner worker = new TaskRunner();
+    // The other query is a superstep behind, so each of its passes follows the same one of this.
+    List<Superstep> others = new ArrayList<>();
+    var _ =
+        query.run(
+            second.manifest(),
+            Page.FIRST,
+            step -> {
+              others.add(step);
+              return run(new TaskRunner(), second, step);
+            });
+    SuperstepExecutor shared =
+        step -> {
+          List<byte[]> outputs = run(worker, first, step);
+          if (others.size() > 1) {
+            var _ = run(worker, second, others.removeFirst());
+          }
+          return outputs;
+        };
+    assertThat(query.run(first.manifest(), Page.FIRST, shared).answer()).isEqualTo(alone);
+  }
+
+  private static List<byte[]> run(TaskRunner worker, Grown version, Superstep step) {
+    return step.tasks().stream()
+        .map(it ->
+            worker.run(step.shared(), version.chunks().get(it.chunk()), it.input(), () -> false))
+        .toList();
   }
 
   @Test

@@ -181,7 +181,13 @@ class SeveralDocumentsTest {
     }
     StringBuilder text = new StringBuilder(query);
     for (int root : roots.reversed()) {
-      String start = STARTS.get(random.nextInt(STARTS.size()));
+      // A recursive function takes one node.
+      boolean takesOne = query.substring(0, root).matches("(?s).*local:\\w+\\(+");
+      String start =
+          STARTS.get(
+              random.nextInt(
+                  root == roots.first() && text.length() == query.length() ? 1 : 0,
+                  STARTS.size() - (takesOne ? 2 : 0)));
       boolean isAlone = !start.isEmpty() && query.substring(root).matches("(?s)/ *([),\\]].*)?");
       text.replace(root, isAlone ? root + 1 : root, start);
     }

@@ -311,7 +311,7 @@ public final class CatalogState {
       case CHANGE_PLACEMENT -> changePlacement(command, result);
       case LIST_DOCUMENTS -> result.addAllDocuments(documents.list(command, result));
       case LIST_VERSIONS -> result.addAllVersions(documents.versions(command, result));
-      case RESOLVE -> result.addVersions(documents.resolveAndHold(command.getResolve()));
+      case RESOLVE -> result.addAllVersions(documents.resolveAndHold(command.getResolve()));
       case REMOVE -> result.addAllVersions(remove(command.getRemove()));
       case SET_RETENTION -> documents.setRetention(command.getSetRetention());
       case PIN -> result.setQuery(ledger.pin(command.getPin()));

@@ -14,6 +14,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Documents and their versions. A version is the later life of an upload: {@code COMMITTED}, then
@@ -21,7 +22,7 @@ import java.util.Optional;
  * Segments}. Conversion hands the version on to another upload, and the first then ends in the same
  * way.
  */
-final class Documents {
+final class Documents implements QueryVersions.Source {
   /** The holder of holds that nobody releases. A query's holder has a control character in it. */
   private static final String ANYONE = "anyone";
 
@@ -155,7 +156,22 @@ final class Documents {
     return numbers;
   }
 
-  Version resolve(String name, long number) {
+  @Override
+  public List<String> names(String prefix, Predicate<String> test, int most) {
+    List<String> names = new ArrayList<>();
+    documents.scanFrom(
+        prefix,
+        (name, document) -> {
+          if (document.hasLatest() && test.test(name)) {
+            names.add(name);
+          }
+          return name.startsWith(prefix) && names.size() < most;
+        });
+    return names;
+  }
+
+  @Override
+  public Version resolve(String name, long number) {
     Document document = existing(name);
     if (number == Conventions.LATEST) {
       return current(document.getLatest());
@@ -165,17 +181,26 @@ final class Documents {
         .orElseThrow(() -> Refusals.noSuchVersion(name, number));
   }
 
-  Version resolveAndHold(Command.VersionName name) {
-    // Whoever names the files is reading them, and may finish though the version is removed.
-    Version version =
-        timeline.isGuarded() && hasFiles(name.getUploadId())
-            ? version(StringValue.of(name.getUploadId()))
-            : resolve(name.getDocument(), name.getNumber());
-    String files = name.getUploadId().isEmpty() ? version.getUploadId() : name.getUploadId();
-    if (name.getHoldMillis() > 0 && hasFiles(files)) {
-      hold(files, ANYONE, name.getHoldMillis());
+  List<Version> resolveAndHold(Command.VersionName first) {
+    List<Command.VersionName> names = new ArrayList<>(List.of(first));
+    names.addAll(timeline.isTallied() ? first.getMoreList() : List.of());
+    List<Version> found = names.stream().map(this::find).toList();
+    for (int at = 0; at < names.size(); at++) {
+      Command.VersionName name = names.get(at);
+      String files =
+          name.getUploadId().isEmpty() ? found.get(at).getUploadId() : name.getUploadId();
+      if (name.getHoldMillis() > 0 && hasFiles(files)) {
+        hold(files, ANYONE, name.getHoldMillis());
+      }
     }
-    return version;
+    return found;
+  }
+
+  /** Whoever names the files is reading them, and may finish though the version is removed. */
+  private Version find(Command.VersionName name) {
+    return timeline.isGuarded() && hasFiles(name.getUploadId())
+        ? version(StringValue.of(name.getUploadId()))
+        : resolve(name.getDocument(), name.getNumber());
   }
 
   /** The version with its placement's present revision. */

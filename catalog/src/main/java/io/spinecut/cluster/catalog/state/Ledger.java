@@ -7,9 +7,12 @@ import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every query ID ever used, by user and ID. An entry leaves {@code RUNNING} once, and in the end
@@ -92,7 +95,7 @@ final class Ledger {
     Optional<QueryEntry> known =
         entries.get(request.getUser(), request.getId()).map(this::expireIfRestored);
     QueryEntry entry =
-        known.orElseGet(() -> create(asked, request, fingerprint, request.getRequestedVersion()));
+        known.orElseGet(() -> create(asked, request, fingerprint, () -> resolve(request)));
     if (known.isEmpty() && accepts(entry, pin.getProposal())) {
       return save(
           withExpiry(entry, pin.getProposal().getKeepMillis())
@@ -104,25 +107,43 @@ final class Ledger {
       throw Refusals.conflict(
           "QUERY_ID_CONFLICT", "The ID '" + entry.getId() + "' belongs to another query.");
     }
-    if (entry.getDormant()
-        && !isDoubtful(entry)
-        && documents.isListed(entry.getDocument(), entry.getVersion().getNumber())) {
-      entry = create(asked, request, fingerprint, entry.getVersion().getNumber());
+    if (entry.getDormant() && !isDoubtful(entry) && listed(entry) instanceof QueryVersions same) {
+      entry = create(asked, request, fingerprint, () -> same);
     }
     return renew(entry, pin.getLeaseMillis());
+  }
+
+  /** A voter of an earlier release would see only the query's own document. */
+  private QueryVersions resolve(QueryEntry request) {
+    return timeline.isTallied()
+        ? QueryVersions.resolve(request, documents)
+        : QueryVersions.of(documents.resolve(request.getDocument(), request.getRequestedVersion()));
+  }
+
+  /** The versions of a dormant entry, or null if any is gone. */
+  private @Nullable QueryVersions listed(QueryEntry dormant) {
+    Version own = dormant.getVersion().toBuilder().setDocument(dormant.getDocument()).build();
+    QueryVersions known = new QueryVersions(own, dormant.getNamedList());
+    return known.all().stream().allMatch(it -> documents.isListed(it.getDocument(), it.getNumber()))
+        ? known.with(
+            known.all().stream()
+                .map(it -> documents.resolve(it.getDocument(), it.getNumber()))
+                .toList())
+        : null;
   }
 
   private QueryEntry renew(QueryEntry entry, long leaseMillis) {
     if (entry.getState() != QueryEntry.State.RUNNING) {
       return entry;
     }
-    Optional<Version> version = hold(entry, leaseMillis);
-    if (version.isEmpty()) {
+    Optional<QueryVersions> versions = hold(entry, leaseMillis);
+    if (versions.isEmpty()) {
       return expire(entry);
     }
     return save(
-        withExpiry(entry, UNANSWERED_MILLIS + leaseMillis)
-            .setVersion(version.get())
+        versions
+            .get()
+            .putInto(withExpiry(entry, UNANSWERED_MILLIS + leaseMillis))
             .setPins(entry.getPins() + 1));
   }
 
@@ -137,29 +158,44 @@ final class Ledger {
             .flatMap(entries::get)
             .map(this::expireIfRestored)
             .filter(entry -> entry.getState() == QueryEntry.State.RUNNING)
-            .filter(entry -> !documents.isWithdrawn(entry.getVersion()));
+            .filter(
+                entry -> QueryVersions.of(entry).all().stream().noneMatch(documents::isWithdrawn));
     waiting
-        .flatMap(entry -> hold(entry, UNATTENDED_MILLIS).map(entry.toBuilder()::setVersion))
+        .flatMap(entry -> hold(entry, UNATTENDED_MILLIS).map(it -> it.putInto(entry.toBuilder())))
         .ifPresentOrElse(this::save, () -> documents.release(uploadId, holder));
   }
 
-  /** Holds the files that the query's version has now, and returns the version with those. */
-  private Optional<Version> hold(QueryEntry entry, long millis) {
-    Optional<Version> version = documents.withFiles(entry.getVersion());
-    version
-        .map(Version::getUploadId)
-        .ifPresent(files -> {
-          if (!files.equals(entry.getVersion().getUploadId())) {
-            documents.handOver(entry.getVersion().getUploadId(), holder(entry));
-          }
-          documents.hold(files, holder(entry), millis);
-        });
-    return version;
+  /**
+   * Holds the files that the query's versions have now, and returns them with those, if all have
+   * some.
+   */
+  private Optional<QueryVersions> hold(QueryEntry entry, long millis) {
+    QueryVersions pinned = QueryVersions.of(entry);
+    List<Version> now = new ArrayList<>();
+    pinned.all().forEach(version -> documents.withFiles(version).ifPresent(now::add));
+    if (now.size() < pinned.all().size()) {
+      return Optional.empty();
+    }
+    for (int at = 0; at < now.size(); at++) {
+      String before = pinned.all().get(at).getUploadId();
+      String files = now.get(at).getUploadId();
+      if (!files.equals(before)) {
+        documents.handOver(before, holder(entry));
+      }
+      documents.hold(files, holder(entry), millis);
+    }
+    return Optional.of(pinned.with(now));
+  }
+
+  private void release(QueryEntry entry) {
+    QueryVersions.of(entry).all().forEach(it -> documents.release(it.getUploadId(), holder(entry)));
   }
 
   /** A voter of the release before format 2 would not see the proposal, so none may until then. */
   private boolean accepts(QueryEntry fresh, Proposal proposal) {
-    return timeline.format() > 1 && proposal.getUploadId().equals(fresh.getVersion().getUploadId());
+    return timeline.format() > 1
+        && proposal.getUploadId().equals(fresh.getVersion().getUploadId())
+        && QueryVersions.of(fresh).namedUploadIds().equals(proposal.getNamedUploadIdsList());
   }
 
   QueryEntry record(Command.RecordAnswer record) {
@@ -176,7 +212,11 @@ final class Ledger {
     QueryEntry expired = expire(entry);
     if (timeline.isGuarded() && entry.getState() == QueryEntry.State.RUNNING) {
       // Its text and its hold are gone, but a retry brings the text, and the version may remain.
-      save(expired.toBuilder().setDormant(true).setEpoch(entry.getEpoch()));
+      QueryEntry.Builder dormant = expired.toBuilder().setDormant(true).setEpoch(entry.getEpoch());
+      for (Version version : entry.getNamedList()) {
+        dormant.addNamedBuilder().setDocument(version.getDocument()).setNumber(version.getNumber());
+      }
+      save(dormant);
     }
   }
 
@@ -186,7 +226,7 @@ final class Ledger {
     }
     history.delete(historyKey(entry));
     timeline.cancel(entry.getKeptUntil(), Timeline.Purpose.ANSWER, entry.getUser(), entry.getId());
-    documents.release(entry.getVersion().getUploadId(), holder(entry));
+    release(entry);
     return save(
         QueryEntry.newBuilder()
             .setUser(entry.getUser())
@@ -198,14 +238,18 @@ final class Ledger {
   }
 
   private QueryEntry create(
-      QueryEntry.Builder asked, QueryEntry request, ByteString fingerprint, long version) {
+      QueryEntry.Builder asked,
+      QueryEntry request,
+      ByteString fingerprint,
+      Supplier<QueryVersions> versions) {
     RestoreFence.check(timeline, request.getId());
     QueryEntry entry =
-        asked
+        versions
+            .get()
+            .putInto(asked)
             .setUser(request.getUser())
             .setId(request.getId())
             .setFingerprint(fingerprint)
-            .setVersion(documents.resolve(request.getDocument(), version))
             .setPinnedAt(timeline.wallMillis())
             .setOrder(timeline.isGuarded() ? timeline.nextQueryOrder() : 0)
             .setEpoch(timeline.epoch())
@@ -228,7 +272,7 @@ final class Ledger {
     if (entry.getState() != QueryEntry.State.RUNNING) {
       return entry;
     }
-    documents.release(entry.getVersion().getUploadId(), holder(entry));
+    release(entry);
     return save(withExpiry(entry, keepMillis).setState(state).setAnswer(answer));
   }
 

@@ -35,6 +35,7 @@ public final class Limits {
     checkName(query.getId());
     checkName(query.getDocument());
     checkText(query.getText());
+    query.getNamesList().forEach(name -> checkName(name.getName()));
     checkBytes("answer", pin.getProposal().getAnswer());
     checkMillis(pin.getLeaseMillis());
     checkMillis(pin.getProposal().getKeepMillis());

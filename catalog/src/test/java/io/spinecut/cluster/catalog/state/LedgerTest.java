@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.InProcessCatalog;
+import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -42,6 +43,88 @@ class LedgerTest {
     assertThat(catalog.record(USER, "q", bytes("2"), LEASE).getAnswer()).isEqualTo(bytes("1"));
     assertThat(catalog.cancel(USER, "q").getState()).isEqualTo(QueryEntry.State.DONE);
     assertThat(catalog.pin(query("q", "doc"), LEASE).getAnswer()).isEqualTo(bytes("1"));
+  }
+
+  private static QueryEntry.Builder naming(String id, String glob) {
+    QueryEntry.Builder asked = query(id, "doc").toBuilder();
+    asked.addNamesBuilder().setName(glob).setCollection(glob.contains("*"));
+    return asked;
+  }
+
+  @Test
+  void anIdKeepsAllOfItsVersionsUntilItIsAnswered() {
+    Version first = ingest(catalog, "a-1");
+    Version second = ingest(catalog, "a-2");
+    ingest(catalog, "b");
+    QueryEntry asked = naming("q", "a-*").build();
+    assertThat(catalog.pin(asked, LEASE).getNamedList()).containsExactly(first, second, version);
+    ingest(catalog, "a-1");
+    ingest(catalog, "a-3");
+    catalog.removeDocument("a-2");
+    assertThat(catalog.pin(asked, LEASE).getNamedList()).containsExactly(first, second, version);
+    assertThat(catalog.upload(second.getUploadId()).orElseThrow().getState())
+        .isEqualTo(Upload.State.REMOVED);
+    catalog.record(USER, "q", bytes("1"), LEASE);
+    assertThat(catalog.upload(second.getUploadId()).orElseThrow().getState())
+        .isEqualTo(Upload.State.DELETED);
+  }
+
+  @Test
+  void anUnansweredIdIsTakenUpOnlyOnAllOfItsVersions() {
+    Version first = ingest(catalog, "a");
+    catalog.pin(naming("kept", "a").build(), LEASE);
+    catalog.pin(naming("lost", "a").build(), LEASE);
+    ingest(catalog, "a");
+    now += Duration.ofDays(30).toMillis();
+    assertThat(catalog.pin(naming("kept", "a").build(), LEASE).getNamedList())
+        .containsExactly(first, version);
+    catalog.removeVersion("a", first.getNumber());
+    assertThat(catalog.pin(naming("lost", "a").build(), LEASE).getState())
+        .isEqualTo(QueryEntry.State.EXPIRED);
+  }
+
+  @Test
+  void anEarlyAnswerIsTakenOnlyIfItReadEveryVersion() {
+    Version first = ingest(catalog, "a");
+    Proposal early =
+        Proposal.newBuilder()
+            .setUploadId(version.getUploadId())
+            .addNamedUploadIds(first.getUploadId())
+            .addNamedUploadIds(version.getUploadId())
+            .setAnswer(bytes("1"))
+            .setKeepMillis(1_000)
+            .build();
+    assertThat(catalog.pin(naming("q", "a").build(), LEASE, early).getState())
+        .isEqualTo(QueryEntry.State.DONE);
+    ingest(catalog, "a");
+    assertThat(catalog.pin(naming("r", "a").build(), LEASE, early).getState())
+        .isEqualTo(QueryEntry.State.RUNNING);
+  }
+
+  @Test
+  void aDocumentThatTheCallerMayNotSeeDoesNotExist() {
+    ingest(catalog, "secret");
+    assertThat(catalog.pin(naming("q", "*").setVisible("d*").build(), LEASE).getNamedList())
+        .containsExactly(version);
+    assertRefused(
+        "NO_SUCH_DOCUMENT",
+        () -> catalog.pin(naming("r", "secret").setVisible("d*").build(), LEASE));
+    assertRefused(
+        "NO_SUCH_DOCUMENT", () -> catalog.pin(naming("r", "s*").setVisible("d*").build(), LEASE));
+    assertRefused(
+        "NO_SUCH_DOCUMENT",
+        () -> catalog.pin(naming("r", "secret").setVisible("s*").build(), LEASE));
+    assertThat(catalog.query(USER, "r")).isEmpty();
+  }
+
+  @Test
+  void aQueryReadsAtMostAThousandDocuments() {
+    for (int at = 0; at < 999; at++) {
+      ingest(catalog, "a-" + at);
+    }
+    assertThat(catalog.pin(naming("q", "a-*").build(), LEASE).getNamedCount()).isEqualTo(1_000);
+    ingest(catalog, "a-last");
+    assertRefused("TOO_MANY_DOCUMENTS", () -> catalog.pin(naming("r", "a-*").build(), LEASE));
   }
 
   @Test
