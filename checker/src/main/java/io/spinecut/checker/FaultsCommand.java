@@ -136,23 +136,20 @@ final class FaultsCommand extends RecordingCommand {
 
   private boolean upgrade(Rig rig, Shelf shelf) throws IOException, InterruptedException {
     String url = rig.machines().getFirst().url();
-    // A release that knows of conversion writes today's chunk format, and stores results.
-    boolean sameFormat = rig.api().unconverted(url).isEmpty();
+    // A release that knows of conversion also stores results.
+    boolean storesResults = rig.api().unconverted(url).isEmpty();
     if (!Inheritance.leave(
-        rig.api(), shelf, Math.min(count, MOST_OLD_VERSIONS), seed, scale, sameFormat)) {
+        rig.api(), shelf, Math.min(count, MOST_OLD_VERSIONS), seed, scale, storesResults)) {
       return false;
     }
     History history = rig.api().history();
     history.add(new Event.Upgrade(history.now()));
     rig.upgrade(CONVERT_BYTES_PER_SECOND * scale);
     return awaitStart(rig)
-        && (sameFormat
-            || rig.api()
-                .history()
-                .observe(
-                    Promise.RUN_IS_MEANINGFUL,
-                    rig.api().unconverted(url).isPresent(),
-                    "there are versions to convert"));
+        && history.observe(
+            Promise.RUN_IS_MEANINGFUL,
+            rig.api().unconverted(url).isPresent(),
+            "there are versions to convert");
   }
 
   private static boolean awaitGroupsFreed(Rig rig) throws IOException, InterruptedException {

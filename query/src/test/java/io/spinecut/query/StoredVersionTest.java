@@ -2,7 +2,6 @@ package io.spinecut.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.spinecut.formats.Exporter;
 import io.spinecut.query.model.Answer;
@@ -12,7 +11,6 @@ import io.spinecut.tree.Rim;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.format.Chunks;
 import io.spinecut.tree.format.NodeDigest;
-import io.spinecut.tree.format.v2.OldChunk;
 import io.spinecut.tree.format.v3.ChunkFile;
 import io.spinecut.tree.spine.ChunkReport;
 import io.spinecut.tree.spine.Manifest;
@@ -100,7 +98,7 @@ class StoredVersionTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 50, 32_768})
   void isTheSameOnceConverted(int tileRows) throws IOException {
-    assumeTrue(OldChunk.isOld(files.getFirst()));
+
     List<ChunkReport> reports = new ArrayList<>();
     chunks.clear();
     for (MemorySegment old : files) {

@@ -168,8 +168,15 @@ public interface Catalog extends AutoCloseable {
    * Switches a version to its {@linkplain Conventions#converted converted} files, if it still has
    * this upload's; repeating it returns the same. The old files go once nothing holds them. Refuses
    * as {@link #commit} does a placement, and with {@code NO_SUCH_VERSION} or {@code OLDER_VOTERS}.
+   *
+   * @param shared the other uploads whose chunks the new manifest names
    */
-  Version convert(String uploadId, Placement placement, ByteString info);
+  Version convert(String uploadId, Placement placement, ByteString info, List<String> shared);
+
+  /** The same for files that are all new. */
+  default Version convert(String uploadId, Placement placement, ByteString info) {
+    return convert(uploadId, placement, info, List.of());
+  }
 
   /** Shows in the upload's placement how far its conversion is. Refuses as {@link #convert}. */
   void noteConversion(String uploadId, int chunks);

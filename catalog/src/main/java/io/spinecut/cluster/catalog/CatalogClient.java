@@ -205,9 +205,14 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
-  public Version convert(String uploadId, Placement placement, ByteString info) {
+  public Version convert(
+      String uploadId, Placement placement, ByteString info, List<String> shared) {
     var convert =
-        Command.Convert.newBuilder().setUploadId(uploadId).setPlacement(placement).setInfo(info);
+        Command.Convert.newBuilder()
+            .setUploadId(uploadId)
+            .setPlacement(placement)
+            .setInfo(info)
+            .addAllShared(shared);
     return send(command().setConvert(convert)).getVersions(0);
   }
 

@@ -1,9 +1,11 @@
 package io.spinecut.cluster.catalog;
 
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.MemoryStore;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /** The real state machine in memory, with no log and no thread, for tests and simulations. */
@@ -21,8 +23,13 @@ public final class InProcessCatalog {
   }
 
   public static Catalog create(LongSupplier clockMillis, long seed) {
-    CatalogState state = new CatalogState(new MemoryStore());
-    state.apply(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT).build());
+    return create(clockMillis, seed, new CatalogState(new MemoryStore())::apply);
+  }
+
+  /** The same on an empty state that the caller has a hand in. */
+  public static Catalog create(
+      LongSupplier clockMillis, long seed, Function<Command, Result> state) {
+    var _ = state.apply(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT).build());
     return new CatalogClient(
         command -> {
           long now = clockMillis.getAsLong();

@@ -109,7 +109,7 @@ class StoredLogTest {
     String early = "r" + catalog.changes(0, 0).getEpoch() + "-early";
     assertThat(catalog.query(USER, early).orElseThrow().getVersion().getUploadId()).hasSize(32);
     assertThat(catalog.pin(query(early, "converted2"), LEASE).getVersion().getUploadId())
-        .endsWith(Conventions.CONVERTED)
+        .endsWith(Conventions.FORMERLY_CONVERTED)
         .hasSize(34);
   }
 

@@ -8,6 +8,7 @@ import io.spinecut.checker.history.Reply;
 import io.spinecut.checker.model.Growth;
 import io.spinecut.checker.model.Recipe;
 import java.net.URLEncoder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,12 +24,14 @@ import java.util.concurrent.Future;
 
 /**
  * Appends that race on one document, whose older versions are removed meanwhile, and now and then
- * its latest. Each version must be the one before it and one append.
+ * its latest. Each version must be the one before it and one append, also once it is compacted.
  */
 final class Growers {
   private static final int[] NODES = {1, 2, 5, 30, 30, 1_000};
   private static final int FIRST_NODES = 3_000;
   private static final int KEPT_VERSIONS = 3;
+  private static final int TURNS_PER_PAUSE = 4;
+  private static final Duration PAUSE = Duration.ofMillis(2_500);
 
   /** Then it is replaced, and grows again. */
   private static final int MOST_CHARACTERS = 1 << 20;
@@ -45,6 +48,7 @@ final class Growers {
   private final String document;
   private final NavigableMap<Long, Growth> versions = new TreeMap<>();
   private long highest;
+  private int turns;
 
   Growers(Api api, String document) {
     this.api = api;
@@ -69,10 +73,30 @@ final class Growers {
     examine(client, numbers.getLast());
     while (numbers.size() > KEPT_VERSIONS) {
       long number = numbers.remove(random.nextBoolean() ? 0 : random.nextInt(numbers.size()));
-      client.persist(url -> api.call(url, "DELETE", path("?version=" + number), Map.of()));
-      versions.remove(number);
+      remove(client, number);
     }
     examine(client, numbers.get(random.nextInt(numbers.size())));
+    if (++turns % TURNS_PER_PAUSE == 0) {
+      pause(client, random);
+    }
+  }
+
+  /**
+   * The latest version is compacted once appends pause, and for space too if it is the only one.
+   */
+  private void pause(Client client, Random random) throws InterruptedException {
+    for (boolean alone = random.nextBoolean(); alone && versions.size() > 1; ) {
+      remove(client, versions.firstKey());
+    }
+    for (long end = System.nanoTime() + PAUSE.toNanos(); System.nanoTime() - end < 0; ) {
+      examine(client, versions.lastKey());
+      Thread.sleep(PAUSE.dividedBy(20));
+    }
+  }
+
+  private void remove(Client client, long number) throws InterruptedException {
+    client.persist(url -> api.call(url, "DELETE", path("?version=" + number), Map.of()));
+    versions.remove(number);
   }
 
   /** Once no append is under way. */

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.ingest;
 
+import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.Backlog;
@@ -10,6 +11,7 @@ import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.splice.Splice;
 import java.time.Duration;
+import java.util.List;
 
 /** Makes an upload's complete drafts into the next version, by a {@link Splice} on the latest. */
 record Appender(Services services, Manifests manifests, Targets targets, Turns turns) {
@@ -71,10 +73,15 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
           "WRONG_FORMAT",
           "a source in %s can't be appended to a document in %s".formatted(format, stored));
     }
-    if (Backlog.isUnconverted(services.peers().view().placement(base))) {
+    Placement placement = services.peers().view().placement(base);
+    if (placement.getChunkFormat() < Backlog.OLDEST_DIRECT_FORMAT) {
       throw SpinecutException.unavailable(
           "NOT_CONVERTED",
           "the latest version must first be converted to the present format; see 'spinecut status'");
+    }
+    if (!Backlog.laterFormats(placement).isEmpty()
+        && ConvertedFiles.isRestored(services.peers(), base)) {
+      ConvertedFiles.survey(services.peers(), List.of(placement)).requireNoForgottenSwitch(base);
     }
     requireUpgraded();
     return base;

@@ -7,9 +7,7 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.ingest.ConvertedFiles.Held;
-import io.spinecut.cluster.ingest.proto.ConvertRequest;
 import io.spinecut.cluster.ingest.proto.ConvertedGroup;
-import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Copies;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.FileName;
@@ -25,6 +23,7 @@ import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.ChunkReport;
 import io.spinecut.tree.spine.Manifest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,13 +34,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt to convert one version: writes each group's chunks anew beside the old ones, then a
- * manifest, confirms every copy, and only then switches. The new files have the same groups, and an
- * upload ID that follows from the old one, so any later attempt finds what this one has done.
+ * One attempt to give a version new files: writes chunks beside the old ones, then a manifest,
+ * confirms every copy, and only then switches. The new files have an upload ID that follows from
+ * the old one, so any later attempt finds what this one has done.
  */
 final class Conversion {
   private static final Logger LOG = LoggerFactory.getLogger(Conversion.class);
@@ -68,10 +68,11 @@ final class Conversion {
   private final Manifests manifests;
   private final Version version;
   private final Placement old;
+  private final int chunkFormat;
   private final ConvertedFiles found;
   private final BooleanSupplier stopped;
   private final String upload;
-  private final List<Pile> piles = new ArrayList<>();
+
   private final AtomicInteger converted = new AtomicInteger();
   private final AtomicLong notedNanos;
 
@@ -80,6 +81,7 @@ final class Conversion {
       Manifests manifests,
       Version version,
       Placement old,
+      int chunkFormat,
       ConvertedFiles found,
       BooleanSupplier stopped) {
     this.services = services;
@@ -89,25 +91,40 @@ final class Conversion {
     this.old = old;
     this.found = found;
     this.stopped = stopped;
-    this.upload = Conventions.converted(version.getUploadId());
+    this.chunkFormat = chunkFormat;
+    this.upload = Conventions.converted(version.getUploadId(), chunkFormat);
     this.notedNanos = new AtomicLong(peers.concurrency().nanoTime());
-    for (int group = 0; group < old.getGroupsCount(); group++) {
-      piles.add(pile(group));
+  }
+
+  /** The group of each new chunk. It follows from their number, which a manifest tells. */
+  private List<Integer> chunkGroups(int chunks) {
+    return old.getAppended()
+        ? IntStream.range(0, chunks).boxed().toList()
+        : old.getChunkGroupsList();
+  }
+
+  private List<Pile> piles(int chunks, List<Group> homes) {
+    List<Integer> chunkGroups = chunkGroups(chunks);
+    int groups = old.getAppended() ? Math.max(1, chunks) : old.getGroupsCount();
+    List<Pile> piles =
+        IntStream.range(0, groups)
+            .mapToObj(group -> pile(group, homes.get(group % homes.size())))
+            .toList();
+    for (int chunk = 0; chunk < chunkGroups.size(); chunk++) {
+      piles.get(chunkGroups.get(chunk)).chunks.add(chunk);
     }
-    for (int chunk = 0; chunk < old.getChunkGroupsCount(); chunk++) {
-      piles.get(old.getChunkGroups(chunk)).chunks.add(chunk);
-    }
+    return piles;
   }
 
   /**
    * A group that has moved did so in a history that a restore has undone. It goes on from there.
    */
-  private Pile pile(int group) {
+  private Pile pile(int group, Group home) {
     List<Held> seen = found.like(Holdings.of(upload, group, 0));
     long latest = seen.stream().mapToLong(held -> held.holding().getSince()).max().orElse(0);
     SequencedSet<Long> holders = new LinkedHashSet<>();
     seen.forEach(held -> holders.add(held.worker().getDiskId()));
-    holders.addAll(old.getGroups(group).getDisksList());
+    holders.addAll(home.getDisksList());
     return new Pile(
         group,
         new ArrayList<>(),
@@ -118,9 +135,17 @@ final class Conversion {
 
   /** Switches to the files of an earlier attempt, if that got as far as the manifest. */
   boolean adopt() {
-    for (var each : found.list(Holdings.of(upload, 0, 0), FileName.Kind.MANIFEST).entrySet()) {
+    var written =
+        new ArrayList<>(found.list(Holdings.of(upload, 0, 0), FileName.Kind.MANIFEST).entrySet());
+    // A rival's manifest outlasts a switch only on a worker that has been away since.
+    written.sort(Comparator.comparingInt(each -> -each.getValue().size()));
+    for (var each : written) {
       Supplier<Version> attempt =
-          () -> commit(each.getKey(), Manifest.fromBytes(read(each.getKey(), each.getValue())));
+          () -> {
+            Manifest manifest = Manifest.fromBytes(read(each.getKey(), each.getValue()));
+            return commit(
+                piles(ownFiles(manifest).size(), old.getGroupsList()), each.getKey(), manifest);
+          };
       if (unlessLost(attempt).isPresent()) {
         return true;
       }
@@ -128,15 +153,19 @@ final class Conversion {
     return false;
   }
 
-  /** Converts what is left, and switches. */
-  boolean run() {
-    requireRoom();
+  /** Writes what is left, and switches. */
+  boolean run(NewChunks chunks) {
+    if (ConvertedFiles.isRestored(peers, version)) {
+      found.requireNoForgottenSwitch(version);
+    }
+    List<Group> homes = chunks.homes();
+    List<Pile> piles = piles(chunks.count(), homes);
+    requireRoom(homes);
     note();
-    Manifest before = manifests.load(version);
     var saved = found.list(Holdings.drafts(upload), FileName.Kind.CHECKPOINT);
     Map<Long, FileName> checkpoints = new HashMap<>();
     saved.keySet().forEach(file -> checkpoints.put(file.number(), file));
-    ChunkReport[] reports = new ChunkReport[before.chunkCount()];
+    ByteString[] reports = new ByteString[chunks.count()];
     peers
         .concurrency()
         .map(
@@ -147,18 +176,18 @@ final class Conversion {
                   Optional.ofNullable(checkpoints.get((long) pile.index))
                       .flatMap(file ->
                           unlessLost(() -> resume(pile, file, saved.getOrDefault(file, List.of()))))
-                      .orElseGet(() -> convert(pile, before));
+                      .orElseGet(() -> write(pile, chunks));
               for (int i = 0; i < pile.chunks.size(); i++) {
-                reports[pile.chunks.get(i)] = report(group.getReports(i));
+                reports[pile.chunks.get(i)] = group.getReports(i);
               }
               return pile;
             });
-    Manifest after = before.converted(List.of(reports));
+    Manifest after = chunks.manifest(List.of(reports));
     byte[] content = after.toBytes();
     FileName file = FileName.of(FileName.Kind.MANIFEST, 0, content);
     Pile first = piles.getFirst();
     keep(first, services.replicator().store(disks(first), first.holding, file, content));
-    manifests.remember(commit(file, after), file, after);
+    manifests.remember(commit(piles, file, after), file, after);
     return true;
   }
 
@@ -168,13 +197,13 @@ final class Conversion {
   }
 
   /** A conversion that filled the disks would stop ingest, and never free anything. */
-  private void requireRoom() {
+  private void requireRoom(List<Group> homes) {
     Map<Long, Long> needed = new HashMap<>();
-    for (Pile pile : piles) {
-      Group group = old.getGroups(pile.index);
+    for (int index = 0; index < homes.size(); index++) {
+      Group group = homes.get(index);
       long bytes = (long) (GROWTH * group.getBytes());
       group.getDisksList().forEach(disk -> needed.merge(disk, bytes, Long::sum));
-      for (Held held : found.like(Holdings.of(upload, pile.index, 0))) {
+      for (Held held : found.like(Holdings.of(upload, index, 0))) {
         needed.merge(held.worker().getDiskId(), -held.bytes(), Long::sum);
       }
     }
@@ -200,38 +229,23 @@ final class Conversion {
     return group;
   }
 
-  private ConvertedGroup convert(Pile pile, Manifest before) {
+  private ConvertedGroup write(Pile pile, NewChunks chunks) {
     ConvertedGroup.Builder group = ConvertedGroup.newBuilder();
     Throttle throttle = new Throttle(peers.concurrency(), peers.settings().convertBytesPerSecond());
     for (int chunk : pile.chunks) {
-      FileName file = Manifests.chunkFile(before, chunk);
-      Replicator.Maker converter =
-          (worker, target) ->
-              services
-                  .network()
-                  .ingest(worker.getAddress())
-                  .convert(request(pile, file, worker).setTarget(target).build());
+      Replicator.Maker converter = (worker, target) -> chunks.make(chunk, worker, target);
       Replicator.Stored stored = services.replicator().store(disks(pile), pile.holding, converter);
       keep(pile, stored);
       group.addReports(stored.product().getReport());
       advance(1);
-      throttle.spend(file.length());
+      throttle.spend(chunks.inputBytes(chunk));
     }
-    byte[] content = Envelope.wrap(group.build());
-    FileName file = FileName.of(FileName.Kind.CHECKPOINT, pile.index, content);
-    services.replicator().store(disks(pile), Holdings.drafts(upload), file, content);
+    if (chunks.isRepeatable()) {
+      byte[] content = Envelope.wrap(group.build());
+      FileName file = FileName.of(FileName.Kind.CHECKPOINT, pile.index, content);
+      services.replicator().store(disks(pile), Holdings.drafts(upload), file, content);
+    }
     return group.build();
-  }
-
-  private ConvertRequest.Builder request(Pile pile, FileName file, Member worker) {
-    Placement now = peers.view().placement(version);
-    ConvertRequest.Builder request =
-        ConvertRequest.newBuilder()
-            .setFile(file.toString())
-            .addAllSources(Groups.sources(peers.view(), now, pile.index));
-    return now.getGroups(pile.index).containsJoined(worker.getDiskId())
-        ? request.setOwn(Groups.holding(now, pile.index, worker.getDiskId()))
-        : request;
   }
 
   private void advance(int chunks) {
@@ -255,27 +269,50 @@ final class Conversion {
     peers.catalog().noteConversion(version.getUploadId(), converted.get());
   }
 
-  private Version commit(FileName file, Manifest manifest) {
+  private Version commit(List<Pile> piles, FileName file, Manifest manifest) {
+    List<FileName> chunks = ownFiles(manifest);
     Placement placement =
         Placement.newBuilder()
-            .setChunkFormat(Backlog.CHUNK_FORMAT)
-            .addAllChunkGroups(old.getChunkGroupsList())
+            .setChunkFormat(chunkFormat)
+            .addAllChunkGroups(chunkGroups(chunks.size()))
             .addAllGroups(
                 peers
                     .concurrency()
-                    .map(piles, CONFIRM_WIDTH, pile -> confirm(pile, files(pile, file, manifest))))
+                    .map(piles, CONFIRM_WIDTH, pile -> confirm(pile, files(pile, file, chunks))))
             .build();
-    VersionInfo old = VersionInfo.of(version);
+    VersionInfo was = VersionInfo.of(version);
     VersionInfo info =
-        VersionInfo.of(file, manifest, 0, old.sourceChecksum(), old.sourceDigest(), old.skipped());
-    Version switched = peers.catalog().convert(version.getUploadId(), placement, info.toBytes());
-    LOG.info("Version {} of '{}' is converted", version.getNumber(), version.getDocument());
+        VersionInfo.of(
+            file,
+            manifest,
+            was.baseBytes(),
+            was.sourceChecksum(),
+            was.sourceDigest(),
+            was.skipped());
+    Version switched =
+        peers
+            .catalog()
+            .convert(version.getUploadId(), placement, info.toBytes(), manifest.sharedSegments());
+    LOG.info(
+        "Version {} of '{}' is {}, with {} new chunks",
+        version.getNumber(),
+        version.getDocument(),
+        old.getAppended() ? "compacted" : "converted",
+        chunks.size());
     return switched;
   }
 
-  private static List<FileName> files(Pile pile, FileName manifestFile, Manifest manifest) {
-    List<FileName> files = new ArrayList<>(pile.index == 0 ? List.of(manifestFile) : List.of());
-    pile.chunks.forEach(chunk -> files.add(Manifests.chunkFile(manifest, chunk)));
+  /** By their numbers. */
+  private static List<FileName> ownFiles(Manifest manifest) {
+    return IntStream.range(0, manifest.chunkCount())
+        .filter(chunk -> manifest.segmentOf(chunk).equals(Manifest.OWN_SEGMENT))
+        .mapToObj(chunk -> Manifests.chunkFile(manifest, chunk))
+        .toList();
+  }
+
+  private static List<FileName> files(Pile pile, FileName manifest, List<FileName> chunks) {
+    List<FileName> files = new ArrayList<>(pile.index == 0 ? List.of(manifest) : List.of());
+    pile.chunks.forEach(chunk -> files.add(chunks.get(chunk)));
     return files;
   }
 

@@ -1,34 +1,45 @@
 package io.spinecut.cluster.ingest;
 
+import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.ingest.RepackedChunks.Aim;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Concurrency.Pending;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.splice.Repacking;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Converts the versions that an earlier release stored, one at a time. A lease keeps the work on
- * one coordinator, but any number are safe at once: they write the same files, and one switches.
+ * Converts what an earlier release stored, and compacts what appends have left, one version at a
+ * time. A lease keeps the work on one coordinator, but any number are safe at once: only one
+ * switches.
  */
 public final class Conversions implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Conversions.class);
   private static final String LEASE = "conversion";
 
-  /** The longest rest, in healing intervals. It doubles after each pass that converts nothing. */
+  /** The longest rest, in healing intervals. It doubles after each pass that only fails. */
   private static final int LONGEST_REST = 8;
 
   private final String node;
@@ -36,10 +47,20 @@ public final class Conversions implements AutoCloseable {
   private final Peers peers;
   private final Manifests manifests;
   private volatile boolean stopped;
+  private volatile boolean failed;
   private @Nullable Pending<Boolean> running;
   private long dueNanos;
   private int rest;
   private int rested;
+
+  /** Where the catalog was at the start of the last pass that left nothing to do. */
+  private volatile List<Long> settledAt = List.of();
+
+  /** The uploads of the versions that were the latest at the last pass. */
+  private volatile Set<String> wereLatest = Set.of();
+
+  /** The latest versions that are known not to be worth compacting to some aim. */
+  private final Map<String, Aim> compact = new ConcurrentHashMap<>();
 
   Conversions(String node, Services services, Manifests manifests) {
     this.node = node;
@@ -57,7 +78,8 @@ public final class Conversions implements AutoCloseable {
       return;
     }
     dueNanos = now + interval.toNanos();
-    if (Backlog.of(peers.view()).placements().isEmpty()) {
+    if (position().equals(settledAt)
+        || peers.view().placements().stream().allMatch(it -> Backlog.laterFormats(it).isEmpty())) {
       return;
     }
     stopped = !peers.acquireLease(LEASE, node);
@@ -66,11 +88,15 @@ public final class Conversions implements AutoCloseable {
       running = null;
       rested = 0;
       rest = Math.clamp(2L * rest, 1, LONGEST_REST);
-      rest = last.join() ? 0 : rest;
+      rest = last.join() || !failed ? 0 : rest;
     }
     if (!stopped && running == null && ++rested >= rest) {
       running = peers.concurrency().fork(this::pass);
     }
+  }
+
+  private List<Long> position() {
+    return List.of(peers.view().position().epoch(), peers.view().revision());
   }
 
   /**
@@ -79,51 +105,183 @@ public final class Conversions implements AutoCloseable {
    */
   public boolean pass() {
     peers.view().refresh();
-    Backlog backlog = Backlog.of(peers.view());
-    List<Placement> left = new ArrayList<>(backlog.placements());
-    if (left.isEmpty()) {
-      return false;
+    List<Long> start = position();
+    failed = true;
+    var pass = new Pass();
+    pass.run();
+    failed = pass.hasFailed;
+    if (!pass.hasFailed && !pass.isWaiting && pass.switched.isEmpty()) {
+      settledAt = start;
     }
-    left.sort(mostWantedFirst());
-    ConvertedFiles found = ConvertedFiles.survey(peers, left);
-    if (found.workers().stream().map(Member::getId).noneMatch(backlog.olderNodes()::contains)) {
-      left.removeIf(placement -> attempt(placement, found, Conversion::adopt));
-    }
-    if (peers.settings().converts() && backlog.olderNodes().isEmpty()) {
-      left.removeIf(placement ->
-          attempt(placement, ConvertedFiles.survey(peers, List.of(placement)), Conversion::run));
-    }
-    return left.size() < backlog.placements().size();
+    return !pass.switched.isEmpty();
   }
 
-  /** A query on old chunks costs about as much as converting them, and most read the latest. */
-  private Comparator<Placement> mostWantedFirst() {
-    Set<String> latest =
+  private final class Pass {
+    private final Backlog backlog = Backlog.of(peers.view());
+
+    /** By the upload of their latest version. */
+    private final Map<String, Document> documents =
         peers.catalog().documents().stream()
-            .map(document -> document.getLatest().getUploadId())
-            .collect(Collectors.toSet());
-    return Comparator.comparing((Placement each) -> !latest.contains(each.getUploadId()))
-        .thenComparingLong(each -> each.getGroupsList().stream().mapToLong(Group::getBytes).sum());
+            .collect(Collectors.toMap(it -> it.getLatest().getUploadId(), it -> it));
+
+    private final Set<String> switched = new HashSet<>();
+    private boolean hasFailed;
+    private boolean isWaiting;
+
+    void run() {
+      List<Placement> old = mostWantedFirst(backlog.placements().stream());
+      List<Placement> appended =
+          mostWantedFirst(Backlog.versions(peers.view()).stream().filter(Placement::getAppended));
+      List<Placement> all = Stream.concat(old.stream(), appended.stream()).toList();
+      ConvertedFiles found = ConvertedFiles.survey(peers, all);
+      isWaiting = found.unheard() > 0;
+      if (found.workers().stream().map(Member::getId).noneMatch(backlog.olderNodes()::contains)) {
+        all.stream().filter(found::isBegun).forEachOrdered(placement -> adopt(placement, found));
+      }
+      if (peers.settings().converts() && backlog.olderNodes().isEmpty()) {
+        old.forEach(this::convert);
+        Set<String> namingOld = namingReplacedChunks();
+        for (Placement placement : appended) {
+          boolean isDue = found.isBegun(placement) || namingOld.contains(placement.getUploadId());
+          compact(placement, isDue);
+        }
+      }
+      wereLatest = documents.keySet();
+      compact.keySet().retainAll(wereLatest);
+    }
+
+    /** Most queries read the latest version. */
+    private List<Placement> mostWantedFirst(Stream<Placement> placements) {
+      return placements
+          .sorted(
+              Comparator.comparing((Placement each) -> !documents.containsKey(each.getUploadId()))
+                  .thenComparingLong(
+                      each -> each.getGroupsList().stream().mapToLong(Group::getBytes).sum()))
+          .toList();
+    }
+
+    private void adopt(Placement placement, ConvertedFiles found) {
+      for (int format : Backlog.laterFormats(placement)) {
+        attempt(
+            placement,
+            () -> conversion(placement, format, found).filter(Conversion::adopt).isPresent());
+      }
+      hasFailed |= !switched.contains(placement.getUploadId());
+    }
+
+    private void convert(Placement placement) {
+      attempt(
+          placement,
+          () ->
+              stored(placement)
+                  .filter(old ->
+                      write(placement, new ReformattedChunks(old, placement.getGroupsList())))
+                  .isPresent());
+    }
+
+    /** The uploads of the listed versions that name chunks of which there are converted copies. */
+    private Set<String> namingReplacedChunks() {
+      peers.view().refresh();
+      List<Placement> left = Backlog.of(peers.view()).placements();
+      return peers.view().placements().stream()
+          .filter(it -> Backlog.isUnconverted(it) && it.getOutlivedVersion() && !left.contains(it))
+          .flatMap(it -> peers.view().versionsOf(it.getUploadId()))
+          .map(Version::getUploadId)
+          .collect(Collectors.toSet());
+    }
+
+    /** Chunks are written only once appends have paused, since the next would name the old ones. */
+    private void compact(Placement placement, boolean isDue) {
+      String upload = placement.getUploadId();
+      Document document = documents.get(upload);
+      isWaiting |= document != null && !wereLatest.contains(upload);
+      Aim aim = document != null && wereLatest.contains(upload) ? aim(document) : Aim.FORMAT;
+      if (!isDue && (aim == Aim.FORMAT || compact.get(upload) == aim)) {
+        return;
+      }
+      attempt(
+          placement,
+          () -> {
+            Optional<RepackedChunks> plan =
+                stored(placement)
+                    .flatMap(old -> successors(old).map(it -> new RepackedChunks(old, it, aim)));
+            if (plan.isPresent() && !isDue && !plan.get().changesAnything()) {
+              compact.put(upload, aim);
+              return false;
+            }
+            return plan.filter(chunks -> write(placement, chunks)).isPresent();
+          });
+    }
+
+    private static Aim aim(Document document) {
+      return document.getKeepVersions() > 0 || document.getVersionCount() == 1
+          ? Aim.SPEED_AND_SPACE
+          : Aim.SPEED;
+    }
+
+    private void attempt(Placement placement, BooleanSupplier switches) {
+      String upload = placement.getUploadId();
+      try {
+        hasFailed |= stopped;
+        if (!stopped && !switched.contains(upload) && switches.getAsBoolean()) {
+          switched.add(upload);
+        }
+      } catch (SpinecutException e) {
+        hasFailed = true;
+        LOG.warn("Upload {} is not converted yet, and stays in use: {}", upload, e.getMessage());
+      }
+    }
   }
 
-  private boolean attempt(Placement placement, ConvertedFiles found, Predicate<Conversion> work) {
-    String upload = placement.getUploadId();
-    try {
-      // Asked after the survey, so what that found was not placed by a rival's switch.
-      return !stopped
-          && peers
-              .catalog()
-              .upload(upload)
-              .filter(record -> record.getState() == Upload.State.COMMITTED)
-              .map(record ->
-                  new Conversion(
-                      services, manifests, record.getVersion(), placement, found, () -> stopped))
-              .filter(work)
-              .isPresent();
-    } catch (SpinecutException e) {
-      LOG.warn("Upload {} is not converted yet, and stays in use: {}", upload, e.getMessage());
-      return false;
+  /** The converted copies of a version's older segments, once there is one of each. */
+  private Optional<Map<String, Repacking.Successor>> successors(StoredChunks old) {
+    Map<String, Repacking.Successor> successors = new TreeMap<>();
+    for (String segment : old.manifest().sharedSegments()) {
+      if (Backlog.isUnconverted(peers.view().placement(old.version(), segment))) {
+        Optional<Upload> copy = peers.catalog().upload(Conventions.converted(segment));
+        if (copy.isEmpty()) {
+          return Optional.empty();
+        }
+        successors.put(
+            segment,
+            new Repacking.Successor(copy.get().getId(), manifests.load(copy.get().getVersion())));
+      }
     }
+    return Optional.of(successors);
+  }
+
+  private Optional<StoredChunks> stored(Placement placement) {
+    return version(placement).map(it -> new StoredChunks(services, it, manifests.load(it)));
+  }
+
+  private boolean write(Placement placement, NewChunks chunks) {
+    ConvertedFiles found = ConvertedFiles.survey(peers, List.of(placement));
+    return conversion(placement, Backlog.CHUNK_FORMAT, found)
+        .filter(it -> it.run(chunks))
+        .isPresent();
+  }
+
+  /**
+   * The catalog is asked after the survey, so what that found was not placed by a rival's switch.
+   */
+  private Optional<Conversion> conversion(Placement placement, int format, ConvertedFiles found) {
+    return version(placement)
+        .map(
+            it -> new Conversion(services, manifests, it, placement, format, found, () -> stopped));
+  }
+
+  /** The version that stored a segment, if the segment can still be switched. */
+  private Optional<Version> version(Placement placement) {
+    String upload = placement.getUploadId();
+    return peers
+        .catalog()
+        .upload(upload)
+        .filter(record ->
+            record.getState() == Upload.State.COMMITTED
+                || (record.getState() == Upload.State.SHARED
+                    && !placement.getAppended()
+                    && peers.catalog().upload(Conventions.converted(upload)).isEmpty()))
+        .map(Upload::getVersion);
   }
 
   /** A pass that is running ends after the chunks at hand. */

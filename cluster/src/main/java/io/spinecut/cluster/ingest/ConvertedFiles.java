@@ -2,8 +2,10 @@ package io.spinecut.cluster.ingest;
 
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
+import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Peers;
@@ -14,12 +16,14 @@ import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What the workers that answered have of some versions' conversions. The catalog knows nothing of
@@ -38,6 +42,7 @@ final class ConvertedFiles {
   private final Peers peers;
   private final Map<Member, Long> freeBytes = new LinkedHashMap<>();
   private final Map<Holding, List<Held>> byGroup = new HashMap<>();
+  private final Set<String> begun = new HashSet<>();
 
   private ConvertedFiles(Peers peers) {
     this.peers = peers;
@@ -45,9 +50,7 @@ final class ConvertedFiles {
 
   static ConvertedFiles survey(Peers peers, List<Placement> placements) {
     Set<String> uploads =
-        placements.stream()
-            .map(placement -> Conventions.converted(placement.getUploadId()))
-            .collect(Collectors.toSet());
+        placements.stream().flatMap(ConvertedFiles::ids).collect(Collectors.toSet());
     List<Member> workers =
         peers.view().members().stream()
             .filter(member -> member.getRole() == Member.Role.WORKER)
@@ -79,11 +82,53 @@ final class ConvertedFiles {
   private void add(Member worker, Inventory inventory) {
     freeBytes.put(worker, inventory.getFreeBytes());
     for (Inventory.Entry entry : inventory.getEntriesList()) {
+      begun.add(entry.getHolding().getUpload());
       byGroup
           .computeIfAbsent(
               entry.getHolding().toBuilder().clearSince().build(), _ -> new ArrayList<>())
           .add(new Held(worker, entry.getHolding(), entry.getBytes()));
     }
+  }
+
+  /** Versions that are made after a restore have numbers above its epoch. */
+  static boolean isRestored(Peers peers, Version version) {
+    return version.getNumber() <= peers.view().position().epoch();
+  }
+
+  /**
+   * A restored catalog may have forgotten a switch, after which some of the version's files were
+   * deleted. A new manifest that named those could never be read.
+   */
+  void requireNoForgottenSwitch(Version version) {
+    if (unheard() >= Conventions.COPIES) {
+      throw SpinecutException.unavailable(
+          "NOT_CONVERTED",
+          "the catalog was restored, and "
+              + unheard()
+              + " workers that may have newer files of this version don't answer; start or forget them");
+    }
+    Holding first = Holdings.of(Conventions.converted(version.getUploadId()), 0, 0);
+    if (!list(first, FileName.Kind.MANIFEST).isEmpty()) {
+      throw SpinecutException.unavailable(
+          "NOT_CONVERTED",
+          "the catalog was restored, and has yet to switch this version to its newer files");
+    }
+  }
+
+  /** How many workers, dead ones too, didn't say what they have. */
+  long unheard() {
+    return peers.view().members().stream().filter(it -> it.getRole() == Member.Role.WORKER).count()
+        - freeBytes.size();
+  }
+
+  /** Whether anything has been written towards a placement's conversion. */
+  boolean isBegun(Placement placement) {
+    return ids(placement).anyMatch(begun::contains);
+  }
+
+  private static Stream<String> ids(Placement placement) {
+    return Backlog.laterFormats(placement).stream()
+        .map(format -> Conventions.converted(placement.getUploadId(), format));
   }
 
   Set<Member> workers() {

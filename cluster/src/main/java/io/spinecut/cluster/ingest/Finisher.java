@@ -272,7 +272,8 @@ final class Finisher {
 
   private Version commit(VersionInfo info, Catalog.Sharing sharing) {
     for (int tries = 1; ; tries++) {
-      Placement placement = placement();
+      Placement placement =
+          placement().toBuilder().setAppended(!sharing.equals(Catalog.Sharing.NONE)).build();
       try {
         return upload.commit(placement, info.toBytes(), sharing);
       } catch (SpinecutException e) {

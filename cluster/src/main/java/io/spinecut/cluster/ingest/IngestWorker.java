@@ -28,6 +28,7 @@ import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.file.PausingOutput;
 import io.spinecut.tree.format.NodeDigest;
 import io.spinecut.tree.format.v3.ChunkFile;
 import io.spinecut.tree.memory.Heap;
@@ -39,8 +40,6 @@ import io.spinecut.tree.splice.Rewrite;
 import io.spinecut.tree.splice.Site;
 import io.spinecut.tree.write.ChunkConverter;
 import io.spinecut.tree.write.Draft;
-import java.io.FilterOutputStream;
-import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -48,6 +47,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** A worker's side of {@link IngestService}. */
@@ -192,12 +192,30 @@ public final class IngestWorker {
         target,
         new ArrayList<>(),
         chunks -> {
+          IntFunction<Chunk> byNumber = chunk -> chunks.get(inputs.indexOf(chunk));
           Function<OutputStream, byte[]> writer =
-              out -> rewrite.run(chunk -> chunks.get(inputs.indexOf(chunk)), tiles, out).toBytes();
-          return request.hasNumber()
-              ? writeChunk(target, request.getNumber(), writer)
-              : reportOf(() -> writer.apply(OutputStream.nullOutputStream()));
+              out -> rewrite.run(byNumber, tiles, out, compute::giveWay).toBytes();
+          if (!request.hasNumber()) {
+            return reportOf(() -> writer.apply(OutputStream.nullOutputStream()));
+          }
+          Product product = writeChunk(target, request.getNumber(), writer);
+          if (request.getChecked()) {
+            check(rewrite, byNumber, target.getHolding(), product);
+          }
+          return product;
         });
+  }
+
+  private void check(Rewrite rewrite, IntFunction<Chunk> inputs, Holding holding, Product made) {
+    var result = Rewrite.Result.fromBytes(made.getReport().toByteArray());
+    store.withMapped(
+        holding,
+        FileName.parse(made.getFile()),
+        bytes ->
+            reportOf(() -> {
+              rewrite.check(inputs, result, ChunkFile.open(bytes), compute::giveWay);
+              return new byte[0];
+            }));
   }
 
   /** Maps the chunks that aren't open yet, for as long as the reader runs. */
@@ -236,29 +254,25 @@ public final class IngestWorker {
     FileName file = FileName.parse(request.getFile());
     Target target = request.getTarget();
     Holding holding = find(file, request.getOwn(), request.getSourcesList(), target);
-    Product product =
-        store.withMapped(
-            holding,
-            file,
-            old ->
-                writeChunk(
-                    target,
-                    file.number(),
-                    out -> ChunkConverter.convert(old, out, tiles).toBytes()));
-    byte[] written = digest(target.getHolding(), FileName.parse(product.getFile()));
-    if (!Arrays.equals(written, digest(holding, file))) {
-      throw Manifest.conversionDiffers();
-    }
-    return product;
+    return store.withCopy(
+        holding,
+        file,
+        old -> {
+          Product product =
+              writeChunk(
+                  target, file.number(), out -> ChunkConverter.convert(old, out, tiles).toBytes());
+          byte[] written =
+              store.withMapped(
+                  target.getHolding(), FileName.parse(product.getFile()), this::digest);
+          if (!Arrays.equals(written, digest(old))) {
+            throw Manifest.conversionDiffers();
+          }
+          return product;
+        });
   }
 
-  private byte[] digest(Holding holding, FileName chunk) {
-    return store.withMapped(
-        holding,
-        chunk,
-        bytes ->
-            compute.run(
-                () -> WorkerStore.readMapping(() -> NodeDigest.of(bytes, compute::giveWay))));
+  private byte[] digest(MemorySegment chunk) {
+    return compute.run(() -> WorkerStore.readMapping(() -> NodeDigest.of(chunk, compute::giveWay)));
   }
 
   /** Reads a run from this worker's own copy of its draft, or else from another's. */
@@ -297,19 +311,11 @@ public final class IngestWorker {
     Product.Builder product = Product.newBuilder();
     FileName file =
         storer.apply(out -> {
-          product.setReport(ByteString.copyFrom(compute.run(() -> writer.apply(givingWay(out)))));
+          product.setReport(
+              ByteString.copyFrom(
+                  compute.run(() -> writer.apply(new PausingOutput(out, compute::giveWay)))));
           written.run();
         });
     return product.setFile(file.toString()).build();
-  }
-
-  private OutputStream givingWay(OutputStream file) {
-    return new FilterOutputStream(file) {
-      @Override
-      public void write(byte[] bytes, int offset, int length) throws IOException {
-        compute.giveWay();
-        out.write(bytes, offset, length);
-      }
-    };
   }
 }

@@ -3,14 +3,11 @@ package io.spinecut.cluster.ingest;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Member;
-import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.proto.ChunkCopies;
 import io.spinecut.cluster.ingest.proto.ProbeRequest;
 import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.RewriteRequest;
-import io.spinecut.cluster.storage.Groups;
-import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.formats.input.SkippedLines;
@@ -20,7 +17,6 @@ import io.spinecut.tree.splice.Rewrite;
 import io.spinecut.tree.splice.Site;
 import io.spinecut.tree.splice.Splice;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,9 +50,8 @@ record Splicing(
     Manifest after =
         splice.finish(
             base.getUploadId(), finisher::isPermanent, result(wrapper.getReport()), results);
-    List<String> shared =
-        after.segments().stream().filter(id -> !id.equals(Manifest.OWN_SEGMENT)).toList();
-    return finisher.commit(after, skipped, new Catalog.Sharing(base.getUploadId(), shared));
+    return finisher.commit(
+        after, skipped, new Catalog.Sharing(base.getUploadId(), after.sharedSegments()));
   }
 
   private static Rewrite.Result result(ByteString report) {
@@ -100,27 +95,17 @@ record Splicing(
 
   private ChunkCopies copies(int chunk, Member reader) {
     int added = chunk - before.chunkCount();
-    var copies =
-        ChunkCopies.newBuilder()
-            .setFile(
-                added < 0 ? Manifests.chunkFile(before, chunk).toString() : finisher.fileOf(added));
-    Map<Long, Holding> folders = folders(chunk);
-    Optional.ofNullable(folders.get(reader.getDiskId())).ifPresent(copies::setOwn);
-    return copies.addAllSources(services.roster().sources(folders)).build();
+    return added < 0
+        ? stored().copies(chunk, reader)
+        : stored().copies(finisher.fileOf(added), finisher.copiesOf(added), reader);
   }
 
-  /** The chunk's folder on each disk that has it. */
   private Map<Long, Holding> folders(int chunk) {
-    if (chunk >= before.chunkCount()) {
-      return finisher.copiesOf(chunk - before.chunkCount());
-    }
-    Placement placement = services.peers().view().placement(base, before.segmentOf(chunk));
-    int group = placement.getChunkGroups(before.numberOf(chunk));
-    Map<Long, Holding> folders = new LinkedHashMap<>();
-    placement
-        .getGroups(group)
-        .getDisksList()
-        .forEach(disk -> folders.put(disk, Groups.holding(placement, group, disk)));
-    return folders;
+    int added = chunk - before.chunkCount();
+    return added < 0 ? stored().folders(chunk) : finisher.copiesOf(added);
+  }
+
+  private StoredChunks stored() {
+    return new StoredChunks(services, base, before);
   }
 }

@@ -9,37 +9,52 @@ import io.spinecut.tree.file.StoredFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What is still to be converted.
  *
- * @param placements of the versions whose chunks have an older format
+ * @param placements of the segments whose chunks have an older format, and no converted copy
  * @param olderNodes the workers and coordinators, up or down, that can't read the newest
  */
 public record Backlog(List<Placement> placements, List<String> olderNodes) {
   public static final int CHUNK_FORMAT = StoredFormat.CHUNK.version();
 
-  /** Versions in this format or a later one are read as they are. */
-  private static final int OLDEST_KEPT_FORMAT = 3;
+  /** Chunks in this format or a later one are read as they are, and can be appended to. */
+  public static final int OLDEST_DIRECT_FORMAT = 3;
 
   public static Backlog of(CatalogView view) {
     return new Backlog(
-        versions(view).stream().filter(Backlog::isUnconverted).toList(),
+        current(view).filter(Backlog::isUnconverted).toList(),
         view.members().stream().filter(Backlog::isOlder).map(Member::getId).toList());
   }
 
   /** One placement for each version: the old files of a converted one may still be held. */
   public static List<Placement> versions(CatalogView view) {
+    return current(view).filter(placement -> !placement.getOutlivedVersion()).toList();
+  }
+
+  /** The placements that no conversion has replaced. */
+  private static Stream<Placement> current(CatalogView view) {
     List<Placement> all = view.placements();
     Set<String> uploads = all.stream().map(Placement::getUploadId).collect(Collectors.toSet());
     return all.stream()
-        .filter(placement -> !placement.getOutlivedVersion())
-        .filter(placement -> !uploads.contains(Conventions.converted(placement.getUploadId())))
-        .toList();
+        .filter(placement ->
+            laterFormats(placement).stream()
+                .noneMatch(format ->
+                    uploads.contains(Conventions.converted(placement.getUploadId(), format))));
   }
 
   public static boolean isUnconverted(Placement placement) {
-    return placement.getChunkFormat() < OLDEST_KEPT_FORMAT;
+    return placement.getChunkFormat() < CHUNK_FORMAT;
+  }
+
+  /** The formats in which some release may have written it anew, the newest first. */
+  public static List<Integer> laterFormats(Placement placement) {
+    if (placement.getChunkFormat() < OLDEST_DIRECT_FORMAT) {
+      return List.of(CHUNK_FORMAT, OLDEST_DIRECT_FORMAT);
+    }
+    return isUnconverted(placement) || placement.getAppended() ? List.of(CHUNK_FORMAT) : List.of();
   }
 
   /** Refuses, for now, what a node of an earlier release would get wrong. */

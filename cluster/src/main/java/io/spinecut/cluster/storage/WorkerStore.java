@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -378,6 +379,26 @@ public final class WorkerStore implements AutoCloseable {
       }
       throw e;
     }
+  }
+
+  /**
+   * The same on a copy outside the heap, whose reading pushes nothing out of the kernel's cache.
+   */
+  public <T> T withCopy(Holding holding, FileName file, Function<MemorySegment, T> reader) {
+    return withMapped(
+        holding,
+        file,
+        _ -> {
+          try (Arena arena = Arena.ofShared()) {
+            MemorySegment copy = arena.allocate(file.length());
+            for (long offset = 0; offset < file.length(); offset += CHECK_BYTES) {
+              byte[] block = read(holding, file, offset, CHECK_BYTES);
+              copy.asSlice(offset).copyFrom(MemorySegment.ofArray(block));
+              Buffers.SHARED.give(block);
+            }
+            return reader.apply(copy);
+          }
+        });
   }
 
   /**

@@ -15,12 +15,16 @@ import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.reference.evaluator.TreeReader;
 import io.spinecut.reference.grammar.Derivation;
+import io.spinecut.tree.Chunk;
 import io.spinecut.tree.Description;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
+import io.spinecut.tree.splice.Repacking;
+import io.spinecut.tree.splice.Rewrite;
 import io.spinecut.tree.splice.Splice;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -76,6 +80,7 @@ class AppendTest {
       for (int cut = 0; cut < 12; cut++) {
         Grown grown = append(Grown.of(base, anyCut(format, base, random)), source, target, random);
         assertSame(grown, expected, "%s into %s at %s".formatted(source, base, target));
+        assertSame(repack(grown, new SplittableRandom(cut)), expected, "compacted");
       }
     }
   }
@@ -147,6 +152,7 @@ class AppendTest {
 
   private static void growAndAsk(long seed, Tally tally) {
     var random = new SplittableRandom(seed);
+    var compactions = new SplittableRandom(~seed);
     LongFunction<Cases> draw =
         seed % 3 == 0
             ? Cases::ofRecords
@@ -174,6 +180,9 @@ class AppendTest {
                 : targets.get(random.nextInt(targets.size()));
         text = before.with(added, target);
         grown = append(grown, source, target, random);
+        if (compactions.nextInt(3) == 0) {
+          grown = repack(grown, compactions);
+        }
       }
     }
     assertSame(grown, Grown.of(text, IngestOptions.of(format)), "seed " + seed);
@@ -226,6 +235,24 @@ class AppendTest {
     assertThat(grown.manifest().chunkCount()).isLessThan(ingested.manifest().chunkCount() + 8);
     assertThat(grown.manifest().skeleton().size())
         .isLessThan(16 * ingested.manifest().chunkCount());
+
+    Grown compacted = grown.repack(options.tiles(), options.chunkBytes(), _ -> false);
+    assertSame(compacted, ingested, where);
+    assertThat(compacted.manifest().skeleton().size())
+        .isLessThan(ingested.manifest().skeleton().size() * 3 / 2);
+  }
+
+  @Test
+  void theCheckOfACompactionNoticesAnotherValue() {
+    IngestOptions options = IngestOptions.of(Format.XML);
+    Grown grown = Grown.of("<a><b>1</b></a>", options);
+    Rewrite rewrite = new Repacking(grown.manifest(), 1 << 20, _ -> true).rewrites().getFirst();
+    var result =
+        rewrite.run(
+            grown.chunks()::get, options.tiles(), OutputStream.nullOutputStream(), () -> {});
+    Chunk other = Grown.of("<a><b>2</b></a>", options).chunks().getFirst();
+    assertThatThrownBy(() -> rewrite.check(grown.chunks()::get, result, other, () -> {}))
+        .hasMessage(Manifest.conversionDiffers().getMessage());
   }
 
   @ParameterizedTest
@@ -259,6 +286,14 @@ class AppendTest {
         target.depth() == 1 && random.nextBoolean() ? Splice.ROOT : target.position(),
         target.depth(),
         any(MERGED_BYTES, random));
+  }
+
+  private static Grown repack(Grown grown, RandomGenerator random) {
+    int odds = random.nextInt(1, 5);
+    return grown.repack(
+        anyCut(Format.XML, "", random).tiles(),
+        any(MERGED_BYTES, random),
+        _ -> random.nextInt(odds) == 0);
   }
 
   private static IngestOptions anyCut(Format format, String text, RandomGenerator random) {

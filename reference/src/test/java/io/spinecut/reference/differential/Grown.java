@@ -8,11 +8,13 @@ import io.spinecut.formats.SliceChain;
 import io.spinecut.formats.Splitter;
 import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.tree.Chunk;
+import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.format.v3.ChunkFile;
 import io.spinecut.tree.spine.ChunkReport;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.spine.Run;
 import io.spinecut.tree.spine.SpinePlan;
+import io.spinecut.tree.splice.Repacking;
 import io.spinecut.tree.splice.Rewrite;
 import io.spinecut.tree.splice.Site;
 import io.spinecut.tree.splice.Splice;
@@ -28,6 +30,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -49,17 +53,45 @@ record Grown(Manifest manifest, List<Chunk> chunks) {
             mergedBytes,
             (chunk, probe) -> probe.run(inputs.get(chunk)).map(it -> Site.fromBytes(it.toBytes())));
     var wrapper =
-        splice.wrapper().run(inputs::get, options.tiles(), OutputStream.nullOutputStream());
+        splice
+            .wrapper()
+            .run(inputs::get, options.tiles(), OutputStream.nullOutputStream(), () -> {});
     List<Chunk> own = new ArrayList<>(source.chunks);
-    List<Rewrite.Result> results = new ArrayList<>();
-    for (Rewrite rewrite : splice.rewrites()) {
-      var out = new ByteArrayOutputStream();
-      var result = Rewrite.fromBytes(rewrite.toBytes()).run(inputs::get, options.tiles(), out);
-      results.add(Rewrite.Result.fromBytes(result.toBytes()));
-      own.add(ChunkFile.open(bytes(out)));
+    List<Rewrite.Result> results = run(splice.rewrites(), inputs, options.tiles(), own);
+    return next(splice.finish(id(), _ -> false, wrapper, results), own);
+  }
+
+  /** Compacts it, and checks each new chunk. */
+  Grown repack(TileLimits tiles, long chunkBytes, IntPredicate leaving) {
+    var repacking = new Repacking(manifest, chunkBytes, leaving);
+    List<Rewrite> rewrites = repacking.rewrites();
+    List<Chunk> own = new ArrayList<>();
+    List<Rewrite.Result> results = run(rewrites, chunks, tiles, own);
+    for (int i = 0; i < own.size(); i++) {
+      rewrites.get(i).check(chunks::get, results.get(i), own.get(i), () -> {});
     }
-    String id = Long.toString(manifest.sourceBytes());
-    Manifest next = Manifest.fromBytes(splice.finish(id, _ -> false, wrapper, results).toBytes());
+    return next(repacking.finish(id(), Map.of(), results), own);
+  }
+
+  private static List<Rewrite.Result> run(
+      List<Rewrite> rewrites, List<Chunk> inputs, TileLimits tiles, List<Chunk> written) {
+    List<Rewrite.Result> results = new ArrayList<>();
+    for (Rewrite rewrite : rewrites) {
+      var out = new ByteArrayOutputStream();
+      var result = Rewrite.fromBytes(rewrite.toBytes()).run(inputs::get, tiles, out, () -> {});
+      results.add(Rewrite.Result.fromBytes(result.toBytes()));
+      written.add(ChunkFile.open(bytes(out)));
+    }
+    return results;
+  }
+
+  private String id() {
+    return UUID.nameUUIDFromBytes(manifest.toBytes()).toString();
+  }
+
+  private Grown next(Manifest made, List<Chunk> own) {
+    String id = id();
+    Manifest next = Manifest.fromBytes(made.toBytes());
     Map<Manifest.StoredChunk, Chunk> shared = new HashMap<>();
     for (int chunk = 0; chunk < chunks.size(); chunk++) {
       shared.put(manifest.chunk(chunk).seenFromOutside(id), chunks.get(chunk));

@@ -1,19 +1,14 @@
 package io.spinecut.tree.format;
 
-import io.spinecut.tree.Chunk;
 import io.spinecut.tree.DocumentVisitor;
 import io.spinecut.tree.JsonType;
-import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.Tags;
 import io.spinecut.tree.bits.ByteWriter;
-import io.spinecut.tree.format.v2.OldChunk;
-import io.spinecut.tree.format.v2.OldPiece;
 import io.spinecut.tree.format.v2.RowVisitor;
-import io.spinecut.tree.format.v3.ChunkFile;
-import io.spinecut.tree.format.v3.DocumentWalk;
 import java.lang.foreign.MemorySegment;
+import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
@@ -44,21 +39,24 @@ public final class NodeDigest {
   /** {@code pause} is called often, and may wait. */
   public static byte[] of(MemorySegment bytes, Runnable pause) {
     NodeDigest digest = new NodeDigest(pause);
-    if (OldChunk.isOld(bytes)) {
-      for (OldPiece piece : OldChunk.pieces(bytes)) {
-        piece.visit(digest.new OfRows());
-        digest.mark(END_OF_PIECE);
-      }
-    } else {
-      Chunk chunk = ChunkFile.open(bytes);
-      for (int slot = 0; slot < chunk.pieceCount(); slot++) {
-        DocumentWalk.walk(chunk.piece(slot), digest.new OfNodes());
-        digest.mark(END_OF_PIECE);
-      }
+    for (PieceRows piece : PieceRows.of(bytes)) {
+      piece.visit(digest.new OfRows());
+      digest.mark(END_OF_PIECE);
     }
-    digest.drain();
-    digest.buffer.writeLong(digest.high.getValue() << 32 | digest.low.getValue());
-    return digest.buffer.toArray();
+    return digest.finish();
+  }
+
+  /** The same for whatever nodes a walk gives, however they are divided into pieces. */
+  public static byte[] of(Consumer<DocumentVisitor> walk, Runnable pause) {
+    NodeDigest digest = new NodeDigest(pause);
+    walk.accept(new NodesAsRows(digest.new OfRows()));
+    return digest.finish();
+  }
+
+  private byte[] finish() {
+    drain();
+    buffer.writeLong(high.getValue() << 32 | low.getValue());
+    return buffer.toArray();
   }
 
   private void mark(int mark) {
@@ -134,33 +132,6 @@ public final class NodeDigest {
         mark(CLOSE);
       }
       last = NodeKind.DOCUMENT;
-    }
-  }
-
-  private final class OfNodes implements DocumentVisitor {
-    @Override
-    public void open(Label label) {
-      add(OPEN, Tags.of(label.kind(), label.type()), Slice.of(label.name()));
-    }
-
-    @Override
-    public void namespace(String name, Slice value) {
-      add(NAMESPACE, Slice.of(name), value);
-    }
-
-    @Override
-    public void attribute(String name, Slice value) {
-      add(ATTRIBUTE, Slice.of(name), value);
-    }
-
-    @Override
-    public void content(Slice part) {
-      add(part);
-    }
-
-    @Override
-    public void close(Label label) {
-      mark(CLOSE);
     }
   }
 }

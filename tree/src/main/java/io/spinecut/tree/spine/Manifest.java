@@ -309,6 +309,11 @@ public final class Manifest implements IndexedLayout {
     return chunks.stream().map(StoredChunk::segment).distinct().toList();
   }
 
+  /** The same without its own. */
+  public List<String> sharedSegments() {
+    return segments().stream().filter(id -> !id.equals(OWN_SEGMENT)).toList();
+  }
+
   /** The ID of the upload that stored a chunk, or {@link #OWN_SEGMENT}. */
   public String segmentOf(int chunk) {
     return chunks.get(chunk).segment();

@@ -1,22 +1,14 @@
 package io.spinecut.tree.splice;
 
-import io.spinecut.tree.Crown;
 import io.spinecut.tree.JsonType;
-import io.spinecut.tree.Rim;
 import io.spinecut.tree.census.Census;
 import io.spinecut.tree.census.DepthProfile;
-import io.spinecut.tree.range.ChunkRanges;
-import io.spinecut.tree.range.RangeIndex;
-import io.spinecut.tree.range.Ranges;
 import io.spinecut.tree.spine.Manifest;
-import io.spinecut.tree.spine.Outline;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
@@ -178,64 +170,31 @@ public final class Splice {
       IntPredicate stored,
       Rewrite.Result ofWrapper,
       List<Rewrite.Result> results) {
+    var parts = new ManifestParts(base.rim().or(source.rim()));
     Census added = new Census();
-    DepthProfile depths = new DepthProfile();
-    source.addTo(added, depths);
+    source.addTo(added, parts.depths);
     Census leftOut = new Census();
     ofWrapper.chunk().addTo(leftOut, new DepthProfile());
     seam.recountSource(added);
     added.subtract(leftOut);
-    depths.removeTopmost();
+    parts.depths.removeTopmost();
+    base.addTo(parts.census, parts.depths);
+    parts.census.merge(added);
+    seam.recount(parts.census);
 
-    Census census = new Census();
-    base.addTo(census, depths);
-    census.merge(added);
-    seam.recount(census);
-    Rim rim = base.rim().or(source.rim());
-    for (Rewrite.Result result : results) {
-      // The same nodes may be stored in another way, with child rows where they had none.
-      Census rewritten = new Census();
-      result.chunk().addTo(rewritten, new DepthProfile());
-      census.merge(rewritten.uncounted());
-      rim = result.chunk().outlines().stream().map(Outline::rim).reduce(rim, Rim::or);
-    }
-
-    List<Manifest.StoredChunk> chunks = new ArrayList<>();
-    List<Ranges> ranges = new ArrayList<>();
     for (int chunk : assembly.keptChunks()) {
-      ranges.add(
-          chunk < base.chunkCount()
-              ? base.ranges().ofChunk(chunk)
-              : source.ranges().ofChunk(chunk - base.chunkCount()));
-      chunks.add(
-          chunk < base.chunkCount()
-              ? base.chunk(chunk).seenFromOutside(baseSegment)
-              : source.chunk(chunk - base.chunkCount()));
+      int number = chunk - base.chunkCount();
+      if (number < 0) {
+        parts.add(base.chunk(chunk).seenFromOutside(baseSegment), base.ranges().ofChunk(chunk));
+      } else {
+        parts.add(source.chunk(number), source.ranges().ofChunk(number));
+      }
     }
-    for (int i = 0; i < results.size(); i++) {
-      chunks.add(Manifest.StoredChunk.own(source.chunkCount() + i, results.get(i).chunk()));
-      ranges.add(results.get(i).chunk().ranges());
-    }
-    Set<Manifest.StoredChunk> used = Set.copyOf(chunks);
-    IntStream.range(0, source.chunkCount())
-        .filter(stored)
-        .mapToObj(source::chunk)
-        .filter(it -> !used.contains(it))
-        .forEachOrdered(chunks::add);
-    // No piece lies in those.
-    ranges.addAll(Collections.nCopies(chunks.size() - ranges.size(), new ChunkRanges(List.of())));
-    List<Assembly.Placed> pieces = assembly.pieces(results);
-    var manifest =
-        new Manifest(
-            base.format(),
-            base.sourceBytes() + source.sourceBytes(),
-            chunks,
-            pieces.stream().map(Assembly.Placed::entry).toList(),
-            census,
-            depths,
-            rim,
-            skeleton -> Crown.of(skeleton, piece -> pieces.get(piece).spine()),
-            RangeIndex.of(chunks.size(), ranges::get));
+    parts.addRewritten(results, source.chunkCount());
+    parts.addUnused(IntStream.range(0, source.chunkCount()).filter(stored).mapToObj(source::chunk));
+    Manifest manifest =
+        parts.finish(
+            base.format(), base.sourceBytes() + source.sourceBytes(), assembly.pieces(results));
     long wrapperNodes =
         ofWrapper.chunk().extents().stream().mapToLong(it -> it.before() + it.after()).sum();
     if (manifest.nodes()

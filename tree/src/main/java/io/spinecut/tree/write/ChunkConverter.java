@@ -6,8 +6,7 @@ import io.spinecut.tree.Slice;
 import io.spinecut.tree.Tags;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.census.Census;
-import io.spinecut.tree.format.v2.OldChunk;
-import io.spinecut.tree.format.v2.OldPiece;
+import io.spinecut.tree.format.PieceRows;
 import io.spinecut.tree.format.v2.RowVisitor;
 import io.spinecut.tree.spine.ChunkReport;
 import java.io.OutputStream;
@@ -16,7 +15,10 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Writes an old chunk anew: the same pieces, each cut into tiles as an ingest would cut it. */
+/**
+ * Writes a chunk of any format anew: the same pieces, each cut into tiles as an ingest would cut
+ * it.
+ */
 public final class ChunkConverter implements RowVisitor {
   private static final int NONE = -1;
 
@@ -36,7 +38,7 @@ public final class ChunkConverter implements RowVisitor {
   public static ChunkReport convert(MemorySegment old, OutputStream out, TileLimits limits) {
     try (Arena arena = Arena.ofConfined()) {
       Sealer sealer = new Sealer(out, limits, new Census(), arena);
-      for (OldPiece piece : OldChunk.pieces(old)) {
+      for (PieceRows piece : PieceRows.of(old)) {
         sealer.tiler.resume(List.of());
         piece.visit(new ChunkConverter(sealer.tiler));
         sealer.addPiece(sealer.tiler.finish(new ArrayList<>(), new ArrayList<>()), 0);

@@ -106,6 +106,11 @@ public final class CatalogState {
     return marked(result);
   }
 
+  private static boolean sharesFiles(Command command) {
+    return !command.getCommit().getBase().isEmpty()
+        || command.getConvert().getPlacement().getChunkFormat() >= Conventions.CONVERTED_FORMAT;
+  }
+
   /**
    * Answers from whatever has been applied, if the command's result stays safe when it lags. Any
    * other command must enter the log.
@@ -113,7 +118,7 @@ public final class CatalogState {
   public synchronized Optional<Result> read(Command command) {
     if (command.hasConvert() && timeline.format() == 1
         || command.hasEndResults() && !timeline.isBinding()
-        || !command.getCommit().getBase().isEmpty() && !timeline.isTallied()) {
+        || sharesFiles(command) && !timeline.isTallied()) {
       // It must stay out of the log, where a voter of the earlier release would stop at it.
       return Optional.of(
           Refusals.toResult(

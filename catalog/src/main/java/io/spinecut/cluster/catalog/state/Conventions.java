@@ -1,5 +1,7 @@
 package io.spinecut.cluster.catalog.state;
 
+import java.util.List;
+
 /** The numbers and names on which the catalog and its callers agree. */
 public final class Conventions {
   /** Stands for the newest version wherever a version number is taken. */
@@ -12,8 +14,16 @@ public final class Conventions {
 
   public static final int RECENT_QUERIES = 50;
 
-  /** Ends the ID of a conversion to version 3 of chunks. No other ID is as long. */
-  public static final String CONVERTED = "c3";
+  /** Ends the ID of a conversion. No random ID is as long. */
+  public static final String CONVERTED = "c4";
+
+  /** The same for a conversion to version 3 of chunks, which earlier releases made. */
+  public static final String FORMERLY_CONVERTED = "c3";
+
+  /** The version of chunks from which a conversion's ID ends with {@link #CONVERTED}. */
+  public static final int CONVERTED_FORMAT = 4;
+
+  private static final int RANDOM_ID_LENGTH = 32;
 
   /** The document of the uploads that own the files of results. No user can give this name. */
   public static final String RESULTS = "(results)";
@@ -29,8 +39,31 @@ public final class Conventions {
 
   private Conventions() {}
 
-  /** The upload ID under which an upload's files are stored once they are converted. */
+  /**
+   * The upload ID under which an upload's files are stored once they are converted or compacted. A
+   * backup from before any switch finds it from the ID that it has.
+   */
   public static String converted(String uploadId) {
-    return uploadId + CONVERTED;
+    return converted(uploadId, CONVERTED_FORMAT);
+  }
+
+  /** The same for a conversion to this version of chunks. */
+  public static String converted(String uploadId, int chunkFormat) {
+    return chunkFormat < CONVERTED_FORMAT
+        ? uploadId + FORMERLY_CONVERTED
+        : first(uploadId) + CONVERTED;
+  }
+
+  /** The IDs that a conversion with this ID may have started from. */
+  static List<String> sources(String id) {
+    String stem = id.substring(0, Math.max(0, id.length() - CONVERTED.length()));
+    if (id.endsWith(CONVERTED)) {
+      return List.of(stem, stem + FORMERLY_CONVERTED);
+    }
+    return id.endsWith(FORMERLY_CONVERTED) ? List.of(stem) : List.of();
+  }
+
+  private static String first(String id) {
+    return id.length() > RANDOM_ID_LENGTH ? sources(id).stream().findFirst().orElse(id) : id;
   }
 }

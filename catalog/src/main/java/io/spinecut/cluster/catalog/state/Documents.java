@@ -209,6 +209,12 @@ final class Documents implements QueryVersions.Source {
     return version.toBuilder().setPlacementRevision(revision).build();
   }
 
+  /** Whether no conversion of it can switch any more. That is final. */
+  boolean isPastConversion(Upload upload) {
+    return upload.getState() == Upload.State.DELETED
+        || (upload.getState() == Upload.State.SHARED && !isInUse(upload));
+  }
+
   List<String> sharedBy(String uploadId) {
     return segments.namedBy(uploadId);
   }
@@ -249,7 +255,8 @@ final class Documents implements QueryVersions.Source {
   }
 
   Version convert(Command.Convert request) {
-    String id = Conventions.converted(request.getUploadId());
+    String id =
+        Conventions.converted(request.getUploadId(), request.getPlacement().getChunkFormat());
     Optional<Upload> done = uploads.get(id);
     if (done.isPresent()) {
       return current(done.get().getVersion());
@@ -257,8 +264,7 @@ final class Documents implements QueryVersions.Source {
     Upload old =
         uploads
             .get(request.getUploadId())
-            .filter(upload -> upload.getState() == Upload.State.COMMITTED)
-            .filter(upload -> isListed(upload.getDocument(), upload.getVersion().getNumber()))
+            .filter(this::isInUse)
             .orElseThrow(() -> Refusals.notFound("NO_SUCH_VERSION", "The version is removed."));
     if (!request.hasPlacement()) {
       Placement placement = placements.get(old.getId()).orElseThrow();
@@ -267,10 +273,20 @@ final class Documents implements QueryVersions.Source {
       return current(old.getVersion());
     }
     placementRules.checkDurable(request.getPlacement());
+    segments.checkKept(request.getSharedList());
     Version version =
         old.getVersion().toBuilder().setUploadId(id).setInfo(request.getInfo()).build();
-    placements.put(request.getPlacement().toBuilder().setUploadId(id).build());
+    boolean outlived = old.getState() == Upload.State.SHARED;
+    placements.put(
+        request.getPlacement().toBuilder().setUploadId(id).setOutlivedVersion(outlived).build());
     uploads.put(old.toBuilder().setId(id).setVersion(version).build(), id);
+    if (!placements.get(old.getId()).orElseThrow().getAppended()) {
+      segments.succeed(old.getId(), id);
+    }
+    if (outlived) {
+      return current(version);
+    }
+    segments.add(id, request.getSharedList());
     versions.put(StringValue.of(id), version.getDocument(), Table.ordered(version.getNumber()));
     trim(document(version.getDocument()).toBuilder());
     hold(old.getId(), ANYONE, RETIRED_MILLIS);
@@ -278,13 +294,23 @@ final class Documents implements QueryVersions.Source {
     return current(version);
   }
 
+  /** Whether its version is listed, or others name its chunks and could name converted ones. */
+  private boolean isInUse(Upload upload) {
+    return switch (upload.getState()) {
+      case COMMITTED -> isListed(upload.getDocument(), upload.getVersion().getNumber());
+      case SHARED -> !placements.get(upload.getId()).orElseThrow().getAppended();
+      default -> false;
+    };
+  }
+
   /**
    * The version with its converted files if it has any, or else with those that it had. After a
    * restore the old ones may be gone, whatever their upload's state says.
    */
   Optional<Version> withFiles(Version version) {
+    String own = version.getUploadId();
     List<String> oldestFirst =
-        List.of(version.getUploadId(), Conventions.converted(version.getUploadId()));
+        List.of(own, own + Conventions.FORMERLY_CONVERTED, Conventions.converted(own));
     return (timeline.isGuarded() ? oldestFirst.reversed() : oldestFirst)
         .stream().filter(this::hasFiles).findFirst().map(id -> version(StringValue.of(id)));
   }

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.catalog.state;
 
+import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
@@ -7,6 +8,7 @@ import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -21,11 +23,15 @@ final class Segments {
   /** By upload ID, for as long as its version can be read. */
   private final Table<Command.UploadIds> shared;
 
+  /** By upload ID: its converted copy, which is kept for the versions that still name the old. */
+  private final Table<StringValue> successors;
+
   Segments(Store store, Tallies tallies, PlacementRecords placements, Table<Upload> uploads) {
     this.tallies = tallies;
     this.placements = placements;
     this.uploads = uploads;
     shared = new Table<>(store, "shared", Command.UploadIds.parser());
+    successors = new Table<>(store, "successor", StringValue.parser());
   }
 
   /** The other uploads whose chunks a version names. */
@@ -47,6 +53,27 @@ final class Segments {
     }
   }
 
+  /** A conversion may name any files that are still kept. */
+  void checkKept(List<String> named) {
+    if (Set.copyOf(named).size() < named.size()
+        || !named.stream().allMatch(id -> uploads.get(id).filter(Segments::isKept).isPresent())) {
+      throw SpinecutException.unavailable(
+          "PLACEMENT_STALE", "A conversion names files that the catalog doesn't keep.");
+    }
+  }
+
+  private static boolean isKept(Upload upload) {
+    return upload.hasVersion() && upload.getState() != Upload.State.DELETED;
+  }
+
+  /** If versions name an upload's chunks, its converted copy stays for as long as it does. */
+  void succeed(String uploadId, String converted) {
+    if (isNamed(uploadId)) {
+      successors.put(StringValue.of(converted), uploadId);
+      tallies.add(Tallies.Of.SHARERS, converted, 1);
+    }
+  }
+
   void add(String uploadId, List<String> named) {
     if (!named.isEmpty()) {
       shared.put(Command.UploadIds.newBuilder().addAllIds(named).build(), uploadId);
@@ -59,20 +86,23 @@ final class Segments {
     List<String> named = namedBy(upload.getId());
     int changes = named.size();
     for (String id : named) {
-      tallies.add(Tallies.Of.SHARERS, id, -1);
-      if (!isNamed(id)) {
-        changes +=
-            uploads
-                .get(id)
-                .filter(it -> it.getState() == Upload.State.SHARED)
-                .map(this::delete)
-                .orElse(0);
-      }
+      changes += unname(id);
     }
     if (!named.isEmpty()) {
       shared.delete(upload.getId());
     }
     return changes + (isNamed(upload.getId()) ? keep(upload) : delete(upload));
+  }
+
+  private int unname(String id) {
+    tallies.add(Tallies.Of.SHARERS, id, -1);
+    return isNamed(id)
+        ? 0
+        : uploads
+            .get(id)
+            .filter(it -> it.getState() == Upload.State.SHARED)
+            .map(this::delete)
+            .orElse(0);
   }
 
   private boolean isNamed(String uploadId) {
@@ -88,6 +118,8 @@ final class Segments {
 
   private int delete(Upload upload) {
     uploads.put(upload.toBuilder().setState(Upload.State.DELETED).build(), upload.getId());
-    return placements.delete(upload.getId());
+    Optional<String> successor = successors.get(upload.getId()).map(StringValue::getValue);
+    successor.ifPresent(_ -> successors.delete(upload.getId()));
+    return placements.delete(upload.getId()) + successor.map(this::unname).orElse(0);
   }
 }

@@ -68,13 +68,14 @@ final class Uploads {
   /** A conversion has no record until its switch, which can't come once its source is deleted. */
   Upload.State state(String id) {
     Optional<Upload> known = get(id);
-    if (known.isPresent() || !id.endsWith(Conventions.CONVERTED)) {
-      return known.map(Upload::getState).orElse(Upload.State.UNKNOWN);
+    if (known.isPresent()) {
+      return known.get().getState();
     }
-    return get(id.substring(0, id.length() - Conventions.CONVERTED.length()))
-        .filter(source -> source.getState() == Upload.State.DELETED)
-        .map(_ -> Upload.State.ABORTED)
-        .orElse(Upload.State.UNKNOWN);
+    List<Upload> sources =
+        Conventions.sources(id).stream().flatMap(it -> get(it).stream()).toList();
+    return !sources.isEmpty() && sources.stream().allMatch(documents::isPastConversion)
+        ? Upload.State.ABORTED
+        : Upload.State.UNKNOWN;
   }
 
   /** The open uploads of documents, and those of results that have listed their files. */

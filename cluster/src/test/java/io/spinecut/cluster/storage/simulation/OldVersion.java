@@ -8,6 +8,7 @@ import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.Dealer;
 import io.spinecut.cluster.ingest.proto.SourceDescription;
+import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Groups;
@@ -31,6 +32,12 @@ record OldVersion(Sample sample, Map<FileName, byte[]> files) {
   static final String DOCUMENT = "old";
   static final List<OldVersion> ALL =
       Stream.of("1/xml", "1/json", "2/xml").map(OldVersion::read).toList();
+
+  /** Those in version 3 of chunks, which can be appended to. */
+  static final List<OldVersion> DIRECT =
+      Stream.of("3-parts/json", "3-parts/xml", "3/xml", "3-appendix/json")
+          .map(OldVersion::read)
+          .toList();
 
   private static final int GROUPS = 3;
 
@@ -68,7 +75,9 @@ record OldVersion(Sample sample, Map<FileName, byte[]> files) {
             ByteString.copyFrom(Envelope.wrap(source)),
             Duration.ofHours(1));
     Dealer dealer = new Dealer(upload.getId(), catalog.members());
-    Placement.Builder placement = Placement.newBuilder();
+    Placement.Builder placement =
+        Placement.newBuilder()
+            .setChunkFormat(DIRECT.contains(this) ? Backlog.OLDEST_DIRECT_FORMAT : 0);
     for (int chunk = 0; chunk < files.size() - 1; chunk++) {
       placement.addChunkGroups(chunk % GROUPS);
     }

@@ -60,6 +60,7 @@ final class Schedule {
   private final Map<Long, Sample> oldVersions = new LinkedHashMap<>();
   private final int racks;
   private @Nullable Appends appends;
+  private boolean compacts;
 
   Schedule(long seed, List<Sample> samples) {
     cluster = new SimulatedCluster(seed);
@@ -91,8 +92,12 @@ final class Schedule {
 
   /** Makes it a cluster that an earlier release has left two versions on. */
   Schedule upgraded() {
+    return upgraded(OldVersion.ALL);
+  }
+
+  Schedule upgraded(List<OldVersion> choices) {
     for (int i = 0; i < 2; i++) {
-      OldVersion old = pick(OldVersion.ALL);
+      OldVersion old = pick(choices);
       oldVersions.put(old.plant(cluster).getNumber(), old.sample());
     }
     invariants.durable();
@@ -112,13 +117,22 @@ final class Schedule {
     return this;
   }
 
+  /** The same, with a retention, so that two coordinators compact it for space too. */
+  Schedule compacting() {
+    appending();
+    compacts = true;
+    cluster.catalog.setRetention(Appends.DOCUMENT, 100);
+    cluster.coordinators.forEach(this::startConverting);
+    return this;
+  }
+
   Schedule losingAReplyToConvert() {
     cluster.losesReplyToConvert = true;
     return this;
   }
 
   private void startConverting(Coordinator coordinator) {
-    if (!oldVersions.isEmpty()) {
+    if (compacts || !oldVersions.isEmpty()) {
       coordinator.startConverting(upTo(500));
     }
   }
@@ -258,6 +272,12 @@ final class Schedule {
     cluster.workers.forEach(Worker::scrub);
     Coordinator coordinator = cluster.coordinators.getFirst();
     coordinator.start();
+    if (compacts) {
+      coordinator.run(coordinator.conversions()::pass);
+      coordinator.run(coordinator.conversions()::pass);
+      cluster.sleep(SimulatedCluster.SETTINGS.uploadLease());
+      cluster.catalog.members();
+    }
     if (!oldVersions.isEmpty()) {
       coordinator.run(coordinator.conversions()::pass);
       cluster.sleep(SimulatedCluster.SETTINGS.uploadLease());

@@ -69,6 +69,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private static final TileLimits TILES = new TileLimits(256, 256);
 
   final Scheduler scheduler;
+  final RestorableState state = new RestorableState();
   public final Catalog catalog;
   public final List<Worker> workers = new ArrayList<>();
   public final List<Coordinator> coordinators = new ArrayList<>();
@@ -87,7 +88,7 @@ public final class SimulatedCluster implements AutoCloseable {
 
   public SimulatedCluster(long seed) {
     scheduler = new Scheduler(seed);
-    catalog = InProcessCatalog.create(() -> scheduler.nanos() / 1_000_000, seed);
+    catalog = InProcessCatalog.create(() -> scheduler.nanos() / 1_000_000, seed, state::apply);
   }
 
   void count(String event) {
@@ -164,6 +165,10 @@ public final class SimulatedCluster implements AutoCloseable {
       }
       if (method.getName().equals("convert")) {
         count("chunk converted");
+      } else if (arguments.length > 0
+          && arguments[0] instanceof RewriteRequest rewrite
+          && rewrite.getChecked()) {
+        count("chunk compacted");
       }
       Object[] sent = copy(arguments);
       Scheduler.Job<Optional<Object>> job =

@@ -64,6 +64,20 @@ final class StorageSimulationTest {
     }
   }
 
+  @Test
+  void andEveryOneThatCompactsThemAndConvertsTheLastFormat() {
+    Map<String, Integer> counts =
+        run(
+            Math.ceilDiv(SCHEDULES, 10),
+            seed -> {
+              Schedule schedule = new Schedule(seed, SAMPLES);
+              return (seed % 2 == 0 ? schedule : schedule.upgraded(OldVersion.DIRECT)).compacting();
+            });
+    if (SCHEDULES >= 1_000) {
+      assertThat(counts).containsKeys("chunk converted", "chunk compacted", "base removed");
+    }
+  }
+
   private static Map<String, Integer> run(int schedules, LongFunction<Schedule> schedule) {
     Map<String, Integer> counts = new ConcurrentSkipListMap<>();
     Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();

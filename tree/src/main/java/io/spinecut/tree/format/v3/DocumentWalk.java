@@ -32,7 +32,7 @@ public final class DocumentWalk {
   private long[] valued = {};
 
   /** How much of a part to go through. */
-  private enum Span {
+  public enum Span {
     WHOLE,
     BEFORE_HOLE,
     AFTER_HOLE
@@ -65,10 +65,15 @@ public final class DocumentWalk {
 
   /** Streams one piece, with nothing in its hole. */
   public static void walk(Piece piece, DocumentVisitor visitor) {
+    walk(piece, Span.WHOLE, visitor);
+  }
+
+  /** The same for one side of its hole. All of a piece that has none counts as before it. */
+  public static void walk(Piece piece, Span side, DocumentVisitor visitor) {
     DocumentWalk walk = new DocumentWalk(visitor);
     walk.traverse(
         piece.skeleton(),
-        Span.WHOLE,
+        side,
         (part, span) -> {
           Extent extent = piece.skeleton().extent(part);
           boolean skipped =
