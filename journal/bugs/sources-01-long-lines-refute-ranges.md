@@ -8,7 +8,7 @@
    That slice was refuted, as it should be, but only once everything before it was proven. So the rest of each such range went serially.
 2. A client took a stretch that ends in an error to cover the rest of the source. So any later range that had yet to start, or to resume, sent nothing.
 
-Our guess, that no boundary could be guessed in a long line, was wrong. No test had both long lines and more than one: the synthetic shapes are one record, or short ones.
+Our guess, that no boundary could be guessed in a long line, was wrong.
 
 **Fix.** While a splitter doesn't know its depth, it looks ahead for a line feed between two records, and counts back from there (`Splitter.learnDepth`). `SliceChain` checks that depth like any other.
 An unproven error now ends only its own range. `DifferentialTest.aGuessInsideALongRecordHoldsPastItsEnd` fails without the first change.

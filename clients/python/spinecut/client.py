@@ -1,6 +1,8 @@
 """The operations that a user calls."""
 
+import base64
 import hashlib
+import json
 import os
 import re
 import secrets
@@ -22,7 +24,7 @@ from .downloads import ResumingCopy, file_of_scalar, ranges, write_all
 from .errors import SpinecutError
 from .failover import Failover
 from .parameters import Parameters, to_json
-from .source import Content, Form, Source, open_sources
+from .source import Content, Form, Source, open_sources, remote_urls
 
 if TYPE_CHECKING:
     from pandas import DataFrame
@@ -41,6 +43,7 @@ _INGEST_SILENCE_SECONDS = 7 * 86_400.0
 # Before these replies the cluster may have to run a query.
 _DOWNLOAD_SILENCE_SECONDS = 60.0
 _SUBTREES_SILENCE_SECONDS = 3_600.0
+_LISTING_SILENCE_SECONDS = 120.0
 
 
 class Client:
@@ -94,9 +97,16 @@ class Client:
         One `id` makes one version. `skip_bad_lines` leaves out malformed lines of JSON Lines or
         CSV, which the version's `skipped_lines` then reports. `append` adds what is in the
         source's root to the latest version: to its root, or to what the query `under` selects.
+        Strings that start with s3:// or https:// are fetched by the cluster's workers.
         """
         if under is not None and not append:
             raise ValueError("under needs append=True")
+        if urls := remote_urls(source):
+            order: Json = {"sources": urls, "format": format, "skipBadLines": skip_bad_lines}
+            order |= {"append": append, "under": under}
+            if dtd is not None:
+                order["dtd"] = base64.b64encode(dtd).decode()
+            return self._fetch_sources(document, order, id, if_version)
         with ExitStack() as cleanup:
             content = open_sources(source, cleanup)
             format = format or content.format
@@ -105,6 +115,31 @@ class Client:
                 document, content, format, prefix, id, if_version, skip_bad_lines, append, under
             )
         return version
+
+    def _fetch_sources(
+        self, document: str, order: Json, id: str | None, if_version: int | None
+    ) -> Version:
+        headers = {} if if_version is None else {"If-Match": str(if_version)}
+        body = json.dumps(order).encode()
+        headers |= {"Content-Type": "application/json", "Content-Length": str(len(body))}
+
+        def begin(key: str) -> Json:
+            headers["Idempotency-Key"] = _checked_id(key)
+            path = _path("documents", document, "fetch", "begin")
+            listing = Request("POST", path, headers, lambda: body, _LISTING_SILENCE_SECONDS)
+            return self._cluster.send(listing)
+
+        status = _under(id, begin)
+        activity = Activity(self._cluster, status, status.get("totalBytes", 0))
+        request = Request(
+            "POST",
+            _path("documents", document, "fetch"),
+            headers,
+            lambda: activity.counting([body]),
+            silence=_INGEST_SILENCE_SECONDS,
+            has_stopped=activity.has_stopped,
+        )
+        return read_version(self._cluster.send(request))
 
     def _ingest(
         self,

@@ -142,3 +142,12 @@ def _open(given: Any, cleanup: ExitStack) -> Source:
         raise SpinecutError("CANNOT_READ", str(error), False) from error
     name = getattr(given, "name", "")
     return Source(copy, name if isinstance(name, str) else "")
+
+
+def remote_urls(source: Content | Sequence[Content]) -> list[str]:
+    """The sources, if they are for the workers to fetch."""
+    given = source if isinstance(source, (list, tuple)) else [source]
+    urls = [each for each in given if isinstance(each, str) and re.match(r"\w{2,}://", each)]
+    if urls and len(urls) < len(given):
+        raise ValueError("give either files or URLs, and add the others with append=True")
+    return urls

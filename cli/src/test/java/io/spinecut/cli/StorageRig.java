@@ -1,5 +1,6 @@
 package io.spinecut.cli;
 
+import io.spinecut.cluster.remote.RemoteSettings;
 import io.spinecut.client.ClientSettings;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.cluster.api.ApiServer;
@@ -66,7 +67,7 @@ final class StorageRig implements AutoCloseable {
     for (int i = 0; i < workerCount; i++) {
       String id = "w" + i;
       WorkerStorage storage =
-          WorkerStorage.start(dir.resolve(id), channels, SETTINGS, new RightOfWay(), () -> false);
+          WorkerStorage.start(dir.resolve(id), dir.resolve("secrets").resolve(RemoteSettings.FILE), channels, SETTINGS, new RightOfWay(), () -> false);
       RpcServer server = RpcServer.start("127.0.0.1", 0, identity, storage.services());
       closers.addAll(List.of(storage::close, server::close));
       workers.add(server);

@@ -67,4 +67,12 @@ public interface Source {
   static Source of(InputStream stream) {
     return new StreamSource(stream);
   }
+
+  /**
+   * Files that the workers fetch, each given as {@code s3://BUCKET/GLOB} or {@code https://HOST/PATH}. If the upload's
+   * format is empty, their names decide it.
+   */
+  static Source at(String... urls) {
+    return new RemoteSource(List.of(urls));
+  }
 }

@@ -30,6 +30,7 @@ public final class SliceChain {
 
   private final List<Long> longStrings = new ArrayList<>();
   private Boundary boundary = Boundary.START;
+  private long unusedOffsets;
   private boolean complete;
   private @Nullable SourceError error;
 
@@ -65,6 +66,17 @@ public final class SliceChain {
     error = found == null ? null : found.onLine(found.line() + lineShift);
     complete = report.last() || found != null;
     return true;
+  }
+
+  /** Goes on with slices that count offsets and lines their own way. The caller vouches that this is the same place. */
+  public void renumber(Boundary same) {
+    unusedOffsets += same.offset() - boundary.offset();
+    boundary = same;
+  }
+
+  /** The length of the slices so far. */
+  public long bytes() {
+    return boundary.offset() - unusedOffsets;
   }
 
   /** Where the next slice must start. Nothing in it is a guess. */
@@ -118,6 +130,6 @@ public final class SliceChain {
       boolean hasLines = format == Format.JSONL && boundary.offset() > 0;
       throw (hasLines ? first.withSkipHint() : first).toException();
     }
-    return Manifest.of(plan, sealed, format.toString(), boundary.offset());
+    return Manifest.of(plan, sealed, format.toString(), bytes());
   }
 }

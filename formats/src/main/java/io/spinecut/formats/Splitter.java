@@ -1,5 +1,8 @@
 package io.spinecut.formats;
 
+import java.io.ByteArrayInputStream;
+import java.util.function.LongSupplier;
+import java.io.SequenceInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spinecut.formats.source.Block;
@@ -73,6 +76,7 @@ public final class Splitter {
   private long stopOffset = Long.MAX_VALUE;
   private long seamOffset = Long.MAX_VALUE;
   private LongConsumer heap = _ -> {};
+  private @Nullable LongSupplier lateStop;
   private boolean finished;
   private int transcodedChecksum;
   private byte[] transcodedDigest = {};
@@ -126,6 +130,28 @@ public final class Splitter {
   /** Goes on from a boundary, with a stream that stands at the boundary's offset. */
   public static Splitter resume(InputStream rest, Prolog prolog, Boundary from, int sliceBytes) {
     return new Splitter(new Window(rest, prolog.charset(), from), prolog, from, sliceBytes);
+  }
+
+  /** Goes on from the first boundary that can be guessed after the stream's offset, or gives null if there is none before {@code stop}. */
+  public static @Nullable Splitter guess(InputStream input, Prolog prolog, long offset, long stop, int sliceBytes) throws IOException {
+    for (long at = offset; at < stop; at += Prolog.GUESS_WINDOW_BYTES) {
+      byte[] window = input.readNBytes(Prolog.GUESS_WINDOW_BYTES);
+      Boundary guess = prolog.guess(window, at, sliceBytes);
+      if (guess != null) {
+        int skipped = (int) (guess.offset() - at);
+        var rest = new ByteArrayInputStream(window, skipped, window.length - skipped);
+        return resume(new SequenceInputStream(rest, input), prolog, guess, sliceBytes);
+      }
+      if (window.length < Prolog.GUESS_WINDOW_BYTES) {
+        break;
+      }
+    }
+    return null;
+  }
+
+  /** As {@link #stopAt}, for an offset that is known by the time that the stream gives the byte there. */
+  public void stopOnceKnown(LongSupplier offset) {
+    lateStop = offset;
   }
 
   /**
@@ -188,6 +214,9 @@ public final class Splitter {
 
   /** The same, for a slice that is to be smaller than usual. */
   public @Nullable SourceSlice next(int wantedBytes) throws IOException {
+    if (lateStop != null && !finished && boundary.offset() < stopOffset) {
+      fillToStop(Math.min(sliceBytes, wantedBytes) + MARGIN, lateStop);
+    }
     if (finished || boundary.offset() >= Math.min(stopOffset, seamOffset)) {
       return null;
     }
@@ -207,6 +236,14 @@ public final class Splitter {
       best = bestCut(skipped, size - size / CHOICE_SHARE, size);
     }
     return best != null ? slice(skipped, best, Ending.CUT) : sliceAfter(skipped, size);
+  }
+
+  /** It reads by steps, so as not to go far past the stop. */
+  private void fillToStop(int wanted, LongSupplier stop) throws IOException {
+    while (stop.getAsLong() == Long.MAX_VALUE && !window.ended && window.limit - window.start < wanted) {
+      window.readMore(wanted);
+    }
+    stopOffset = stop.getAsLong();
   }
 
   /** A range that began inside a record of JSON Lines learns its depth where that record ends. */
@@ -386,6 +423,12 @@ public final class Splitter {
 
     void fill(int wanted) throws IOException {
       while (!ended && limit - start < wanted) {
+readMore(wanted);
+      }
+      Arrays.fill(bytes, limit, limit + Bytes.PADDING, (byte) 0);
+    }
+
+    void readMore(int wanted) throws IOException {
         if (limit + Bytes.PADDING == bytes.length) {
           makeRoom(wanted);
         }
@@ -393,9 +436,7 @@ public final class Splitter {
         int count = source.read(bytes, limit, Math.min(room, wanted - (limit - start) + MARGIN));
         ended = count < 0;
         limit += Math.max(0, count);
-      }
-      Arrays.fill(bytes, limit, limit + Bytes.PADDING, (byte) 0);
-    }
+}
 
     /** Grows by steps, so that a small source never pays for a large slice size. */
     private void makeRoom(int wanted) {

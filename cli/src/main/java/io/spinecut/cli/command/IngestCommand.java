@@ -1,5 +1,6 @@
 package io.spinecut.cli.command;
 
+import java.util.Objects;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 
 import io.spinecut.cli.option.UsageException;
@@ -38,17 +39,19 @@ import picocli.CommandLine.Parameters;
       "  spinecut ingest forum forum.xml",
       "  spinecut ingest dblp dblp.xml.gz --dtd dblp.dtd --id dblp-january",
       "  spinecut ingest events day-*.jsonl.gz --skip-bad-lines",
+      "  spinecut ingest events 's3://dumps/2026/*.jsonl.gz'",
       "  spinecut ingest forum replies.xml --append --under '//post[@id = 7]'",
       "  spinecut generate --shape chain --size 1GB | spinecut ingest chain -"
     })
 final class IngestCommand extends ClientCommand {
+  private static final Pattern URL = Pattern.compile("^[A-Za-z][A-Za-z0-9]+://");
   private static final Pattern PART = Pattern.compile("([0-9]{1,9})/([0-9]{1,9})");
 
   @Parameters(index = "0", paramLabel = "NAME", description = "The document.")
   String document;
 
-  @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = SourceOptions.HELP)
-  List<Path> files = List.of();
+  @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = SourceOptions.HELP + " The workers fetch s3://BUCKET/GLOB and https:// themselves.")
+  List<String> given = List.of();
 
   @Mixin SourceOptions input;
 
@@ -102,6 +105,26 @@ final class IngestCommand extends ClientCommand {
     if (under != null && (!append || under.isEmpty())) {
       throw new UsageException(append ? "--under needs a query" : "--under needs --append");
     }
+    DocumentVersion saved;
+    try (Meter meter = Meter.ofBytes(terminal)) {
+      saved = given.stream().anyMatch(URL.asPredicate()) ? fetch(meter) : sendFiles(given.stream().map(Path::of).toList(), meter);
+    }
+    SkippedReport.of(saved.skippedLines()).forEach(terminal.err()::println);
+    terminal.println(json ? saved.json().toString() : summary(saved));
+  }
+
+  private DocumentVersion fetch(Meter meter) throws IOException {
+    if (!given.stream().allMatch(URL.asPredicate())) {
+      throw new UsageException("give either files or URLs, and add the others with --append");
+    }
+    if (!parts(0).equals(Parts.WHOLE)) {
+      throw new UsageException("the workers share out URLs, so leave out --part and --connections");
+    }
+    Source source = Source.at(given.toArray(String[]::new));
+    return send(source, Objects.toString(input.format, ""), input.dtd(), Parts.WHOLE, fetched -> meter.update(fetched, source.size().orElse(Meter.UNKNOWN), ""));
+  }
+
+  private DocumentVersion sendFiles(List<Path> files, Meter meter) throws IOException {
     Path file = files.getLast();
     if (!file.equals(SourceOptions.STANDARD_INPUT)
         && Files.notExists(file)
@@ -109,16 +132,8 @@ final class IngestCommand extends ClientCommand {
       throw new UsageException("the name comes first: spinecut ingest " + file + " " + document);
     }
     List<ConvertedSource.Named> sources = SourceOptions.open(files, terminal);
-    DocumentVersion saved;
-    try (Meter meter = Meter.ofBytes(terminal)) {
-      Reading reading = input.reading(files);
-      saved =
-          files.size() == 1 && !reading.converts()
-              ? sendFile(sources.getFirst().source(), reading, meter)
-              : sendConverted(sources, reading, meter);
-    }
-    SkippedReport.of(saved.skippedLines()).forEach(terminal.err()::println);
-    terminal.println(json ? saved.json().toString() : summary(saved));
+    Reading reading = input.reading(files);
+    return files.size() == 1 && !reading.converts() ? sendFile(sources.getFirst().source(), reading, meter) : sendConverted(sources, reading, meter);
   }
 
   private DocumentVersion sendFile(Source file, Reading reading, Meter meter) throws IOException {
@@ -130,9 +145,10 @@ final class IngestCommand extends ClientCommand {
             ? Meter.UNKNOWN
             : parts.start(parts.connections(), whole) - parts.start(0, whole);
     LongConsumer progress = sent -> meter.update(sent, size, "");
+    String format = reading.stored().toString();
     return unpacks
-        ? send(new UnpackedSource(file, progress), reading, input.dtd(), parts, _ -> {})
-        : send(file, reading, input.dtd(), parts, progress);
+        ? send(new UnpackedSource(file, progress), format, input.dtd(), parts, _ -> {})
+        : send(file, format, input.dtd(), parts, progress);
   }
 
   private DocumentVersion sendConverted(
@@ -145,7 +161,7 @@ final class IngestCommand extends ClientCommand {
     var converted =
         new ConvertedSource(sources, reading, dtd, read -> meter.update(read, size, ""));
     try {
-      return send(converted, reading, dtd, parts(0), _ -> {});
+      return send(converted, reading.stored().toString(), dtd, parts(0), _ -> {});
     } catch (ApiException e) {
       throw e.status() == HTTP_BAD_REQUEST
           ? converted.explain(SpinecutException.invalid(e.code(), String.valueOf(e.getMessage())))
@@ -154,10 +170,9 @@ final class IngestCommand extends ClientCommand {
   }
 
   private DocumentVersion send(
-      Source source, Reading reading, byte @Nullable [] dtd, Parts parts, LongConsumer progress)
+      Source source, String format, byte @Nullable [] dtd, Parts parts, LongConsumer progress)
       throws IOException {
     SpinecutClient client = client();
-    String format = reading.stored().toString();
     AtomicReference<String> uploadId = new AtomicReference<>();
     Function<String, DocumentVersion> send =
         key -> {

@@ -68,21 +68,8 @@ final class SourceOptions {
   }
 
   Reading reading(List<Path> files) {
-    List<InputFormat> formats =
-        format != null
-            ? List.of(format)
-            : files.stream()
-                .filter(file -> !file.equals(STANDARD_INPUT))
-                .map(file -> InputFormat.ofFileName(file.toString()))
-                .distinct()
-                .toList();
-    if (formats.size() > 1) {
-      throw SpinecutException.invalid(
-          "DIFFERENT_ROOTS",
-          "the files need one format, but are named as %s and %s; if they have one, give --format"
-              .formatted(formats.get(0), formats.get(1)));
-    }
-    return new Reading(formats.isEmpty() ? InputFormat.XML : formats.getFirst(), skipBadLines);
+    List<String> names = files.stream().filter(file -> !file.equals(STANDARD_INPUT)).map(Path::toString).toList();
+    return new Reading(format != null ? format : InputFormat.ofFileNames(names), skipBadLines);
   }
 
   byte @Nullable [] dtd() throws IOException {

@@ -88,6 +88,7 @@ public final class UploadRoutes {
   /** Whether the route is one of these, all of which read {@link Conditions#latestVersion}. */
   static boolean serves(Routes.Route route) {
     return route.path().startsWith("/v1/uploads")
+        || route.path().startsWith(FetchRoutes.PATH)
         || route.path().equals(DOCUMENT + APPEND)
         || (route.path().equals(DOCUMENT) && route.method().equals(HandlerType.PUT));
   }
@@ -266,7 +267,7 @@ public final class UploadRoutes {
     return Requests.name("an upload's ID", context.pathParam("id"));
   }
 
-  private static Uploads.Request request(
+  static Uploads.Request request(
       Context context,
       Caller caller,
       String name,
@@ -326,7 +327,7 @@ public final class UploadRoutes {
     }
   }
 
-  private static void replySaved(Context context, Version version) {
+  static void replySaved(Context context, Version version) {
     Guard.audit(context, "document", version.getDocument());
     Guard.audit(context, "version", version.getNumber());
     Json.reply(context, 201, Json.of(version));
@@ -338,7 +339,7 @@ public final class UploadRoutes {
     }
   }
 
-  private ObjectNode json(UploadStatus status) {
+  ObjectNode json(UploadStatus status) {
     ObjectNode json =
         Json.object().put("upload", status.upload()).put("attempts", status.attempts());
     if (status.version().isPresent()) {
@@ -351,6 +352,7 @@ public final class UploadRoutes {
     json.put("state", status.complete() ? "complete" : "open")
         .put("splittable", status.splittable())
         .put("activity", status.activity());
+    status.fetching().ifPresent(it -> json.put("fetchedBytes", it.getFetchedBytes()).put("totalBytes", it.getTotalBytes()));
     json.putObject("coordinator")
         .put("transfers", uploads.transfers())
         .put("cores", Runtime.getRuntime().availableProcessors());

@@ -108,24 +108,28 @@ final class Checkpointer {
   }
 
   private SavedFile write(Checkpoint checkpoint, UploadStatus.Check check) {
-    byte[] content = Envelope.wrap(checkpoint);
-    FileName file = FileName.of(FileName.Kind.CHECKPOINT, check.end(), content);
-    List<Long> beside = checkpoint.getSlicesList().getLast().getDraft().getDisksList();
-    List<Long> disks = services.replicator().store(beside, upload.drafts(), file, content).disks();
-    SavedFile saved = SavedFile.newBuilder().setFile(file.toString()).addAllDisks(disks).build();
-    Segment segment =
-        Segment.newBuilder()
-            .setSeries(series)
-            .setCheckpoint(saved)
-            .setStart(check.start())
-            .setEnd(check.end())
-            .setChecksum(check.checksum())
-            .build();
+    Segment segment = store(services, upload, checkpoint, check).setSeries(series).build();
     if (startsSeries) {
       startsSeries = !upload.saveUnlessResumed(part, segment);
     } else {
       upload.saveProgress(part, segment);
     }
-    return saved;
+    return segment.getCheckpoint();
   }
+
+  /** Puts a checkpoint on three machines, and returns its record for the catalog. */
+  static Segment.Builder store(Services services, OpenUpload upload, Checkpoint checkpoint, UploadStatus.Check check) {
+    byte[] content = Envelope.wrap(checkpoint);
+    FileName file = FileName.of(FileName.Kind.CHECKPOINT, check.end(), content);
+    List<Long> beside = checkpoint.getSlicesList().getLast().getDraft().getDisksList();
+    List<Long> disks = services.replicator().store(beside, upload.drafts(), file, content).disks();
+    SavedFile saved = SavedFile.newBuilder().setFile(file.toString()).addAllDisks(disks).build();
+    return
+        Segment.newBuilder()
+            
+            .setCheckpoint(saved)
+            .setStart(check.start())
+            .setEnd(check.end())
+            .setChecksum(check.checksum());
+}
 }

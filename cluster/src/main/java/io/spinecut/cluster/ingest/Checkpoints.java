@@ -80,6 +80,19 @@ final class Checkpoints {
     return load(upload, parts, _ -> true);
   }
 
+  /** The fetched runs that are saved, and whose drafts are all in reach. */
+  List<Checkpoint> loadRuns(OpenUpload upload) {
+    List<SavedFile> files =
+        progress(upload).entrySet().stream()
+            .filter(part -> part.getKey().startsWith(Conventions.SEGMENT_PREFIX))
+            .map(part -> Envelope.unwrap(part.getValue().toByteArray(), Segment.parser()).getCheckpoint())
+            .filter(file -> survives(upload, file))
+            .toList();
+    return services.peers().concurrency().map(files, WIDTH, file -> fetch(upload, file)).stream()
+        .filter(run -> run.hasRun() && run.getSlicesList().stream().allMatch(it -> survives(upload, it.getDraft()) && isCurrent(it)))
+        .toList();
+  }
+
   private Map<String, ByteString> progress(OpenUpload upload) {
     return new TreeMap<>(services.peers().catalog().progress(upload.id()));
   }

@@ -96,7 +96,7 @@ final class Finisher {
     byte[] content = manifest.toBytes();
     FileName file = FileName.of(FileName.Kind.MANIFEST, 0, content);
     add(0, file, services.replicator().store(draftDisks(0), holding(0), file, content));
-    long baseBytes = manifest.sourceBytes() - chain.boundary().offset();
+    long baseBytes = manifest.sourceBytes() - chain.bytes();
     Version version =
         commit(
             VersionInfo.of(file, manifest, baseBytes, sourceChecksum, sourceDigest, skipped),

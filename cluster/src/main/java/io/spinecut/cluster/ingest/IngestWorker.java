@@ -107,6 +107,14 @@ public final class IngestWorker {
     return digested.mergeFrom(draft).build();
   }
 
+  /** Drafts a slice that this worker has cut itself. */
+  Product draft(Target target, Prolog prolog, SourceSlice slice) {
+    return produce(
+        content -> store.write(target, FileName.Kind.DRAFT, slice.from().offset(), content),
+        out -> prolog.tokenize(slice, out, tiles).toBytes(),
+        () -> {});
+  }
+
   private static Prolog prolog(TokenizeRequest request) {
     Heap.expect(Prolog.heapBytes(request.getProlog().size()) / 2);
     return Prolog.fromBytes(request.getProlog().toByteArray());

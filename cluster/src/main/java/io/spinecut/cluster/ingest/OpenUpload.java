@@ -77,6 +77,11 @@ final class OpenUpload {
     return source.getDtdDigest();
   }
 
+  /** Empty unless workers fetch the source. */
+  String listing() {
+    return source.getListing();
+  }
+
   int fingerprint() {
     return source.getFingerprint();
   }

@@ -104,6 +104,12 @@ final class Replicator {
     }
   }
 
+  /** Copies a file that one worker has made to a group, which that worker need not be in. */
+  List<Long> adopt(String file, long maker, List<Long> preferred, Holding holding) {
+    List<Long> synced = preferred.contains(maker) ? List.of(maker) : List.of();
+    return Roster.disks(copy(synced, preferred, holding, List.of(file), List.of(maker), List.of()));
+  }
+
   /** Stores bytes that the coordinator has. */
   Stored store(List<Long> preferred, Holding holding, FileName file, byte[] content) {
     return store(

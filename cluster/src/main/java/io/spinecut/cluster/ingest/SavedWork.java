@@ -74,6 +74,21 @@ final class SavedWork {
         .orElseGet(() -> new SavedWork(upload, series, activity, List.of(), partlyOutOfReach));
   }
 
+  /** A complete chain from runs that are known to meet. */
+  static SavedWork ofRuns(OpenUpload upload, List<List<SavedSlice>> runs) {
+    var work = new SavedWork(upload, 0, 0, List.of(), false);
+    for (List<SavedSlice> run : runs) {
+      work.chain.renumber(report(run.getFirst()).from());
+      for (SavedSlice slice : run) {
+        if (!work.chain.add(report(slice))) {
+          throw new IllegalStateException("a run's slices don't follow one another");
+        }
+        work.proven.add(slice);
+      }
+    }
+    return work;
+  }
+
   private SavedWork(
       OpenUpload upload,
       int series,
@@ -125,7 +140,7 @@ final class SavedWork {
     return false;
   }
 
-  private static SliceReport report(SavedSlice slice) {
+  static SliceReport report(SavedSlice slice) {
     return SliceReport.fromBytes(slice.getReport().toByteArray());
   }
 
@@ -269,6 +284,6 @@ final class SavedWork {
         activity,
         attempts,
         whole,
-        whole.isPresent() ? digest() : "");
+        whole.isPresent() ? digest() : "", Optional.empty());
   }
 }

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.ingest;
 
+import io.spinecut.cluster.ingest.proto.FetchProgress;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Optional;
  * @param attempts how often it was begun
  * @param whole what a commit would make the version from, once the source is saved to its end
  * @param digest the digest of that, or empty
+ * @param fetching present, in place of any ranges, if workers fetch the source
  */
 public record UploadStatus(
     String upload,
@@ -29,7 +31,7 @@ public record UploadStatus(
     int activity,
     int attempts,
     Optional<Check> whole,
-    String digest) {
+    String digest, Optional<FetchProgress> fetching) {
 
   /** Bytes of the source. */
   public record Range(long start, long end, Ending ending) {}
@@ -55,6 +57,10 @@ public record UploadStatus(
         0,
         record.getAttempt(),
         Optional.empty(),
-        "");
+        "", Optional.empty());
+  }
+
+  static UploadStatus fetching(Upload record, FetchProgress progress, int activity) {
+    return new UploadStatus(record.getId(), Optional.empty(), List.of(), List.of(), false, false, activity, record.getAttempt(), Optional.empty(), "", Optional.of(progress));
   }
 }

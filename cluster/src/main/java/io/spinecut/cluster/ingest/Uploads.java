@@ -1,5 +1,6 @@
 package io.spinecut.cluster.ingest;
 
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Upload;
@@ -108,6 +109,10 @@ public final class Uploads {
     this.manifests = manifests;
     this.appender = new Appender(services, manifests, targets, new Turns(peers));
     this.random = random;
+  }
+
+  public Fetches fetches(FetchService network) {
+    return new Fetches(this, services, checkpoints, network);
   }
 
   public Exports exports() {
@@ -306,7 +311,15 @@ public final class Uploads {
     return services.memory().transfers();
   }
 
+  Upload openFetched(Request request, byte @Nullable [] dtd, String listing) {
+    return open(request, checksum(dtd), digest(dtd), 0, listing);
+  }
+
   private Upload open(Request request, int dtdChecksum, String dtdDigest, int fingerprint) {
+    return open(request, dtdChecksum, dtdDigest, fingerprint, "");
+  }
+
+  private Upload open(Request request, int dtdChecksum, String dtdDigest, int fingerprint, String listing) {
     long sizeHint = request.sizeHint();
     SpinecutException unfit = null;
     try {
@@ -325,7 +338,7 @@ public final class Uploads {
             .setSizeHint(sizeHint)
             .setDtdChecksum(dtdChecksum)
             .setDtdDigest(dtdDigest)
-            .setFingerprint(fingerprint);
+            .setListing(listing).setFingerprint(fingerprint);
     request.under().ifPresent(source::setUnder);
     Upload record =
         catalog.beginUpload(
@@ -357,6 +370,9 @@ public final class Uploads {
                           ? "as an append at the root"
                           : "as an append under another query")
                   .orElse("as a whole version"));
+    }
+    if (!first.listing().equals(listing)) {
+      throw sourceChanged("this ID was begun with other sources or options, or its files have changed since");
     }
     if (fingerprint != 0 && first.fingerprint() != 0 && first.fingerprint() != fingerprint) {
       throw sourceChanged("another uploader began this ID with a different file");
@@ -391,9 +407,23 @@ public final class Uploads {
     }
     OpenUpload upload = new OpenUpload(catalog, record);
     try {
-      return requireOpen(upload, checkpoints.load(upload)).status();
+      return upload.listing().isEmpty() ? requireOpen(upload, checkpoints.load(upload)).status() : fetchStatus(record);
     } catch (SpinecutException e) {
       return UploadStatus.committed(settle(upload, e));
+    }
+  }
+
+  private UploadStatus fetchStatus(Upload record) {
+    if (record.getState() != Upload.State.OPEN) {
+      throw closed();
+    }
+    Map<String, ByteString> parts = catalog.progress(record.getId());
+    return UploadStatus.fetching(record, Fetches.progress(parts), parts.hashCode());
+  }
+
+  private static void requireSent(OpenUpload upload) {
+    if (!upload.listing().isEmpty()) {
+      throw sourceChanged("the workers fetch this upload's sources");
     }
   }
 
@@ -426,6 +456,7 @@ public final class Uploads {
       throws IOException {
     Upload record = find(user, id);
     OpenUpload upload = new OpenUpload(catalog, record);
+    requireSent(upload);
     if (dtd != null) {
       requireDtd(upload, dtd);
     }
@@ -531,19 +562,7 @@ public final class Uploads {
       return Splitter.resume(input, prolog, known.get(), most);
     }
     // A reply in mid-body would break the connection, so a long value is read to its end.
-    for (long at = offset; at < stop; at += Prolog.GUESS_WINDOW_BYTES) {
-      byte[] window = input.readNBytes(Prolog.GUESS_WINDOW_BYTES);
-      Boundary guess = prolog.guess(window, at, most);
-      if (guess != null) {
-        int skipped = (int) (guess.offset() - at);
-        var rest = new ByteArrayInputStream(window, skipped, window.length - skipped);
-        return Splitter.resume(new SequenceInputStream(rest, input), prolog, guess, most);
-      }
-      if (window.length < Prolog.GUESS_WINDOW_BYTES) {
-        break;
-      }
-    }
-    return null;
+    return Splitter.guess(input, prolog, offset, stop, most);
   }
 
   /** Makes the version, once the status is complete. Repeating it returns the same version. */
@@ -588,6 +607,7 @@ public final class Uploads {
   private Version commit(
       Upload record, OptionalLong checksum, String digest, SkippedLines skipped) {
     OpenUpload upload = new OpenUpload(catalog, record);
+    requireSent(upload);
     try {
       SavedWork work = requireOpen(upload, checkpoints.loadComplete(upload));
       if (checksum.isPresent()
@@ -626,7 +646,7 @@ public final class Uploads {
     }
   }
 
-  private Version finish(OpenUpload upload, SavedWork work, SkippedLines skipped) {
+  Version finish(OpenUpload upload, SavedWork work, SkippedLines skipped) {
     if (!work.chain().isComplete()) {
       throw work.lacking(
           "UPLOAD_INCOMPLETE",
@@ -643,7 +663,7 @@ public final class Uploads {
    * meanwhile, which also takes away the drafts that this one was using, and otherwise throws. If
    * the catalog can't say which, that is the error to give, since it is retryable.
    */
-  private Upload settle(OpenUpload upload, SpinecutException failure) {
+  Upload settle(OpenUpload upload, SpinecutException failure) {
     if (isFinal(failure)) {
       upload.refuse(failure);
     }
@@ -692,7 +712,10 @@ public final class Uploads {
   }
 
   private Checkpointer checkpointer(OpenUpload upload, int series, Splitter splitter) {
-    String part = Conventions.SEGMENT_PREFIX + HexFormat.of().toHexDigits(random.nextLong());
-    return new Checkpointer(services, upload, part, series, splitter.prolog());
+    return new Checkpointer(services, upload, newPart(), series, splitter.prolog());
+  }
+
+  String newPart() {
+    return Conventions.SEGMENT_PREFIX + HexFormat.of().toHexDigits(random.nextLong());
   }
 }

@@ -1,5 +1,8 @@
 package io.spinecut.cluster.node;
 
+import io.spinecut.cluster.api.FetchRoutes;
+import io.spinecut.cluster.ingest.Fetches;
+import io.spinecut.cluster.ingest.RemoteFetch;
 import io.spinecut.cluster.api.ExportRoute;
 import io.spinecut.cluster.api.Routes;
 import io.spinecut.cluster.api.Tickets;
@@ -39,6 +42,7 @@ public final class CoordinatorStorage implements AutoCloseable {
   private final Peers peers;
   private final Manifests manifests;
   private final Uploads uploads;
+  private final Fetches fetches;
   private final Chore census;
   private final StrayCopies strays;
   private final Chore straySearch;
@@ -72,6 +76,7 @@ public final class CoordinatorStorage implements AutoCloseable {
             targets,
             new SecureRandom(),
             Runtime.getRuntime().maxMemory() * 2 / 5);
+    fetches = uploads.fetches(new RemoteFetch(channels::get, settings.callTimeout()));
     census = new Chore("census", TICK, TICK, () -> peers.census().tick(peers));
     strays = new StrayCopies(peers);
     straySearch = new Chore("stray-copies", TICK, TICK, strays::tick);
@@ -138,7 +143,9 @@ public final class CoordinatorStorage implements AutoCloseable {
 
   /** Adds the routes for uploads and exports. */
   public void addRoutes(Routes routes, Tickets tickets) {
-    new UploadRoutes(uploads, tickets, rightOfWay::giveWay).addTo(routes);
+    var uploadRoutes = new UploadRoutes(uploads, tickets, rightOfWay::giveWay);
+    uploadRoutes.addTo(routes);
+    new FetchRoutes(fetches, uploadRoutes).addTo(routes);
     new ExportRoute(uploads.exports()).addTo(routes);
   }
 

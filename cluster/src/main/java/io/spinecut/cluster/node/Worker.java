@@ -1,5 +1,6 @@
 package io.spinecut.cluster.node;
 
+import io.spinecut.cluster.remote.RemoteSettings;
 import io.grpc.BindableService;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.exchange.ExchangeService;
@@ -50,6 +51,7 @@ final class Worker {
         parts.add(
             WorkerStorage.start(
                 config.dir().resolve("data"),
+ config.secrets().resolve(RemoteSettings.FILE),
                 transfers,
                 StorageSettings.fromSystemProperties(),
                 rightOfWay,

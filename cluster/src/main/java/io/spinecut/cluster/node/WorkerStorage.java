@@ -1,5 +1,8 @@
 package io.spinecut.cluster.node;
 
+import io.spinecut.cluster.ingest.FetchEndpoint;
+import io.spinecut.cluster.ingest.FetchWorker;
+import io.spinecut.cluster.remote.RemoteFiles;
 import io.grpc.BindableService;
 import io.grpc.Channel;
 import io.grpc.ClientInterceptors;
@@ -34,12 +37,15 @@ public final class WorkerStorage implements AutoCloseable {
   /** Three ordinary slices with their working memory. More would only wait, and grow the heap. */
   private static final long SLICE_BYTES_PER_CORE = 80 << 20;
 
+  /** A thread that fetches holds a slice, and all of those may take a sixth of the heap. */
+  private static final long HEAP_BYTES_PER_READER = 96 << 20;
+
   private final WorkerStore store;
   private final List<BindableService> services;
   private final Chore scrub;
 
   private WorkerStorage(
-      Path folder,
+      Path folder, Path sources,
       Channels channels,
       StorageSettings settings,
       RightOfWay rightOfWay,
@@ -71,19 +77,21 @@ public final class WorkerStorage implements AutoCloseable {
     long memoryBytes =
         Math.min(runtime.maxMemory() / 4, SLICE_BYTES_PER_CORE * runtime.availableProcessors());
     var slices = ServerInterceptors.intercept(new IngestEndpoint(ingest, memoryBytes), rightOfWay);
-    services = List.of(new StorageEndpoint(files, warming), () -> slices);
+    int readers = Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_READER, 1, 2 * threads);
+    var fetcher = new FetchWorker(new RemoteFiles(sources, settings.callTimeout().multipliedBy(2)), ingest, new BackgroundThreads(readers, rightOfWay::giveWay));
+    services = List.of(new StorageEndpoint(files, warming), () -> slices, new FetchEndpoint(fetcher));
     var scrubs = new Scrubs(store, files, settings, Concurrency.system());
     scrub = new Chore("scrub", settings.scrubInterval(), settings.scrubInterval(), scrubs::tick);
   }
 
-  /** Opens the folder, which holds nothing else. The channels should carry no queries. */
+  /** Opens the folder, which holds nothing else. {@code sources} is the file of settings for fetching. The channels should carry no queries. */
   public static WorkerStorage start(
-      Path folder,
+      Path folder, Path sources,
       Channels channels,
       StorageSettings settings,
       RightOfWay rightOfWay,
       BooleanSupplier warming) {
-    return new WorkerStorage(folder, channels, settings, rightOfWay, warming);
+    return new WorkerStorage(folder, sources, channels, settings, rightOfWay, warming);
   }
 
   public WorkerStore store() {

@@ -44,12 +44,16 @@ final class BadLines {
     return SpinecutException.invalid(code, "Line " + line + ": " + cause);
   }
 
+  boolean areAll() {
+    return count > 0 && !anyGood;
+  }
+
   /** Sources with nothing but bad lines are in another format, and mustn't empty a document. */
   void requireAnyGood() {
-    if (count > 0 && !anyGood) {
+    if (areAll()) {
       String cause = firstCause + "; no line is well-formed, so nothing is stored";
       SkippedLines.Line line = first.getFirst();
-      throw ConvertedText.named(line.source(), refusal(line.line(), firstCode, cause));
+      throw Origins.named(line.source(), refusal(line.line(), firstCode, cause));
     }
   }
 

@@ -27,7 +27,9 @@ public final class ConvertedText extends BulkInputStream {
   private final Joiner joiner;
   private final ValueBuffer text = new ValueBuffer();
   private List<String> firstHeading = List.of();
+  private long earlierBytes;
   private int given;
+  private boolean isPartial;
   private String name = "";
   private InputStream source = InputStream.nullInputStream();
   private @Nullable Converter converter;
@@ -60,13 +62,31 @@ public final class ConvertedText extends BulkInputStream {
 
   /** Gives an error in the text its source's name and line. Any other comes back as it is. */
   public SpinecutException explain(SpinecutException error) {
-    return joiner.explain(error);
+    return joiner.origins().explain(error);
   }
 
-  static SpinecutException named(String name, SpinecutException error) {
-    return name.isEmpty() || error.kind() != SpinecutException.Kind.INVALID
-        ? error
-        : SpinecutException.invalid(error.code(), name + ": " + error.getMessage());
+  /** How much has been converted, which is more than has been read. */
+  long length() {
+    return earlierBytes + text.length();
+  }
+
+  boolean hasItems() {
+    return joiner.hasItems();
+  }
+
+  /** For some of the sources, since the others may have good lines. */
+  void allowOnlyBadLines() {
+    isPartial = true;
+  }
+
+  /** See {@link Joiner#follow}. */
+  void follow(ConvertedText head, long start, byte[] ending) {
+    firstHeading = head.firstHeading;
+    joiner.follow(head.joiner, start, ending);
+  }
+
+  TextRun.Outcome outcome(long end) {
+    return new TextRun.Outcome(end, joiner.endingWithNotes(), badLines.areAll(), skipped(), joiner.origins());
   }
 
   @Override
@@ -75,6 +95,7 @@ public final class ConvertedText extends BulkInputStream {
       throw failure;
     }
     if (given == text.length()) {
+      earlierBytes += given;
       given = 0;
       text.truncate(0);
       try {
@@ -82,7 +103,7 @@ public final class ConvertedText extends BulkInputStream {
           step();
         }
       } catch (SpinecutException e) {
-        failure = named(name, e);
+        failure = Origins.named(name, e);
         throw failure;
       }
       if (text.length() == 0) {
@@ -100,13 +121,15 @@ public final class ConvertedText extends BulkInputStream {
       if (!converter.step(text)) {
         close();
         name = "";
-        ended = joiner.isBroken();
+        ended = joiner.origins().isBroken();
       }
       return;
     }
     Inputs.Input next = inputs.next();
     if (next == null) {
-      badLines.requireAnyGood();
+if (!isPartial) {
+badLines.requireAnyGood();
+}
       joiner.finish(text);
       ended = true;
       return;

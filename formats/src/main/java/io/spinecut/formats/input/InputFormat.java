@@ -1,5 +1,6 @@
 package io.spinecut.formats.input;
 
+import java.util.List;
 import io.spinecut.formats.Format;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.Locale;
@@ -45,6 +46,18 @@ public enum InputFormat {
       case "parquet" -> PARQUET;
       default -> valueOf(Format.ofFileName(fileName).name());
     };
+  }
+
+  /** The same for files that must agree. It is XML if there are none. */
+  public static InputFormat ofFileNames(List<String> names) {
+    List<InputFormat> formats = names.stream().map(InputFormat::ofFileName).distinct().toList();
+    if (formats.size() > 1) {
+      throw SpinecutException.invalid(
+          "DIFFERENT_ROOTS",
+          "the files need one format, but are named as %s and %s; if they have one, give --format"
+              .formatted(formats.get(0), formats.get(1)));
+    }
+    return formats.isEmpty() ? XML : formats.getFirst();
   }
 
   @Override

@@ -41,19 +41,13 @@ final class Joiner {
   private static final byte[] FORBIDDEN = {1};
   private static final byte[] MARK = "\ufeff".getBytes(UTF_8);
 
-  /** What to add to a place in the text to get the place in a source. */
-  private record Origin(String name, long offsetShift, long lineShift, boolean isUtf8) {}
-
   private record Wrapper(Root root, byte[] dtd) {}
 
   private final Format format;
   private final byte @Nullable [] externalDtd;
   private final LongConsumer heap;
 
-  /** By offset in the text. Another thread may ask for an explanation. */
-  private final NavigableMap<Long, Origin> origins = new ConcurrentSkipListMap<>();
-
-  private volatile @Nullable SourceError broken;
+  private final Origins origins = new Origins();
   private @Nullable Wrapper wrapper;
   private byte[] ending = {};
   private boolean hasItems;
@@ -72,32 +66,29 @@ final class Joiner {
     return new Part(name, splitter);
   }
 
-  /** Whether the text has ended, and is sure to be refused. */
-  boolean isBroken() {
-    return broken != null;
+  Origins origins() {
+    return origins;
+  }
+
+  boolean hasItems() {
+    return hasItems;
+  }
+
+  /** The first source's end, if comments or instructions follow its root. */
+  byte[] endingWithNotes() {
+    return new String(ending, ISO_8859_1).lastIndexOf('<') > 0 ? ending : new byte[0];
+  }
+
+  /** Goes on, at this offset, after sources of which another has read the start. */
+  void follow(Joiner head, long start, byte[] endingWithNotes) {
+    wrapper = head.wrapper;
+    hasItems = head.hasItems;
+    offset = start;
+    ending = endingWithNotes.length > 0 || wrapper == null ? endingWithNotes : wrapper.root.closer().getBytes(ISO_8859_1);
   }
 
   void finish(ValueBuffer text) {
     write(ending, 0, ending.length, text);
-  }
-
-  SpinecutException explain(SpinecutException failure) {
-    SourceError found = SourceError.in(failure);
-    var entry = found == null ? null : origins.floorEntry(found.offset());
-    if (found == null || entry == null) {
-      return failure;
-    }
-    SourceError own = broken;
-    SourceError error = own != null && found.offset() >= own.offset() ? own : found;
-    Origin origin = entry.getValue();
-    long sourceLine = error.line() + origin.lineShift;
-    return ConvertedText.named(
-        origin.name,
-        origin.isUtf8
-            ? new SourceError(
-                    error.code(), error.offset() + origin.offsetShift, sourceLine, error.cause())
-                .toException()
-            : BadLines.refusal(sourceLine, error.code(), error.cause()));
   }
 
   private void write(byte[] bytes, int from, int to, ValueBuffer text) {
@@ -199,7 +190,7 @@ final class Joiner {
         copy(fault.code().equals("BAD_ENCODING") ? length - 1 : length, text);
         noteOrigin();
         var placed = new SourceError(fault.code(), offset, line, fault.cause());
-        broken = format == Format.JSONL ? placed.withSkipHint() : placed;
+        origins.breakOff(format == Format.JSONL ? placed.withSkipHint() : placed);
         write(FORBIDDEN, 0, 1, text);
         return;
       }
@@ -272,9 +263,9 @@ final class Joiner {
     private void noteOrigin() {
       if (!hasOrigin) {
         hasOrigin = true;
-        origins.put(
+        origins.add(
             offset,
-            new Origin(
+            new Origins.Origin(
                 name,
                 passedBytes - offset,
                 passedLines + 1 - line,

@@ -63,6 +63,11 @@ record Root(
     return name.startsWith("<");
   }
 
+  /** Its end tag or closing bracket. */
+  String closer() {
+    return isElement() ? "</" + opener + ">" : Character.toString(opener.charAt(0) + 2);
+  }
+
   /** Whether the other's children mean the same under this root. */
   boolean hasNamespacesOf(Root other) {
     return namespaces.entrySet().containsAll(other.namespaces.entrySet())

@@ -1,5 +1,11 @@
 package io.spinecut.formats.input;
 
+import java.util.ArrayList;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.stream.Stream;
+import io.spinecut.formats.source.Wire;
 import java.util.List;
 
 /**
@@ -30,5 +36,28 @@ public record SkippedLines(long count, List<Line> first, String cause) {
   public SkippedLines {
     first = List.copyOf(first.subList(0, Math.min(first.size(), LISTED)));
     cause = cause.substring(0, Math.min(cause.length(), CAUSE_LENGTH));
+  }
+
+  /** With those of later sources. */
+  public SkippedLines plus(SkippedLines later) {
+    return new SkippedLines(count + later.count, Stream.concat(first.stream(), later.first.stream()).toList(), count > 0 ? cause : later.cause);
+  }
+
+  void write(DataOutput out) throws IOException {
+    out.writeInt(first.size());
+    for (Line line : first) {
+      Wire.writeText(out, line.source);
+      out.writeLong(line.line);
+    }
+    out.writeLong(count);
+    Wire.writeText(out, cause);
+  }
+
+  static SkippedLines read(DataInput in) throws IOException {
+    List<Line> first = new ArrayList<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      first.add(new Line(Wire.readText(in), in.readLong()));
+    }
+    return new SkippedLines(in.readLong(), first, Wire.readText(in));
   }
 }

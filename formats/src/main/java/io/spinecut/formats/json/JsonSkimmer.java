@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JsonSkimmer implements Skimmer {
   /** Before the document's value, or between two values of JSON Lines. */
-  static final int AT_TOP = 0;
+  public static final int AT_TOP = 0;
 
-  static final int AFTER_OPEN = 1;
-  static final int AFTER_VALUE = 2;
+  public static final int AFTER_OPEN = 1;
+  public static final int AFTER_VALUE = 2;
   static final int IN_STRING = 3;
 
   /** What RFC 7464 puts before each value. */

@@ -25,7 +25,7 @@ public final class XmlSkimmer implements Skimmer {
   static final int IN_INSTRUCTION = 4;
 
   /** Added to the lexical state once the root element has begun. */
-  static final int ROOT_SEEN = 8;
+  public static final int ROOT_SEEN = 8;
 
   private final Dtd dtd;
   private final long mostNodes;

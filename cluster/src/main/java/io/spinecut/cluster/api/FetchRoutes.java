@@ -1,0 +1,103 @@
+package io.spinecut.cluster.api;
+
+import java.util.Base64;
+import io.spinecut.cluster.security.Caller;
+import java.util.stream.Collectors;
+import io.javalin.http.Context;
+import io.spinecut.cluster.ingest.Fetches;
+import io.spinecut.formats.Format;
+import io.javalin.http.HandlerType;
+import java.io.IOException;
+import io.spinecut.formats.input.InputFormat;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import io.spinecut.formats.input.Reading;
+import io.spinecut.cluster.remote.RemoteFiles;
+import io.spinecut.cluster.security.Role;
+import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.cluster.ingest.UploadStatus;
+import io.spinecut.cluster.ingest.Uploads;
+/** Stores documents from sources that the workers fetch. */
+public final class FetchRoutes {
+  static final String PATH = "/v1/documents/{name}/fetch";
+
+  private final Fetches fetches;
+  private final UploadRoutes uploads;
+
+  public FetchRoutes(Fetches fetches, UploadRoutes uploads) {
+    this.fetches = fetches;
+    this.uploads = uploads;
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(HandlerType.POST, PATH, Role.WRITE, this::fetch);
+    routes.add(HandlerType.POST, PATH + "/begin", Role.WRITE, this::begin);
+  }
+
+  private void fetch(Context context, Caller caller) throws IOException {
+    UploadRoutes.replySaved(context, fetches.fetch(order(context, caller), () -> Requests.hasHungUp(context)));
+  }
+
+  private void begin(Context context, Caller caller) throws IOException {
+    UploadStatus status = fetches.begin(order(context, caller));
+    Guard.audit(context, "upload", status.upload());
+    Json.reply(context, 200, uploads.json(status));
+  }
+
+  private Fetches.Order order(Context context, Caller caller) throws IOException {
+    JsonNode body = Requests.body(context, "sources", "format", "skipBadLines", "append", "under", "dtd");
+    if (!Objects.requireNonNullElse(context.queryString(), "").isEmpty()) {
+      throw bad("this request's parameters go in its body");
+    }
+    // The name and the headers are checked before any server is asked.
+    Uploads.Request asked = UploadRoutes.request(context, caller, context.pathParam("name"), Format.XML, 0, under(body));
+    List<String> sources = sources(body);
+    Fetches.Listing listing = fetches.list(sources);
+    Guard.audit(context, "sources", sources.stream().map(RemoteFiles::name).collect(Collectors.joining(" ")));
+    InputFormat format = body.hasNonNull("format") ? InputFormat.parse(Requests.text(body, "format")) : InputFormat.ofFileNames(listing.names());
+    var request = new Uploads.Request(asked.user(), asked.document(), asked.key(), asked.ifMatch(), format.stored(), listing.textBytes(), asked.under());
+    return new Fetches.Order(request, listing, new Reading(format, flag(body, "skipBadLines")), dtd(body));
+  }
+
+  private static List<String> sources(JsonNode body) {
+    JsonNode list = body.path("sources");
+    if (!list.isArray() || list.isEmpty() || !list.valueStream().allMatch(JsonNode::isTextual)) {
+      throw bad("'sources' must be a list of one or more URLs");
+    }
+    return list.valueStream().map(JsonNode::textValue).toList();
+  }
+
+  private static Optional<String> under(JsonNode body) {
+    if (!body.hasNonNull("under")) {
+      return flag(body, "append") ? Optional.of("") : Optional.empty();
+    }
+    if (!flag(body, "append")) {
+      throw bad("'under' needs 'append'");
+    }
+    Optional<String> query = Optional.of(Requests.text(body, "under"));
+    query.ifPresent(QueryTargets::parse);
+    return query;
+  }
+
+  private static boolean flag(JsonNode body, String field) {
+    if (body.hasNonNull(field) && !body.path(field).isBoolean()) {
+      throw bad("'" + field + "' is true or false");
+    }
+    return body.path(field).booleanValue();
+  }
+
+  private static byte @Nullable [] dtd(JsonNode body) {
+    try {
+      return body.hasNonNull("dtd") ? Base64.getDecoder().decode(Requests.text(body, "dtd")) : null;
+    } catch (IllegalArgumentException e) {
+      throw bad("'dtd' must be in base64");
+    }
+  }
+
+  private static SpinecutException bad(String message) {
+    return SpinecutException.invalid("BAD_REQUEST", message);
+  }
+}

@@ -1,0 +1,158 @@
+package io.spinecut.cluster.ingest;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.Collections;
+import java.util.Comparator;
+import io.spinecut.cluster.storage.Concurrency;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.spinecut.cluster.ingest.proto.FetchReply;
+import io.spinecut.cluster.ingest.proto.FetchRequest;
+import java.util.HashMap;
+import io.spinecut.cluster.storage.Holdings;
+import java.util.List;
+import java.util.Map;
+import io.spinecut.cluster.catalog.proto.Member;
+import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import io.spinecut.cluster.remote.RemoteFiles;
+import io.spinecut.cluster.ingest.proto.SavedFile;
+import io.spinecut.cluster.ingest.proto.SavedSlice;
+import io.spinecut.tree.error.SpinecutException;
+import java.util.SplittableRandom;
+import io.spinecut.cluster.storage.Spread;
+/** Runs the tasks of one fetch on the least busy workers, and has each draft copied to its group. */
+final class FetchTasks {
+  /** While one waits for the network or a disk, the other computes. */
+  private static final int TASKS_PER_CORE = 2;
+
+  private static final int COPIES_IN_FLIGHT = 8;
+  private static final Duration CUT_OFF = Duration.ofMinutes(1);
+  private static final Duration WAIT_FOR_MEMORY = Duration.ofSeconds(1);
+
+  private final Services services;
+  private final FetchService network;
+  private final OpenUpload upload;
+  private final FetchRequest common;
+  private final Dealer dealer;
+  private final Map<Long, Integer> running = new HashMap<>();
+  private final AtomicLong fetched = new AtomicLong();
+  private final Map<Long, Long> cutOff = new ConcurrentHashMap<>();
+  private long dealt;
+  private volatile @Nullable SpinecutException stopped;
+
+  /** {@code common} has the fields that all its requests share. */
+  FetchTasks(Services services, FetchService network, OpenUpload upload, FetchRequest.Builder common) {
+    List<Member> workers = services.roster().workers();
+    var sizes = SliceSizes.of(upload.sizeHint(), workers, services.peers().settings().maxSliceBytes());
+    this.services = services;
+    this.network = network;
+    this.upload = upload;
+    this.common = common.setSliceBytes(sizes.expectedLargest()).setMostSliceBytes(sizes.most()).build();
+    this.dealer = new Dealer(upload.id(), workers);
+  }
+
+  /** How many tasks keep the cluster busy. */
+  int width() {
+    return Math.max(1, TASKS_PER_CORE * Roster.cores(services.roster().workers()));
+  }
+
+  int sliceBytes() {
+    return common.getSliceBytes();
+  }
+
+  /** About how much of the sources has been read. A resume adds what it needn't read. */
+  AtomicLong fetched() {
+    return fetched;
+  }
+
+  /** Makes every task throw this, which must not be retryable, within a second. */
+  void stop(SpinecutException cause) {
+    stopped = cause;
+  }
+
+  /**
+   * One try at a task, on one worker.
+   *
+   * @param saved gets the slices in order, each once it is on three machines
+   */
+  void run(FetchRequest.Builder task, Consumer<FetchReply> replies, Consumer<SavedSlice> saved) {
+    Member worker = takeWorker();
+    Queue<Concurrency.Pending<SavedSlice>> copying = new ArrayDeque<>();
+    var read = new AtomicLong();
+    task.mergeFrom(common).setTarget(Holdings.target(worker.getDiskId(), upload.drafts()));
+    try {
+      network.fetch(worker.getAddress(), task.build(), reply -> {
+        if (stopped instanceof SpinecutException cause) {
+          throw cause;
+        }
+        read.addAndGet(reply.getFetchedBytes());
+        fetched.addAndGet(reply.getFetchedBytes());
+        replies.accept(reply);
+        if (reply.hasSlice()) {
+          copying.add(copy(worker, reply.getSlice()));
+        }
+        while (!copying.isEmpty() && (copying.size() > COPIES_IN_FLIGHT || copying.element().isDone())) {
+          saved.accept(copying.remove().join());
+        }
+      });
+      copying.forEach(slice -> saved.accept(slice.join()));
+    } catch (SpinecutException e) {
+      fetched.addAndGet(-read.get());
+      if (lacksMemory(e)) {
+        services.peers().concurrency().sleep(WAIT_FOR_MEMORY);
+      } else if (e.code().equals(RemoteFiles.UNAVAILABLE)) {
+        cutOff.put(worker.getDiskId(), services.peers().concurrency().nanoTime());
+      } else if (e.retryable()) {
+        services.roster().suspect(worker);
+      }
+      throw e;
+    } finally {
+      release(worker);
+    }
+  }
+
+  /** Whether a task has only to wait for others to end. */
+  static boolean lacksMemory(SpinecutException failure) {
+    return failure.code().equals("TOO_MANY_TRANSFERS");
+  }
+
+  private Concurrency.Pending<SavedSlice> copy(Member maker, SavedSlice slice) {
+    int turn;
+    List<Long> group;
+    synchronized (dealer) {
+      turn = dealer.turn(dealt++);
+      group = Roster.disks(dealer.group(turn));
+    }
+    return services.peers().concurrency().fork(() -> {
+      SavedFile draft = slice.getDraft();
+      List<Long> disks = services.replicator().adopt(draft.getFile(), maker.getDiskId(), group, upload.drafts());
+      return slice.toBuilder().setTurn(turn).setDraft(draft.toBuilder().addAllDisks(disks)).build();
+    });
+  }
+
+  private synchronized Member takeWorker() {
+    List<Member> workers = services.roster().workers();
+    Spread.requireMachines(workers);
+    Member worker =
+        Collections.min(
+            workers,
+            Comparator.comparing(services.roster()::isSuspect).thenComparing(this::isCutOff)
+                .thenComparingDouble(it -> (running.getOrDefault(it.getDiskId(), 0) + 1.0) / Math.max(1, it.getCores()))
+                .thenComparingLong(it -> new SplittableRandom(it.getDiskId() ^ upload.id().hashCode()).nextLong()));
+    running.merge(worker.getDiskId(), 1, Integer::sum);
+    return worker;
+  }
+
+  /** Whether it has lately failed to reach the source. It can still hold copies. */
+  private boolean isCutOff(Member worker) {
+    Long since = cutOff.get(worker.getDiskId());
+    return since != null && services.peers().concurrency().nanoTime() - since < CUT_OFF.toNanos();
+  }
+
+  private synchronized void release(Member worker) {
+    running.merge(worker.getDiskId(), -1, Integer::sum);
+  }
+}

@@ -1,0 +1,162 @@
+package io.spinecut.cluster.remote;
+
+import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
+import java.util.ArrayList;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import java.util.BitSet;
+import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.List;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import java.util.regex.Matcher;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import io.spinecut.cluster.ingest.proto.RemoteFile;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.exception.SdkServiceException;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import java.util.function.Supplier;
+import java.net.URI;
+import java.io.UncheckedIOException;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+/**
+ * S3. The client is given its keys, region and defaults outright, so it never looks for them in the
+ * environment, a profile or an instance's metadata.
+ */
+final class ObjectStore implements Server {
+  private static final Pattern WILDCARD = Pattern.compile("\\*\\*+/?|[*?]");
+
+  private record Address(String bucket, String key) {
+    static Address of(String url) {
+      int slash = url.indexOf('/', "s3://".length());
+      return new Address(url.substring("s3://".length(), slash), url.substring(slash + 1));
+    }
+  }
+
+  private final S3Client client;
+
+  ObjectStore(RemoteSettings settings, Duration timeout) {
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .region(Region.of(settings.get("s3.region").orElse("us-east-1")))
+            .credentialsProvider(credentials(settings))
+            .defaultsMode(DefaultsMode.STANDARD)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .overrideConfiguration(it ->
+                it.defaultProfileFile(ProfileFile.aggregator().build()).retryStrategy(AwsRetryStrategy.doNotRetry()))
+            .httpClientBuilder(
+                UrlConnectionHttpClient.builder()
+                    .connectionTimeout(timeout)
+                    .socketTimeout(timeout)
+                    .proxyConfiguration(it -> it.useEnvironmentVariablesValues(false))
+                    .tlsTrustManagersProvider(settings::trust));
+    settings.get("s3.endpoint").ifPresent(it -> builder.endpointOverride(URI.create(it)).forcePathStyle(true));
+    client = builder.build();
+  }
+
+  private static AwsCredentialsProvider credentials(RemoteSettings settings) {
+    Optional<String> key = settings.get("s3.accessKey");
+    if (key.isEmpty()) {
+      return AnonymousCredentialsProvider.create();
+    }
+    String secret = settings.get("s3.secretKey").orElseThrow();
+    Optional<String> token = settings.get("s3.sessionToken");
+    return StaticCredentialsProvider.create(
+        token.isPresent()
+            ? AwsSessionCredentials.create(key.get(), secret, token.get())
+            : AwsBasicCredentials.create(key.get(), secret));
+  }
+
+  @Override
+  public List<RemoteFile> list(String source, int most, Patience patience) {
+    Address address = Address.of(source.endsWith("/") ? source + "**" : source);
+    Matcher wildcard = WILDCARD.matcher(address.key);
+    if (!wildcard.find()) {
+      var head = patience.persist(source, () -> call(source, () -> client.headObject(it -> it.bucket(address.bucket).key(address.key))));
+      return List.of(file(source, head.eTag(), head.contentLength()));
+    }
+    var request = ListObjectsV2Request.builder().bucket(address.bucket).prefix(address.key.substring(0, wildcard.start()));
+    String[] glob = WILDCARD.splitWithDelimiters(address.key, 0);
+    List<RemoteFile> files = new ArrayList<>();
+    for (boolean more = true; more && files.size() <= most; ) {
+      var page = patience.persist(source, () -> call(source, () -> client.listObjectsV2(request.build())));
+      for (S3Object object : page.contents()) {
+        if (!object.key().endsWith("/") && matches(glob, object.key())) {
+          files.add(file("s3://" + address.bucket + "/" + object.key(), object.eTag(), object.size()));
+        }
+      }
+      more = Boolean.TRUE.equals(page.isTruncated());
+      request.continuationToken(more ? Objects.requireNonNull(page.nextContinuationToken()) : null);
+    }
+    // Not every store lists in this order.
+    files.sort(Comparator.comparing(RemoteFile::getUrlBytes, ByteString.unsignedLexicographicalComparator()));
+    return files;
+  }
+
+  /** Keeps the set of places that the glob's parts so far can end at, so it never backtracks. */
+  private static boolean matches(String[] glob, String key) {
+    BitSet ends = BitSet.valueOf(new long[] {1});
+    for (String part : glob) {
+      BitSet next = new BitSet();
+      for (int at = ends.nextSetBit(0); at >= 0; at = ends.nextSetBit(at + 1)) {
+        int slash = key.indexOf('/', at);
+        int nameEnd = slash < 0 ? key.length() : slash;
+        if (part.startsWith("**")) {
+          for (int end = at; end <= key.length(); end++) {
+            next.set(end, end == at || !part.endsWith("/") || key.charAt(end - 1) == '/' || ends.get(end));
+          }
+          break;
+        } else if (part.equals("*")) {
+          next.set(at, nameEnd + 1);
+        } else if (part.equals("?") && at < nameEnd) {
+          next.set(key.offsetByCodePoints(at, 1));
+        } else if (key.startsWith(part, at)) {
+          next.set(at + part.length());
+        }
+      }
+      ends = next;
+    }
+    return ends.get(key.length());
+  }
+
+  private static RemoteFile file(String url, String tag, long bytes) {
+    return RemoteFile.newBuilder().setUrl(url).setTag(unquoted(tag)).setBytes(bytes).build();
+  }
+
+  private static String unquoted(String tag) {
+    return tag.replace("\"", "");
+  }
+
+  @Override
+  public Reply open(String url, long offset) throws IOException {
+    Address address = Address.of(url);
+    String range = offset == 0 ? null : "bytes=" + offset + "-";
+    var body = call(url, () -> client.getObject(it -> it.bucket(address.bucket).key(address.key).range(range)));
+    var head = body.response();
+    return Reply.of(url, unquoted(head.eTag()), Objects.requireNonNullElse(head.contentLength(), -1L), head.contentRange(), body);
+  }
+
+  /** The store's own words are left out, since they may repeat a key or a token. */
+  private static <T> T call(String url, Supplier<T> request) throws IOException {
+    try {
+      return request.get();
+    } catch (SdkServiceException e) {
+      throw Server.failure(url, e.statusCode());
+    } catch (SdkException | UncheckedIOException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    }
+  }
+}

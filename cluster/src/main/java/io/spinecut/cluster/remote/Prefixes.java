@@ -1,0 +1,56 @@
+package io.spinecut.cluster.remote;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import io.spinecut.tree.error.SpinecutException;
+/** The URLs that may be fetched. */
+record Prefixes(List<String> allowed) {
+  private static final Pattern S3 = Pattern.compile("s3://[a-z0-9][a-z0-9.-]{1,62}/\\P{Cc}*");
+  private static final Pattern HTTPS =
+      Pattern.compile("https://([\\w.-]+|\\[[\\p{XDigit}:.]+])(:\\d{1,5})?/[^\\p{Cc}\\\\]*");
+
+  /** Whatever a server may take for a step out of a folder, even after decoding twice. */
+  private static final Pattern CLIMB =
+      Pattern.compile("(?i)([/\\\\]|%(25)*+(2f|5c))(\\.|%(25)*+2e){2}($|[/\\\\;%])");
+
+  /** A prefix without a path gets a slash, so that it allows no longer name of a host or bucket. */
+  static Prefixes parse(String list) {
+    List<String> prefixes = new ArrayList<>();
+    for (String entry : list.isBlank() ? new String[0] : list.strip().split("\\s*,\\s*")) {
+      String prefix = entry.matches("\\w+://[^/]+") ? entry + "/" : entry;
+      if (!isUrl(prefix) || prefix.contains("*") || prefix.contains("?")) {
+        throw RemoteSettings.bad("'allow' lists prefixes such as s3://BUCKET/ or https://HOST/dumps/, without wildcards");
+      }
+      prefixes.add(prefix);
+    }
+    return new Prefixes(prefixes);
+  }
+
+  private static boolean isUrl(String url) {
+    return S3.matcher(url).matches() || HTTPS.matcher(url).matches();
+  }
+
+  boolean allows(String url) {
+    return isUrl(url)
+        && !CLIMB.matcher(RemoteFiles.name(url)).find()
+        && allowed.stream().anyMatch(url::startsWith);
+  }
+
+  void require(String url) {
+    if (!isUrl(url)) {
+      throw SpinecutException.invalid(
+          "BAD_SOURCE", "a source is s3://BUCKET/GLOB or https://HOST/PATH, with no user or password");
+    }
+    if (!allows(url)) {
+      throw refusal(RemoteFiles.name(url) + " is");
+    }
+  }
+
+  static SpinecutException refusal(String subject) {
+    return new SpinecutException(
+        SpinecutException.Kind.FORBIDDEN,
+        "SOURCE_NOT_ALLOWED",
+        subject + " under no prefix that 'allow' lists in " + RemoteSettings.FILE + ", in the workers' secrets folder");
+  }
+}

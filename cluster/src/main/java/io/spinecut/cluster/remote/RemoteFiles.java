@@ -1,0 +1,101 @@
+package io.spinecut.cluster.remote;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import io.spinecut.cluster.storage.Concurrency;
+import java.util.ArrayList;
+import java.time.Duration;
+import java.io.InputStream;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.spinecut.cluster.ingest.proto.RemoteFile;
+import io.spinecut.tree.error.SpinecutException;
+/** A worker's only way to a source. It reads the settings at each call, so a change needs no restart. */
+public final class RemoteFiles {
+  /** The code for a server that kept failing, which is no fault of the worker's. */
+  public static final String UNAVAILABLE = "SOURCE_UNAVAILABLE";
+
+  private static final int MOST_FILES = 100_000;
+  private static final int LISTS_AT_ONCE = 8;
+
+  private final Path settingsFile;
+  private final Duration timeout;
+  private @Nullable RemoteSettings settings;
+  private @Nullable Server store;
+  private @Nullable Server web;
+
+  /** A server may be silent, or fail on end, for {@code timeout}. */
+  public RemoteFiles(Path settingsFile, Duration timeout) {
+    this.settingsFile = settingsFile;
+    this.timeout = timeout;
+  }
+
+  /** A URL as messages and the catalog have it: without its query, which may be a signature. */
+  public static String name(String url) {
+    return url.startsWith("s3:") ? url : url.replaceFirst("(?s)[?#].*", "");
+  }
+
+  /** The files of each source in turn. {@code fetched} is as for {@link #open}. */
+  public List<RemoteFile> list(List<String> sources, LongConsumer fetched) {
+    sources.forEach(this::server);
+    var room = new AtomicInteger(MOST_FILES);
+    return Concurrency.system().map(sources, LISTS_AT_ONCE, source -> list(source, room, fetched)).stream().flatMap(List::stream).toList();
+  }
+
+  private List<RemoteFile> list(String source, AtomicInteger room, LongConsumer fetched) {
+    List<RemoteFile> found = server(source).list(source, Math.max(0, room.get()), patience(fetched));
+    if (found.isEmpty()) {
+      throw new SpinecutException(SpinecutException.Kind.NOT_FOUND, "NO_SUCH_SOURCE", "nothing matches " + source);
+    }
+    if (room.addAndGet(-found.size()) < 0) {
+      throw SpinecutException.invalid("TOO_MANY_SOURCES", "an ingest takes at most 100,000 files; add the rest with --append");
+    }
+    return found;
+  }
+
+  /** Whether the file can be read from any byte without reading what comes before. */
+  public boolean hasRanges(RemoteFile file) {
+    String url = file.getUrl();
+    return file.getBytes() > 1
+        && patience(_ -> {}).persist(url, () -> {
+          Server.Reply reply = server(url).open(url, file.getBytes() - 1);
+          reply.body().close();
+          return reply.start() > 0;
+        });
+  }
+
+  /**
+   * Reading throws a {@link SpinecutException} if the file has changed or stays out of reach.
+   *
+   * @param fetched hears the length of each read, and 0 before each try; it may throw
+   */
+  public InputStream open(RemoteFile file, long offset, LongConsumer fetched) {
+    return new PinnedStream(server(file.getUrl()), file, offset, patience(fetched), fetched);
+  }
+
+  private Patience patience(LongConsumer fetched) {
+    return new Patience(timeout, () -> fetched.accept(0));
+  }
+
+  private synchronized Server server(String url) {
+    var now = new RemoteSettings(settingsFile);
+    now.prefixes().require(url);
+    if (settings == null || !settings.isSameAs(now)) {
+      settings = now;
+      store = null;
+      web = null;
+    }
+    if (url.startsWith("s3:")) {
+      store = store != null ? store : new ObjectStore(now, timeout);
+      return store;
+    }
+    web = web != null ? web : new WebServer(now, timeout);
+    return web;
+  }
+
+  static SpinecutException changed(String url) {
+    return new SpinecutException(
+        SpinecutException.Kind.CONFLICT, "SOURCE_CHANGED", name(url) + " changed while it was read, so nothing is stored");
+  }
+}

@@ -1,0 +1,76 @@
+package io.spinecut.cluster.remote;
+
+import io.spinecut.cluster.security.KeyFiles;
+import org.jspecify.annotations.Nullable;
+import java.security.cert.CertificateFactory;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.security.KeyStore;
+import java.util.List;
+import java.nio.file.NoSuchFileException;
+import java.util.Optional;
+import java.nio.file.Path;
+import java.util.Properties;
+import io.spinecut.tree.error.SpinecutException;
+import java.io.StringReader;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+/** A worker's file of settings for sources, which docs/object-stores.md describes. No message shows its content. */
+public final class RemoteSettings {
+  /** Its name in the folder of secrets. */
+  public static final String FILE = "sources.properties";
+
+  private static final List<String> KEYS =
+      List.of("allow", "authority", "s3.endpoint", "s3.region", "s3.accessKey", "s3.secretKey", "s3.sessionToken");
+
+  private final Properties values = new Properties();
+  private final Path file;
+
+  /** Without the file nothing is allowed. */
+  RemoteSettings(Path file) {
+    this.file = file;
+    try {
+      values.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+    } catch (NoSuchFileException e) {
+      return;
+    } catch (CharacterCodingException e) {
+      throw bad("it is not UTF-8");
+    } catch (IOException | IllegalArgumentException e) {
+      throw bad("it can't be read: " + e.getClass().getSimpleName());
+    }
+    if (!KEYS.containsAll(values.stringPropertyNames())) {
+      throw bad("it has an unknown key; the keys are " + String.join(", ", KEYS));
+    }
+    if (get("s3.accessKey").isPresent() != get("s3.secretKey").isPresent()) {
+      throw bad("'s3.accessKey' and 's3.secretKey' go together");
+    }
+    if (!get("s3.endpoint").orElse("http://x").matches("https?://[\\w.:\\[\\]/-]+")) {
+      throw bad("'s3.endpoint' is a URL such as https://HOST:PORT");
+    }
+  }
+
+  Optional<String> get(String key) {
+    return Optional.of(values.getProperty(key, "").strip()).filter(value -> !value.isEmpty());
+  }
+
+  boolean isSameAs(RemoteSettings other) {
+    return values.equals(other.values);
+  }
+
+  Prefixes prefixes() {
+    return Prefixes.parse(get("allow").orElse(""));
+  }
+
+  /** Null stands for the JDK's authorities. */
+  TrustManager @Nullable [] trust() {
+    return get("authority").map(pem -> new TrustManager[] {KeyFiles.trustManager(file.resolveSibling(pem))}).orElse(null);
+  }
+
+  static SpinecutException bad(String cause) {
+    return new SpinecutException(
+        SpinecutException.Kind.CONFLICT, "BAD_CONFIGURATION", "a worker's " + FILE + ": " + cause);
+  }
+}
