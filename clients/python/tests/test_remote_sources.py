@@ -17,7 +17,7 @@ from .cluster import cluster
 class RemoteSourcesTest(unittest.TestCase):
     def setUp(self) -> None:
         self.client = Client(cluster().urls, cluster().token)
-        self.secrets = Path(cluster().folder) / "secrets"
+        self.secrets = cluster().folder / "secrets"
         folder = tempfile.TemporaryDirectory()
         self.addCleanup(folder.cleanup)
         self.folder = Path(folder.name)

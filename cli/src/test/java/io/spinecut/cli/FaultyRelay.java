@@ -1,23 +1,27 @@
 package io.spinecut.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.BufferedReader;
-import java.util.stream.Collectors;
-import java.util.function.Function;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.io.UncheckedIOException;
-import static java.nio.charset.StandardCharsets.UTF_8;
-/** Passes requests without bodies to a server on loopback, one for each connection, and spoils some. */
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Passes requests without bodies to a server on loopback, one for each connection, and spoils some.
+ */
 final class FaultyRelay implements AutoCloseable {
   enum Fault {
     NONE,
     THROTTLE,
     BREAK_OFF,
- DENY
+    DENY
   }
 
   private static final int BYTES_BEFORE_BREAK = 20_000;
@@ -44,7 +48,13 @@ final class FaultyRelay implements AutoCloseable {
     try (Socket client = listener.accept()) {
       Thread.startVirtualThread(this::accept);
       var lines = new BufferedReader(new InputStreamReader(client.getInputStream(), UTF_8));
-      relay(lines.lines().takeWhile(line -> !line.isEmpty()).filter(line -> !line.startsWith("Connection:")).collect(Collectors.joining("\r\n")), client.getOutputStream());
+      relay(
+          lines
+              .lines()
+              .takeWhile(line -> !line.isEmpty())
+              .filter(line -> !line.startsWith("Connection:"))
+              .collect(Collectors.joining("\r\n")),
+          client.getOutputStream());
     } catch (IOException | UncheckedIOException e) {
       // The client has read all that it wants, or the relay is closed.
     }
@@ -54,7 +64,7 @@ final class FaultyRelay implements AutoCloseable {
     String end = "\r\nConnection: close\r\n\r\n";
     Fault fault = faults.apply(head);
     if (fault == Fault.THROTTLE || fault == Fault.DENY) {
-String status = fault == Fault.DENY ? "403 Forbidden" : "503 Slow Down";
+      String status = fault == Fault.DENY ? "403 Forbidden" : "503 Slow Down";
       reply.write(("HTTP/1.1 " + status + "\r\nContent-Length: 0" + end).getBytes(UTF_8));
       return;
     }

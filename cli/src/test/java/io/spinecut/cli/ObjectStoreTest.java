@@ -1,32 +1,37 @@
 package io.spinecut.cli;
 
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
-import org.junit.jupiter.api.AfterAll;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.nio.file.Files;
-import java.util.zip.GZIPOutputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import java.util.Queue;
-import io.spinecut.cluster.remote.RemoteSettings;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-/** Workers fetch from a real S3 server. Each result is compared with an ingest of the same local files. */
+
+import io.spinecut.cluster.remote.RemoteSettings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Workers fetch from a real S3 server. Each result is compared with an ingest of the same local
+ * files.
+ */
 @EnabledIfEnvironmentVariable(named = "SEAWEEDFS", matches = ".+")
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class ObjectStoreTest {
@@ -56,17 +61,42 @@ final class ObjectStoreTest {
       String deep = "{\"s\":\"some words\",\"c\":[".repeat(70_000) + "]}".repeat(70_000) + "\n";
       trial.assertSame("one.jsonl", List.of(put("one.jsonl", deep + rows(0, 30_000) + deep)));
       assertThat(ranges).hasSizeGreaterThan(8);
-      String misleading = "<r>" + ("<a>x</a><!--" + "<b>".repeat(500_000) + "-->").repeat(2) + "</r>";
+      String misleading =
+          "<r>" + ("<a>x</a><!--" + "<b>".repeat(500_000) + "-->").repeat(2) + "</r>";
       trial.assertSame("a b+é%.xml", List.of(put("a b+é%.xml", misleading)));
-      trial.assertSame("wide.xml", List.of(put("wide.xml", ("<r>" + elements(0, 40_000) + "</r>").getBytes(StandardCharsets.UTF_16))));
+      trial.assertSame(
+          "wide.xml",
+          List.of(
+              put(
+                  "wide.xml",
+                  ("<r>" + elements(0, 40_000) + "</r>").getBytes(StandardCharsets.UTF_16))));
       trial.assertSame("one.json.gz", List.of(put("one.json.gz", "7")));
+    }
+  }
+
+  @Test
+  void guessesThatAllFailAreNotMadeAgain() throws IOException {
+    try (var trial = new Trial()) {
+      var requests = new AtomicInteger();
+      trial.relay.spoil(_ -> {
+        requests.incrementAndGet();
+        return FaultyRelay.Fault.NONE;
+      });
+      trial.assertSame(
+          "commas.jsonl", List.of(put("commas.jsonl", rows(0, 200_000).replace("\n", ",\n"))));
+      // It has 15 ranges. Each is read twice, and may leave a gap.
+      assertThat(requests).hasValueLessThan(55);
     }
   }
 
   @Test
   void aListOfSeveralPagesIsReadInTheOrderOfItsKeys() throws IOException {
     try (var trial = new Trial()) {
-      List<String> files = IntStream.range(1_000, 2_050).parallel().mapToObj(i -> put("many/" + i + ".jsonl", rows(10 * i, 10))).toList();
+      List<String> files =
+          IntStream.range(1_000, 2_050)
+              .parallel()
+              .mapToObj(i -> put("many/" + i + ".jsonl", rows(10 * i, 10)))
+              .toList();
       var _ = put("many/_SUCCESS", "");
       String below = put("many/z/1.jsonl", rows(0, 1));
       trial.assertSame("many/*.jsonl", files);
@@ -82,11 +112,34 @@ final class ObjectStoreTest {
     String items = rows(0, 6_000).strip().replace('\n', ',');
     String entity = "<!DOCTYPE r [<!ENTITY e '" + "e".repeat(5_000) + "'>]><r>&e;" + many + "</r>";
     try (var trial = new Trial()) {
-      trial.assertSame("x/", putAll("x/%d.xml", "<r k='1'>\n" + many + "a</r><!--end-->", "<r>b" + many + "\n</r>", "<r/>", "<r>" + many + "</r><!--lost-->"));
-      trial.assertSame("t/", putAll("t/%d.xml", "<r>" + many + text + "</r>", "<r>" + text + "</r>", "<r>b" + many + "</r>", "<r>" + many + "</r>", "<r>c</r>"));
+      trial.assertSame(
+          "x/",
+          putAll(
+              "x/%d.xml",
+              "<r k='1'>\n" + many + "a</r><!--end-->",
+              "<r>b" + many + "\n</r>",
+              "<r/>",
+              "<r>" + many + "</r><!--lost-->"));
+      trial.assertSame(
+          "t/",
+          putAll(
+              "t/%d.xml",
+              "<r>" + many + text + "</r>",
+              "<r>" + text + "</r>",
+              "<r>b" + many + "</r>",
+              "<r>" + many + "</r>",
+              "<r>c</r>"));
       trial.assertSame("e/", putAll("e/%d.xml", entity, entity, entity));
-      trial.assertSame("j/", putAll("j/%d.json", "[]", "[" + items + "]", "[ ]", "[" + items + " ]\n", "[" + items + "]", "[]"));
-      trial.assertSame("l/", putAll("l/%d.jsonl.gz", "", rows(0, 30_000).strip(), "\ufeff" + rows(1, 30_000) + "7", rows(2, 9_000), ""));
+      trial.assertSame(
+          "j/",
+          putAll(
+              "j/%d.json",
+              "[]", "[" + items + "]", "[ ]", "[" + items + " ]\n", "[" + items + "]", "[]"));
+      trial.assertSame(
+          "l/",
+          putAll(
+              "l/%d.jsonl.gz",
+              "", rows(0, 30_000).strip(), "\ufeff" + rows(1, 30_000) + "7", rows(2, 9_000), ""));
     }
   }
 
@@ -95,9 +148,18 @@ final class ObjectStoreTest {
     String table = "n,s\n" + "1,\"two\nlines\"\n".repeat(12_000);
     Path parquet = Path.of("../formats/src/test/resources/parquet/zstd.parquet");
     try (var trial = new Trial()) {
-      trial.assertSame("c/", putAll("c/%d.csv", table, table + "3\n", "s;n\nx;2\n"), "--skip-bad-lines");
-      trial.assertSame("b/", putAll("b/%d.jsonl", "{oops\n".repeat(30_000), rows(0, 9_000) + "{", "x\n" + rows(0, 9_000)), "--skip-bad-lines");
-      trial.assertSame("p/", List.of(put("p/1.parquet", Files.readAllBytes(parquet)), put("p/2.parquet", Files.readAllBytes(parquet))));
+      trial.assertSame(
+          "c/", putAll("c/%d.csv", table, table + "3\n", "s;n\nx;2\n"), "--skip-bad-lines");
+      trial.assertSame(
+          "b/",
+          putAll(
+              "b/%d.jsonl", "{oops\n".repeat(30_000), rows(0, 9_000) + "{", "x\n" + rows(0, 9_000)),
+          "--skip-bad-lines");
+      trial.assertSame(
+          "p/",
+          List.of(
+              put("p/1.parquet", Files.readAllBytes(parquet)),
+              put("p/2.parquet", Files.readAllBytes(parquet))));
     }
   }
 
@@ -107,12 +169,24 @@ final class ObjectStoreTest {
     String table = "n,s\n" + "1,some words\n".repeat(12_000);
     String bad = "{oops\n".repeat(30_000);
     try (var trial = new Trial()) {
-      assertThat(trial.sameRefusal("e1/", putAll("e1/%d.jsonl", rows(0, 9_000), rows(0, 9_000) + "{x}\n", "]"))).contains("e1/1.jsonl: Line 9001");
-      assertThat(trial.sameRefusal("e2/", putAll("e2/%d.xml", good, "<r><a>" + elements(0, 60_000) + "</b></r>", good))).contains("e2/1.xml: Line 60001");
-      assertThat(trial.sameRefusal("e3/", putAll("e3/%d.xml", good, good.replace("</r>", ""), good))).contains("e3/1.xml");
-      assertThat(trial.sameRefusal("e4/", putAll("e4/%d.xml", good, good, "<s/>"))).contains("e4/2.xml: its root");
-      assertThat(trial.sameRefusal("e5/", putAll("e5/%d.csv", table, table + "1\n", "n,s\n1\n"))).contains("e5/1.csv: Line 12002");
-      assertThat(trial.sameRefusal("e6/", putAll("e6/%d.jsonl", bad, bad), "--skip-bad-lines")).contains("no line is well-formed");
+      assertThat(
+              trial.sameRefusal(
+                  "e1/", putAll("e1/%d.jsonl", rows(0, 9_000), rows(0, 9_000) + "{x}\n", "]")))
+          .contains("e1/1.jsonl: Line 9001");
+      assertThat(
+              trial.sameRefusal(
+                  "e2/",
+                  putAll("e2/%d.xml", good, "<r><a>" + elements(0, 60_000) + "</b></r>", good)))
+          .contains("e2/1.xml: Line 60001");
+      assertThat(
+              trial.sameRefusal("e3/", putAll("e3/%d.xml", good, good.replace("</r>", ""), good)))
+          .contains("e3/1.xml");
+      assertThat(trial.sameRefusal("e4/", putAll("e4/%d.xml", good, good, "<s/>")))
+          .contains("e4/2.xml: its root");
+      assertThat(trial.sameRefusal("e5/", putAll("e5/%d.csv", table, table + "1\n", "n,s\n1\n")))
+          .contains("e5/1.csv: Line 12002");
+      assertThat(trial.sameRefusal("e6/", putAll("e6/%d.jsonl", bad, bad), "--skip-bad-lines"))
+          .contains("no line is well-formed");
       var _ = put("e7.jsonl", rows(0, 50_000) + "x\n" + rows(0, 50_000) + "y\n");
       assertThat(trial.refusal(URL + "e7.jsonl")).contains("e7.jsonl: Line 50001");
     }
@@ -120,7 +194,10 @@ final class ObjectStoreTest {
 
   @Test
   void throttlingBrokenReadsAndALostWorkerCostOnlyTime() throws IOException {
-    List<String> packed = putAll("f/%d.jsonl.gz", IntStream.range(0, 10).mapToObj(i -> rows(i, 25_000)).toArray(String[]::new));
+    List<String> packed =
+        putAll(
+            "f/%d.jsonl.gz",
+            IntStream.range(0, 10).mapToObj(i -> rows(i, 25_000)).toArray(String[]::new));
     var sources = Map.of("f/", packed, "f.jsonl", List.of(put("f.jsonl", rows(0, 250_000))));
     for (var source : sources.entrySet()) {
       try (var trial = new Trial()) {
@@ -149,8 +226,10 @@ final class ObjectStoreTest {
         }
         return FaultyRelay.Fault.NONE;
       });
-      assertThat(trial.refusal(URL + "moving.jsonl", "--id=k")).contains("moving.jsonl changed while it was read");
-      assertThat(trial.ingest("d", URL + "moving.jsonl", "--id=k").out()).startsWith("d version 1:");
+      assertThat(trial.refusal(URL + "moving.jsonl", "--id=k"))
+          .contains("moving.jsonl changed while it was read");
+      assertThat(trial.ingest("d", URL + "moving.jsonl", "--id=k").out())
+          .startsWith("d version 1:");
       assertThat(trial.text("d")).isEqualTo(rows(0, 90_000).replace('n', 'm'));
     }
   }
@@ -162,20 +241,24 @@ final class ObjectStoreTest {
     try (var trial = new Trial()) {
       assertThat(trial.ingest("d", URL + "r/0.jsonl").status()).isZero();
       // The last file starts only once two runs are saved.
-trial.relay.spoil(head -> head.contains("r/9.jsonl") ? FaultyRelay.Fault.DENY : FaultyRelay.Fault.NONE);
-assertThat(trial.refusal(URL + "r/", "--append", "--id=k")).contains("r/9.jsonl: the server answered 403");
+      trial.relay.spoil(
+          head -> head.contains("r/9.jsonl") ? FaultyRelay.Fault.DENY : FaultyRelay.Fault.NONE);
+      assertThat(trial.refusal(URL + "r/", "--append", "--id=k"))
+          .contains("r/9.jsonl: the server answered 403");
       Queue<String> reads = new ConcurrentLinkedQueue<>();
       trial.relay.spoil(head -> {
         reads.add(head);
         return FaultyRelay.Fault.NONE;
       });
       for (int i = 0; i < 2; i++) {
-        assertThat(trial.ingest("d", URL + "r/", "--append", "--id=k").out()).startsWith("d version 2:");
+        assertThat(trial.ingest("d", URL + "r/", "--append", "--id=k").out())
+            .startsWith("d version 2:");
       }
       assertThat(reads).filteredOn(head -> head.contains(".jsonl")).hasSizeBetween(1, 8);
       assertThat(trial.text("d")).isEqualTo(days[0] + String.join("", days));
       var _ = put("r/3.jsonl", days[3].replace('n', 'm'));
-      assertThat(trial.refusal(URL + "r/", "--append", "--id=k")).contains("its files have changed");
+      assertThat(trial.refusal(URL + "r/", "--append", "--id=k"))
+          .contains("its files have changed");
     }
   }
 
@@ -187,27 +270,41 @@ assertThat(trial.refusal(URL + "r/", "--append", "--id=k")).contains("r/9.jsonl:
         requests.incrementAndGet();
         return FaultyRelay.Fault.NONE;
       });
-      for (String url : List.of("s3://dumps/ready", "s3://dumps/*", "s3://dumps/in*/x", URL + "../ready", "s3://dumps2/in/x")) {
+      for (String url :
+          List.of(
+              "s3://dumps/ready",
+              "s3://dumps/*",
+              "s3://dumps/in*/x",
+              URL + "../ready",
+              "s3://dumps2/in/x")) {
         assertThat(trial.refusal(url)).contains("under no prefix");
       }
       Files.delete(trial.settings);
       assertThat(trial.refusal(URL + "x")).contains("under no prefix");
       assertThat(requests).hasValue(0);
       trial.configure("wrong-secret");
-      assertThat(trial.refusal(URL + "*")).contains("answered 403").doesNotContain("wrong-secret", S3Server.ACCESS_KEY);
+      assertThat(trial.refusal(URL + "*"))
+          .contains("answered 403")
+          .doesNotContain("wrong-secret", S3Server.ACCESS_KEY);
     }
   }
 
   private static String rows(int first, int count) {
-    return IntStream.range(first, first + count).mapToObj(i -> "{\"n\":" + i + ",\"s\":\"" + i * 2_654_435_761L + "\"}\n").collect(Collectors.joining());
+    return IntStream.range(first, first + count)
+        .mapToObj(i -> "{\"n\":" + i + ",\"s\":\"" + i * 2_654_435_761L + "\"}\n")
+        .collect(Collectors.joining());
   }
 
   private static String elements(int first, int count) {
-    return IntStream.range(first, first + count).mapToObj(i -> "<e n='" + i + "'>é</e>\n").collect(Collectors.joining());
+    return IntStream.range(first, first + count)
+        .mapToObj(i -> "<e n='" + i + "'>é</e>\n")
+        .collect(Collectors.joining());
   }
 
   private List<String> putAll(String keys, String... texts) {
-    return IntStream.range(0, texts.length).mapToObj(i -> put(keys.replace("%d", "" + i), texts[i])).toList();
+    return IntStream.range(0, texts.length)
+        .mapToObj(i -> put(keys.replace("%d", "" + i), texts[i]))
+        .toList();
   }
 
   private String put(String key, String text) {
@@ -242,7 +339,13 @@ assertThat(trial.refusal(URL + "r/", "--append", "--id=k")).contains("r/9.jsonl:
     }
 
     void configure(String secret) throws IOException {
-      Files.write(settings, List.of("allow = " + URL, "s3.endpoint = " + relay.url(), "s3.accessKey = " + S3Server.ACCESS_KEY, "s3.secretKey = " + secret));
+      Files.write(
+          settings,
+          List.of(
+              "allow = " + URL,
+              "s3.endpoint = " + relay.url(),
+              "s3.accessKey = " + S3Server.ACCESS_KEY,
+              "s3.secretKey = " + secret));
     }
 
     Shell.Result ingest(String document, String source, String... options) {
@@ -250,7 +353,11 @@ assertThat(trial.refusal(URL + "r/", "--append", "--id=k")).contains("r/9.jsonl:
     }
 
     Shell.Result ingest(String document, List<String> sources, String... options) {
-      return rig.shell().run(Stream.of(List.of("ingest", document), sources, List.of(options)).flatMap(List::stream).toArray(String[]::new));
+      return rig.shell()
+          .run(
+              Stream.of(List.of("ingest", document), sources, List.of(options))
+                  .flatMap(List::stream)
+                  .toArray(String[]::new));
     }
 
     void assertSame(String glob, List<String> files, String... options) throws IOException {

@@ -1,21 +1,23 @@
 package io.spinecut.cli;
 
-import java.util.ArrayList;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import java.time.Duration;
-import java.nio.file.Files;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.util.List;
-import java.nio.file.Path;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.core.exception.SdkException;
 import java.net.ServerSocket;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+
 /** SeaweedFS on loopback, with one bucket. .ci/run installs it, and names it in SEAWEEDFS. */
 final class S3Server implements AutoCloseable {
   static final String BUCKET = "dumps";
@@ -35,24 +37,51 @@ final class S3Server implements AutoCloseable {
             """
             {"identities": [{"name": "test", "actions": ["Admin", "Read", "List", "Write"],
               "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}
-            """.formatted(ACCESS_KEY, SECRET_KEY));
+            """
+                .formatted(ACCESS_KEY, SECRET_KEY));
     port = freePort();
-    List<String> command = new ArrayList<>(List.of(System.getenv("SEAWEEDFS"), "-logtostderr", "server", "-dir=" + dir,
-        "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.peers=none", "-master.volumeSizeLimitMB=256",
-        "-volume.max=32", "-volume.minFreeSpace=0", "-filer.localSocket=filer.sock", "-s3", "-s3.localSocket=s3.sock",
-        "-s3.port.iceberg=0", "-s3.config=" + identities, "-s3.port=" + port, "-s3.port.grpc=" + freePort()));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                System.getenv("SEAWEEDFS"),
+                "-logtostderr",
+                "server",
+                "-dir=" + dir,
+                "-ip=127.0.0.1",
+                "-ip.bind=127.0.0.1",
+                "-master.telemetry=false",
+                "-master.peers=none",
+                "-master.volumeSizeLimitMB=256",
+                "-volume.max=32",
+                "-volume.minFreeSpace=0",
+                "-filer.localSocket=filer.sock",
+                "-s3",
+                "-s3.localSocket=s3.sock",
+                "-s3.port.iceberg=0",
+                "-s3.config=" + identities,
+                "-s3.port=" + port,
+                "-s3.port.grpc=" + freePort()));
     for (String part : List.of("master", "volume", "filer")) {
       command.add("-" + part + ".port=" + freePort());
       command.add("-" + part + ".port.grpc=" + freePort());
     }
-    process = new ProcessBuilder(command).directory(dir.toFile()).redirectErrorStream(true).redirectOutput(dir.resolve("log").toFile()).start();
+    process =
+        new ProcessBuilder(command)
+            .directory(dir.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(dir.resolve("log").toFile())
+            .start();
     client =
         S3Client.builder()
             .region(Region.US_EAST_1)
             .defaultsMode(DefaultsMode.STANDARD)
             .endpointOverride(URI.create("http://127.0.0.1:" + port))
             .forcePathStyle(true)
-            .credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create(ACCESS_KEY, SECRET_KEY)))
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .serviceConfiguration(it -> it.chunkedEncodingEnabled(false))
+            .credentialsProvider(
+                StaticCredentialsProvider.create(
+                    AwsBasicCredentials.create(ACCESS_KEY, SECRET_KEY)))
             .build();
   }
 

@@ -1,6 +1,5 @@
 package io.spinecut.cli;
 
-import io.spinecut.cluster.remote.RemoteSettings;
 import io.spinecut.client.ClientSettings;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.cluster.api.ApiServer;
@@ -15,6 +14,7 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.node.CoordinatorStorage;
 import io.spinecut.cluster.node.WorkerStorage;
+import io.spinecut.cluster.remote.RemoteSettings;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.RightOfWay;
@@ -24,6 +24,7 @@ import io.spinecut.cluster.security.ClusterSecrets;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.security.Tokens;
+import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.StorageSettings;
 import java.nio.file.Path;
@@ -67,7 +68,13 @@ final class StorageRig implements AutoCloseable {
     for (int i = 0; i < workerCount; i++) {
       String id = "w" + i;
       WorkerStorage storage =
-          WorkerStorage.start(dir.resolve(id), dir.resolve("secrets").resolve(RemoteSettings.FILE), channels, SETTINGS, new RightOfWay(), () -> false);
+          WorkerStorage.start(
+              dir.resolve(id),
+              dir.resolve("secrets").resolve(RemoteSettings.FILE),
+              channels,
+              SETTINGS,
+              new RightOfWay(),
+              () -> false);
       RpcServer server = RpcServer.start("127.0.0.1", 0, identity, storage.services());
       closers.addAll(List.of(storage::close, server::close));
       workers.add(server);
@@ -77,6 +84,7 @@ final class StorageRig implements AutoCloseable {
               .setMachine(id)
               .setAddress(server.address())
               .setCores(1)
+              .setChunkFormat(Backlog.CHUNK_FORMAT)
               .setDiskId(storage.store().diskId())
               .build());
     }

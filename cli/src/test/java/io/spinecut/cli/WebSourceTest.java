@@ -1,32 +1,34 @@
 package io.spinecut.cli;
 
-import javax.net.ssl.KeyManager;
-import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.spinecut.cluster.security.ClusterSecrets;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.io.InputStream;
-import io.spinecut.cluster.security.KeyFiles;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.Queue;
-import io.spinecut.cluster.remote.RemoteSettings;
-import javax.net.ssl.SSLContext;
 import io.spinecut.client.Source;
 import io.spinecut.client.SpinecutClient;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import io.spinecut.client.Upload;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.spinecut.cluster.remote.RemoteSettings;
+import io.spinecut.cluster.security.ClusterSecrets;
+import io.spinecut.cluster.security.KeyFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Workers fetch from an HTTPS server on loopback. */
 final class WebSourceTest {
   private static final String ROWS = "{\"n\":1,\"s\":\"some words\"}\n".repeat(80_000);
@@ -42,14 +44,24 @@ final class WebSourceTest {
     rig = new StorageRig(dir, 3);
     Path secrets = dir.resolve("secrets");
     SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(new KeyManager[] {KeyFiles.keyManager(secrets.resolve(ClusterSecrets.API_CERTIFICATE), secrets.resolve(ClusterSecrets.API_KEY))}, null, null);
+    tls.init(
+        new KeyManager[] {
+          KeyFiles.keyManager(
+              secrets.resolve(ClusterSecrets.API_CERTIFICATE),
+              secrets.resolve(ClusterSecrets.API_KEY))
+        },
+        null,
+        null);
     server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setHttpsConfigurator(new HttpsConfigurator(tls));
     server.setExecutor(Thread::startVirtualThread);
     server.createContext("/", this::serve);
     server.start();
     url = "https://127.0.0.1:" + server.getAddress().getPort() + "/open/";
-    settings = Files.writeString(secrets.resolve(RemoteSettings.FILE), "\ufeffallow = " + url + " \r\nauthority = ca.pem\r\n");
+    settings =
+        Files.writeString(
+            secrets.resolve(RemoteSettings.FILE),
+            "\ufeffallow = " + url + " \r\nauthority = ca.pem\r\n");
   }
 
   @AfterEach
@@ -71,10 +83,16 @@ final class WebSourceTest {
       if (!path.contains("untagged")) {
         exchange.getResponseHeaders().add("ETag", "\"1\"");
       }
-      int from = range == null || path.contains("whole") ? 0 : Integer.parseInt(range.replaceAll("\\D", ""));
+      int from =
+          range == null || path.contains("whole")
+              ? 0
+              : Integer.parseInt(range.replaceAll("\\D", ""));
       if (from > 0) {
         ranges.incrementAndGet();
-        exchange.getResponseHeaders().add("Content-Range", "bytes " + from + "-" + (ROWS.length() - 1) + "/" + ROWS.length());
+        exchange
+            .getResponseHeaders()
+            .add(
+                "Content-Range", "bytes " + from + "-" + (ROWS.length() - 1) + "/" + ROWS.length());
       }
       exchange.sendResponseHeaders(from > 0 ? 206 : 200, ROWS.length() - from);
       // A first read always breaks off.
@@ -98,7 +116,15 @@ final class WebSourceTest {
 
   @Test
   void neitherARedirectNorDotsLeaveThePrefix() {
-    for (String path : List.of("moved.jsonl?/closed/a", "moved.jsonl?../closed/a", "moved.jsonl?%2e%2e/closed/a", "moved.jsonl?" + url.replace("https", "http") + "a", "../closed/a", "%2E.%2fclosed/a", "..;/closed/a")) {
+    for (String path :
+        List.of(
+            "moved.jsonl?/closed/a",
+            "moved.jsonl?../closed/a",
+            "moved.jsonl?%2e%2e/closed/a",
+            "moved.jsonl?" + url.replace("https", "http") + "a",
+            "../closed/a",
+            "%2E.%2fclosed/a",
+            "..;/closed/a")) {
       assertThat(refusal(url + path)).as(path).contains("under no prefix");
     }
     assertThat(asked).containsOnly("/open/moved.jsonl");
@@ -106,9 +132,15 @@ final class WebSourceTest {
 
   @Test
   void aRefusalNamesItsCauseButNoSignature() throws IOException {
-    assertThat(refusal(url + "a.xml?signature=hush")).contains("/open/a.xml: Line 1").doesNotContain("hush");
-    assertThat(refusal(url + "untagged.jsonl?signature=hush")).contains("no ETag").doesNotContain("hush");
-    assertThat(refusal(url.replace("//", "//me:hush@"))).contains("no user or password").doesNotContain("hush");
+    assertThat(refusal(url + "a.xml?signature=hush"))
+        .contains("/open/a.xml: Line 1")
+        .doesNotContain("hush");
+    assertThat(refusal(url + "untagged.jsonl?signature=hush"))
+        .contains("no ETag")
+        .doesNotContain("hush");
+    assertThat(refusal(url.replace("//", "//me:hush@")))
+        .contains("no user or password")
+        .doesNotContain("hush");
     Files.writeString(settings, "allow = " + url);
     assertThat(refusal(url + "a.jsonl")).contains("don't trust");
     Files.writeString(settings, "allow = " + url + "\nhush");

@@ -1,12 +1,16 @@
 package io.spinecut.client;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Base64;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.LinkedHashMap;
-import java.util.function.LongConsumer;
 import java.util.Map;
-/** Asks the cluster to fetch an upload's sources, and watches. After a failure it asks again, which resumes. */
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+
+/**
+ * Asks the cluster to fetch an upload's sources, and watches. After a failure it asks again, which
+ * resumes.
+ */
 final class Fetch {
   private static final Duration LOOK_EVERY = Duration.ofSeconds(2);
 
@@ -24,7 +28,10 @@ final class Fetch {
   }
 
   DocumentVersion run(Duration patience) {
-    var begun = new SavedRanges(transport.call(describe(new Request("POST", "documents", upload.document(), "fetch", "begin"))));
+    var begun =
+        new SavedRanges(
+            transport.call(
+                describe(new Request("POST", "documents", upload.document(), "fetch", "begin"))));
     Thread watcher = Thread.ofPlatform().name("spinecut-fetch").daemon().start(() -> watch(begun));
     Retries retries = new Retries(patience, new Stopwatch());
     try {
@@ -32,7 +39,8 @@ final class Fetch {
         Request request = describe(new Request("POST", "documents", upload.document(), "fetch"));
         request.activity = new Activity(begun.activity(), () -> look(begun).activity());
         try {
-          return new DocumentVersion(transport.callOn(begun.json().count("totalBytes"), request.once()));
+          return new DocumentVersion(
+              transport.callOn(begun.json().count("totalBytes"), request.once()));
         } catch (ApiException e) {
           retries.allow(e, farthest.get());
         }
@@ -56,7 +64,10 @@ final class Fetch {
     if (upload.dtd() != null) {
       body.put("dtd", Base64.getEncoder().encodeToString(upload.dtd()));
     }
-    return request.header("Idempotency-Key", upload.id()).header("If-Match", upload.ifVersion()).json(body);
+    return request
+        .header("Idempotency-Key", upload.id())
+        .header("If-Match", upload.ifVersion())
+        .json(body);
   }
 
   private void watch(SavedRanges begun) {

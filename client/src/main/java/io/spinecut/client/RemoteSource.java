@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.OptionalLong;
+
 /** URLs that the workers fetch. Its size is known once they have listed the files. */
 final class RemoteSource implements Source {
   private final List<String> urls;

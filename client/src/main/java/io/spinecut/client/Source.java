@@ -69,8 +69,8 @@ public interface Source {
   }
 
   /**
-   * Files that the workers fetch, each given as {@code s3://BUCKET/GLOB} or {@code https://HOST/PATH}. If the upload's
-   * format is empty, their names decide it.
+   * Files that the workers fetch, each given as {@code s3://BUCKET/GLOB} or {@code
+   * https://HOST/PATH}. If the upload's format is empty, their names decide it.
    */
   static Source at(String... urls) {
     return new RemoteSource(List.of(urls));

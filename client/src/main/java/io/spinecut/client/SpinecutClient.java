@@ -144,7 +144,9 @@ public final class SpinecutClient {
 
   /** The same, and reports how many bytes of the source have been sent or fetched so far. */
   public DocumentVersion ingest(Upload upload, LongConsumer sentBytes) {
-    return upload.source() instanceof RemoteSource remote ? new Fetch(transport, upload, remote, sentBytes).run(patience) : Uploader.send(transport, patience, upload, sentBytes);
+    return upload.source() instanceof RemoteSource remote
+        ? new Fetch(transport, upload, remote, sentBytes).run(patience)
+        : Uploader.send(transport, patience, upload, sentBytes);
   }
 
   /** The latest version of each document. */

@@ -68,7 +68,10 @@ public final class SliceChain {
     return true;
   }
 
-  /** Goes on with slices that count offsets and lines their own way. The caller vouches that this is the same place. */
+  /**
+   * Goes on with slices that count offsets and lines their own way. The caller vouches that this is
+   * the same place.
+   */
   public void renumber(Boundary same) {
     unusedOffsets += same.offset() - boundary.offset();
     boundary = same;

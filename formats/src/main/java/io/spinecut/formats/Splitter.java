@@ -1,8 +1,5 @@
 package io.spinecut.formats;
 
-import java.io.ByteArrayInputStream;
-import java.util.function.LongSupplier;
-import java.io.SequenceInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spinecut.formats.source.Block;
@@ -17,15 +14,18 @@ import io.spinecut.formats.source.SourceSlice.Ending;
 import io.spinecut.formats.source.Transcoder;
 import io.spinecut.formats.xml.Dtd;
 import io.spinecut.formats.xml.XmlHeader;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
+import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.input.TeeInputStream;
@@ -132,8 +132,12 @@ public final class Splitter {
     return new Splitter(new Window(rest, prolog.charset(), from), prolog, from, sliceBytes);
   }
 
-  /** Goes on from the first boundary that can be guessed after the stream's offset, or gives null if there is none before {@code stop}. */
-  public static @Nullable Splitter guess(InputStream input, Prolog prolog, long offset, long stop, int sliceBytes) throws IOException {
+  /**
+   * Goes on from the first boundary that can be guessed after the stream's offset, or gives null if
+   * there is none before {@code stop}.
+   */
+  public static @Nullable Splitter guess(
+      InputStream input, Prolog prolog, long offset, long stop, int sliceBytes) throws IOException {
     for (long at = offset; at < stop; at += Prolog.GUESS_WINDOW_BYTES) {
       byte[] window = input.readNBytes(Prolog.GUESS_WINDOW_BYTES);
       Boundary guess = prolog.guess(window, at, sliceBytes);
@@ -149,7 +153,10 @@ public final class Splitter {
     return null;
   }
 
-  /** As {@link #stopAt}, for an offset that is known by the time that the stream gives the byte there. */
+  /**
+   * As {@link #stopAt}, for an offset that is known by the time that the stream gives the byte
+   * there.
+   */
   public void stopOnceKnown(LongSupplier offset) {
     lateStop = offset;
   }
@@ -240,7 +247,9 @@ public final class Splitter {
 
   /** It reads by steps, so as not to go far past the stop. */
   private void fillToStop(int wanted, LongSupplier stop) throws IOException {
-    while (stop.getAsLong() == Long.MAX_VALUE && !window.ended && window.limit - window.start < wanted) {
+    while (stop.getAsLong() == Long.MAX_VALUE
+        && !window.ended
+        && window.limit - window.start < wanted) {
       window.readMore(wanted);
     }
     stopOffset = stop.getAsLong();
@@ -423,20 +432,20 @@ public final class Splitter {
 
     void fill(int wanted) throws IOException {
       while (!ended && limit - start < wanted) {
-readMore(wanted);
+        readMore(wanted);
       }
       Arrays.fill(bytes, limit, limit + Bytes.PADDING, (byte) 0);
     }
 
     void readMore(int wanted) throws IOException {
-        if (limit + Bytes.PADDING == bytes.length) {
-          makeRoom(wanted);
-        }
-        int room = Math.min(bytes.length - Bytes.PADDING - limit, READ_BYTES);
-        int count = source.read(bytes, limit, Math.min(room, wanted - (limit - start) + MARGIN));
-        ended = count < 0;
-        limit += Math.max(0, count);
-}
+      if (limit + Bytes.PADDING == bytes.length) {
+        makeRoom(wanted);
+      }
+      int room = Math.min(bytes.length - Bytes.PADDING - limit, READ_BYTES);
+      int count = source.read(bytes, limit, Math.min(room, wanted - (limit - start) + MARGIN));
+      ended = count < 0;
+      limit += Math.max(0, count);
+    }
 
     /** Grows by steps, so that a small source never pays for a large slice size. */
     private void makeRoom(int wanted) {

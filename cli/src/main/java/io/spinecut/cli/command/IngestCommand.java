@@ -1,6 +1,5 @@
 package io.spinecut.cli.command;
 
-import java.util.Objects;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 
 import io.spinecut.cli.option.UsageException;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -50,7 +50,12 @@ final class IngestCommand extends ClientCommand {
   @Parameters(index = "0", paramLabel = "NAME", description = "The document.")
   String document;
 
-  @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = SourceOptions.HELP + " The workers fetch s3://BUCKET/GLOB and https:// themselves.")
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description =
+          SourceOptions.HELP + " The workers fetch s3://BUCKET/GLOB and https:// themselves.")
   List<String> given = List.of();
 
   @Mixin SourceOptions input;
@@ -107,10 +112,14 @@ final class IngestCommand extends ClientCommand {
     }
     DocumentVersion saved;
     try (Meter meter = Meter.ofBytes(terminal)) {
-      saved = given.stream().anyMatch(URL.asPredicate()) ? fetch(meter) : sendFiles(given.stream().map(Path::of).toList(), meter);
+      saved = isFetched() ? fetch(meter) : sendFiles(given.stream().map(Path::of).toList(), meter);
     }
     SkippedReport.of(saved.skippedLines()).forEach(terminal.err()::println);
     terminal.println(json ? saved.json().toString() : summary(saved));
+  }
+
+  private boolean isFetched() {
+    return given.stream().anyMatch(URL.asPredicate());
   }
 
   private DocumentVersion fetch(Meter meter) throws IOException {
@@ -121,7 +130,12 @@ final class IngestCommand extends ClientCommand {
       throw new UsageException("the workers share out URLs, so leave out --part and --connections");
     }
     Source source = Source.at(given.toArray(String[]::new));
-    return send(source, Objects.toString(input.format, ""), input.dtd(), Parts.WHOLE, fetched -> meter.update(fetched, source.size().orElse(Meter.UNKNOWN), ""));
+    return send(
+        source,
+        Objects.toString(input.format, ""),
+        input.dtd(),
+        Parts.WHOLE,
+        fetched -> meter.update(fetched, source.size().orElse(Meter.UNKNOWN), ""));
   }
 
   private DocumentVersion sendFiles(List<Path> files, Meter meter) throws IOException {
@@ -133,7 +147,9 @@ final class IngestCommand extends ClientCommand {
     }
     List<ConvertedSource.Named> sources = SourceOptions.open(files, terminal);
     Reading reading = input.reading(files);
-    return files.size() == 1 && !reading.converts() ? sendFile(sources.getFirst().source(), reading, meter) : sendConverted(sources, reading, meter);
+    return files.size() == 1 && !reading.converts()
+        ? sendFile(sources.getFirst().source(), reading, meter)
+        : sendConverted(sources, reading, meter);
   }
 
   private DocumentVersion sendFile(Source file, Reading reading, Meter meter) throws IOException {
@@ -177,7 +193,8 @@ final class IngestCommand extends ClientCommand {
     Function<String, DocumentVersion> send =
         key -> {
           uploadId.set(key);
-          var whole = new Upload(key, document, format, source, dtd, ifVersion, parts);
+          boolean skips = input.skipBadLines && isFetched();
+          var whole = new Upload(key, document, format, source, dtd, ifVersion, parts, skips, null);
           return client.ingest(
               under != null ? whole.appendingUnder(under) : append ? whole.appending() : whole,
               progress);
@@ -188,7 +205,9 @@ final class IngestCommand extends ClientCommand {
           ? Ids.underNew(send)
           : send.apply(id != null ? id : Ids.next());
     } catch (ApiException e) {
-      if (e.retryable() && id == null) {
+      // The workers' keys may have expired midway.
+      boolean cutShort = e.code().equals("SOURCE_REFUSED") && source.size().isPresent();
+      if ((e.retryable() || cutShort) && id == null) {
         terminal.err().println("spinecut: to resume, run this again with --id " + uploadId.get());
       }
       throw e;

@@ -68,7 +68,8 @@ final class SourceOptions {
   }
 
   Reading reading(List<Path> files) {
-    List<String> names = files.stream().filter(file -> !file.equals(STANDARD_INPUT)).map(Path::toString).toList();
+    List<String> names =
+        files.stream().filter(file -> !file.equals(STANDARD_INPUT)).map(Path::toString).toList();
     return new Reading(format != null ? format : InputFormat.ofFileNames(names), skipBadLines);
   }
 

@@ -1,25 +1,26 @@
 package io.spinecut.cluster.api;
 
-import java.util.Base64;
-import io.spinecut.cluster.security.Caller;
-import java.util.stream.Collectors;
-import io.javalin.http.Context;
-import io.spinecut.cluster.ingest.Fetches;
-import io.spinecut.formats.Format;
-import io.javalin.http.HandlerType;
-import java.io.IOException;
-import io.spinecut.formats.input.InputFormat;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import io.spinecut.formats.input.Reading;
-import io.spinecut.cluster.remote.RemoteFiles;
-import io.spinecut.cluster.security.Role;
-import io.spinecut.tree.error.SpinecutException;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.spinecut.cluster.ingest.Fetches;
 import io.spinecut.cluster.ingest.UploadStatus;
 import io.spinecut.cluster.ingest.Uploads;
+import io.spinecut.cluster.remote.RemoteFiles;
+import io.spinecut.cluster.security.Caller;
+import io.spinecut.cluster.security.Role;
+import io.spinecut.formats.Format;
+import io.spinecut.formats.input.InputFormat;
+import io.spinecut.formats.input.Reading;
+import io.spinecut.tree.error.SpinecutException;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** Stores documents from sources that the workers fetch. */
 public final class FetchRoutes {
   static final String PATH = "/v1/documents/{name}/fetch";
@@ -38,7 +39,8 @@ public final class FetchRoutes {
   }
 
   private void fetch(Context context, Caller caller) throws IOException {
-    UploadRoutes.replySaved(context, fetches.fetch(order(context, caller), () -> Requests.hasHungUp(context)));
+    UploadRoutes.replySaved(
+        context, fetches.fetch(order(context, caller), () -> Requests.hasHungUp(context)));
   }
 
   private void begin(Context context, Caller caller) throws IOException {
@@ -48,18 +50,36 @@ public final class FetchRoutes {
   }
 
   private Fetches.Order order(Context context, Caller caller) throws IOException {
-    JsonNode body = Requests.body(context, "sources", "format", "skipBadLines", "append", "under", "dtd");
+    JsonNode body =
+        Requests.body(context, "sources", "format", "skipBadLines", "append", "under", "dtd");
     if (!Objects.requireNonNullElse(context.queryString(), "").isEmpty()) {
       throw bad("this request's parameters go in its body");
     }
     // The name and the headers are checked before any server is asked.
-    Uploads.Request asked = UploadRoutes.request(context, caller, context.pathParam("name"), Format.XML, 0, under(body));
+    Uploads.Request asked =
+        UploadRoutes.request(
+            context, caller, context.pathParam("name"), Format.XML, 0, under(body));
     List<String> sources = sources(body);
     Fetches.Listing listing = fetches.list(sources);
-    Guard.audit(context, "sources", sources.stream().map(RemoteFiles::name).collect(Collectors.joining(" ")));
-    InputFormat format = body.hasNonNull("format") ? InputFormat.parse(Requests.text(body, "format")) : InputFormat.ofFileNames(listing.names());
-    var request = new Uploads.Request(asked.user(), asked.document(), asked.key(), asked.ifMatch(), format.stored(), listing.textBytes(), asked.under());
-    return new Fetches.Order(request, listing, new Reading(format, flag(body, "skipBadLines")), dtd(body));
+    Guard.audit(
+        context,
+        "sources",
+        sources.stream().map(RemoteFiles::name).collect(Collectors.joining(" ")));
+    InputFormat format =
+        body.hasNonNull("format")
+            ? InputFormat.parse(Requests.text(body, "format"))
+            : InputFormat.ofFileNames(listing.names());
+    var request =
+        new Uploads.Request(
+            asked.user(),
+            asked.document(),
+            asked.key(),
+            asked.ifMatch(),
+            format.stored(),
+            listing.textBytes(),
+            asked.under());
+    return new Fetches.Order(
+        request, listing, new Reading(format, flag(body, "skipBadLines")), dtd(body));
   }
 
   private static List<String> sources(JsonNode body) {

@@ -352,7 +352,10 @@ public final class UploadRoutes {
     json.put("state", status.complete() ? "complete" : "open")
         .put("splittable", status.splittable())
         .put("activity", status.activity());
-    status.fetching().ifPresent(it -> json.put("fetchedBytes", it.getFetchedBytes()).put("totalBytes", it.getTotalBytes()));
+    status
+        .fetching()
+        .ifPresent(it ->
+            json.put("fetchedBytes", it.getFetchedBytes()).put("totalBytes", it.getTotalBytes()));
     json.putObject("coordinator")
         .put("transfers", uploads.transfers())
         .put("cores", Runtime.getRuntime().availableProcessors());

@@ -118,18 +118,17 @@ final class Checkpointer {
   }
 
   /** Puts a checkpoint on three machines, and returns its record for the catalog. */
-  static Segment.Builder store(Services services, OpenUpload upload, Checkpoint checkpoint, UploadStatus.Check check) {
+  static Segment.Builder store(
+      Services services, OpenUpload upload, Checkpoint checkpoint, UploadStatus.Check check) {
     byte[] content = Envelope.wrap(checkpoint);
     FileName file = FileName.of(FileName.Kind.CHECKPOINT, check.end(), content);
     List<Long> beside = checkpoint.getSlicesList().getLast().getDraft().getDisksList();
     List<Long> disks = services.replicator().store(beside, upload.drafts(), file, content).disks();
     SavedFile saved = SavedFile.newBuilder().setFile(file.toString()).addAllDisks(disks).build();
-    return
-        Segment.newBuilder()
-            
-            .setCheckpoint(saved)
-            .setStart(check.start())
-            .setEnd(check.end())
-            .setChecksum(check.checksum());
-}
+    return Segment.newBuilder()
+        .setCheckpoint(saved)
+        .setStart(check.start())
+        .setEnd(check.end())
+        .setChecksum(check.checksum());
+  }
 }

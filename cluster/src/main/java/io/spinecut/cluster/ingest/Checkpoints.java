@@ -85,11 +85,15 @@ final class Checkpoints {
     List<SavedFile> files =
         progress(upload).entrySet().stream()
             .filter(part -> part.getKey().startsWith(Conventions.SEGMENT_PREFIX))
-            .map(part -> Envelope.unwrap(part.getValue().toByteArray(), Segment.parser()).getCheckpoint())
+            .map(part ->
+                Envelope.unwrap(part.getValue().toByteArray(), Segment.parser()).getCheckpoint())
             .filter(file -> survives(upload, file))
             .toList();
     return services.peers().concurrency().map(files, WIDTH, file -> fetch(upload, file)).stream()
-        .filter(run -> run.hasRun() && run.getSlicesList().stream().allMatch(it -> survives(upload, it.getDraft()) && isCurrent(it)))
+        .filter(run ->
+            run.hasRun()
+                && run.getSlicesList().stream()
+                    .allMatch(it -> survives(upload, it.getDraft()) && isCurrent(it)))
         .toList();
   }
 

@@ -1,19 +1,20 @@
 package io.spinecut.cluster.ingest;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.spinecut.cluster.storage.Concurrency;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.ingest.proto.FetchReply;
 import io.spinecut.cluster.ingest.proto.FetchRequest;
 import io.spinecut.cluster.ingest.proto.FetchingGrpc;
-import java.util.function.LongConsumer;
+import io.spinecut.cluster.rpc.Replies;
+import io.spinecut.cluster.storage.Concurrency;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.Objects;
 import java.util.Queue;
-import io.spinecut.cluster.rpc.Replies;
-import io.grpc.stub.ServerCallStreamObserver;
-import io.spinecut.tree.error.SpinecutException;
-import io.grpc.stub.StreamObserver;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+
 /** Serves a {@link FetchWorker} over gRPC, with a reply at least twice a second. */
 public final class FetchEndpoint extends FetchingGrpc.FetchingImplBase {
   private static final long BEAT_MILLIS = 500;
@@ -26,7 +27,11 @@ public final class FetchEndpoint extends FetchingGrpc.FetchingImplBase {
 
   @Override
   public void fetch(FetchRequest request, StreamObserver<FetchReply> observer) {
-    var call = (ServerCallStreamObserver<FetchReply>) observer;
+    Replies.unary(observer, () -> run(request, (ServerCallStreamObserver<FetchReply>) observer));
+  }
+
+  /** Sends all replies but the last. */
+  private FetchReply run(FetchRequest request, ServerCallStreamObserver<FetchReply> call) {
     Queue<FetchReply> replies = new ConcurrentLinkedQueue<>();
     var unreported = new AtomicLong();
     LongConsumer fetched =
@@ -37,14 +42,16 @@ public final class FetchEndpoint extends FetchingGrpc.FetchingImplBase {
           unreported.addAndGet(bytes);
         };
     Concurrency concurrency = Concurrency.system();
-    Concurrency.Pending<FetchReply> task = concurrency.fork(() -> worker.run(request, fetched, replies::add));
+    Concurrency.Pending<FetchReply> task =
+        concurrency.fork(() -> worker.run(request, fetched, replies::add));
     // It polls, since a thread of low priority must wake no virtual one: see BackgroundThreads.
     while (!call.isCancelled() && !(task.isDone() && replies.isEmpty())) {
       long due = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(BEAT_MILLIS);
-      concurrency.pollUntil(() -> task.isDone() || !replies.isEmpty() || System.nanoTime() - due > 0);
+      concurrency.pollUntil(
+          () -> task.isDone() || !replies.isEmpty() || System.nanoTime() - due > 0);
       FetchReply next = Objects.requireNonNullElse(replies.poll(), FetchReply.getDefaultInstance());
       call.onNext(next.toBuilder().setFetchedBytes(unreported.getAndSet(0)).build());
     }
-    Replies.unary(call, task::join);
+    return task.join();
   }
 }

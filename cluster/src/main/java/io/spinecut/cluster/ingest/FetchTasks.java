@@ -1,29 +1,32 @@
 package io.spinecut.cluster.ingest;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Collections;
-import java.util.Comparator;
-import io.spinecut.cluster.storage.Concurrency;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.time.Duration;
+import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.ingest.proto.FetchReply;
 import io.spinecut.cluster.ingest.proto.FetchRequest;
-import java.util.HashMap;
-import io.spinecut.cluster.storage.Holdings;
-import java.util.List;
-import java.util.Map;
-import io.spinecut.cluster.catalog.proto.Member;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import io.spinecut.cluster.remote.RemoteFiles;
 import io.spinecut.cluster.ingest.proto.SavedFile;
 import io.spinecut.cluster.ingest.proto.SavedSlice;
-import io.spinecut.tree.error.SpinecutException;
-import java.util.SplittableRandom;
+import io.spinecut.cluster.remote.RemoteFiles;
+import io.spinecut.cluster.storage.Concurrency;
+import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Spread;
-/** Runs the tasks of one fetch on the least busy workers, and has each draft copied to its group. */
+import io.spinecut.tree.error.SpinecutException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the tasks of one fetch on the least busy workers, and has each draft copied to its group.
+ */
 final class FetchTasks {
   /** While one waits for the network or a disk, the other computes. */
   private static final int TASKS_PER_CORE = 2;
@@ -44,13 +47,16 @@ final class FetchTasks {
   private volatile @Nullable SpinecutException stopped;
 
   /** {@code common} has the fields that all its requests share. */
-  FetchTasks(Services services, FetchService network, OpenUpload upload, FetchRequest.Builder common) {
+  FetchTasks(
+      Services services, FetchService network, OpenUpload upload, FetchRequest.Builder common) {
     List<Member> workers = services.roster().workers();
-    var sizes = SliceSizes.of(upload.sizeHint(), workers, services.peers().settings().maxSliceBytes());
+    var sizes =
+        SliceSizes.of(upload.sizeHint(), workers, services.peers().settings().maxSliceBytes());
     this.services = services;
     this.network = network;
     this.upload = upload;
-    this.common = common.setSliceBytes(sizes.expectedLargest()).setMostSliceBytes(sizes.most()).build();
+    this.common =
+        common.setSliceBytes(sizes.expectedLargest()).setMostSliceBytes(sizes.most()).build();
     this.dealer = new Dealer(upload.id(), workers);
   }
 
@@ -84,20 +90,24 @@ final class FetchTasks {
     var read = new AtomicLong();
     task.mergeFrom(common).setTarget(Holdings.target(worker.getDiskId(), upload.drafts()));
     try {
-      network.fetch(worker.getAddress(), task.build(), reply -> {
-        if (stopped instanceof SpinecutException cause) {
-          throw cause;
-        }
-        read.addAndGet(reply.getFetchedBytes());
-        fetched.addAndGet(reply.getFetchedBytes());
-        replies.accept(reply);
-        if (reply.hasSlice()) {
-          copying.add(copy(worker, reply.getSlice()));
-        }
-        while (!copying.isEmpty() && (copying.size() > COPIES_IN_FLIGHT || copying.element().isDone())) {
-          saved.accept(copying.remove().join());
-        }
-      });
+      network.fetch(
+          worker.getAddress(),
+          task.build(),
+          reply -> {
+            if (stopped instanceof SpinecutException cause) {
+              throw cause;
+            }
+            read.addAndGet(reply.getFetchedBytes());
+            fetched.addAndGet(reply.getFetchedBytes());
+            replies.accept(reply);
+            if (reply.hasSlice()) {
+              copying.add(copy(worker, reply.getSlice()));
+            }
+            while (!copying.isEmpty()
+                && (copying.size() > COPIES_IN_FLIGHT || copying.element().isDone())) {
+              saved.accept(copying.remove().join());
+            }
+          });
       copying.forEach(slice -> saved.accept(slice.join()));
     } catch (SpinecutException e) {
       fetched.addAndGet(-read.get());
@@ -126,11 +136,20 @@ final class FetchTasks {
       turn = dealer.turn(dealt++);
       group = Roster.disks(dealer.group(turn));
     }
-    return services.peers().concurrency().fork(() -> {
-      SavedFile draft = slice.getDraft();
-      List<Long> disks = services.replicator().adopt(draft.getFile(), maker.getDiskId(), group, upload.drafts());
-      return slice.toBuilder().setTurn(turn).setDraft(draft.toBuilder().addAllDisks(disks)).build();
-    });
+    return services
+        .peers()
+        .concurrency()
+        .fork(() -> {
+          SavedFile draft = slice.getDraft();
+          List<Long> disks =
+              services
+                  .replicator()
+                  .adopt(draft.getFile(), maker.getDiskId(), group, upload.drafts());
+          return slice.toBuilder()
+              .setTurn(turn)
+              .setDraft(draft.toBuilder().addAllDisks(disks))
+              .build();
+        });
   }
 
   private synchronized Member takeWorker() {
@@ -139,9 +158,12 @@ final class FetchTasks {
     Member worker =
         Collections.min(
             workers,
-            Comparator.comparing(services.roster()::isSuspect).thenComparing(this::isCutOff)
-                .thenComparingDouble(it -> (running.getOrDefault(it.getDiskId(), 0) + 1.0) / Math.max(1, it.getCores()))
-                .thenComparingLong(it -> new SplittableRandom(it.getDiskId() ^ upload.id().hashCode()).nextLong()));
+            Comparator.comparing(services.roster()::isSuspect)
+                .thenComparing(this::isCutOff)
+                .thenComparingDouble(it ->
+                    (running.getOrDefault(it.getDiskId(), 0) + 1.0) / Math.max(1, it.getCores()))
+                .thenComparingLong(it ->
+                    new SplittableRandom(it.getDiskId() ^ upload.id().hashCode()).nextLong()));
     running.merge(worker.getDiskId(), 1, Integer::sum);
     return worker;
   }

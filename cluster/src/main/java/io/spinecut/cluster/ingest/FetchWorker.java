@@ -1,48 +1,53 @@
 package io.spinecut.cluster.ingest;
 
-import io.spinecut.formats.source.Boundary;
 import com.google.protobuf.ByteString;
-import io.spinecut.formats.source.Compression;
-import java.util.function.Consumer;
 import io.spinecut.cluster.ingest.proto.FetchReply;
 import io.spinecut.cluster.ingest.proto.FetchRequest;
-import java.util.stream.Gatherers;
-import java.io.IOException;
-import io.spinecut.formats.input.InputFormat;
-import java.io.InputStream;
-import io.spinecut.formats.input.Inputs;
-import java.util.List;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import io.spinecut.cluster.ingest.proto.Product;
-import io.spinecut.formats.Prolog;
 import io.spinecut.cluster.ingest.proto.RangeTask;
-import io.spinecut.formats.input.Reading;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
-import io.spinecut.cluster.remote.RemoteFiles;
 import io.spinecut.cluster.ingest.proto.RunReport;
 import io.spinecut.cluster.ingest.proto.RunTask;
 import io.spinecut.cluster.ingest.proto.SavedFile;
 import io.spinecut.cluster.ingest.proto.SavedSlice;
+import io.spinecut.cluster.remote.RemoteFiles;
+import io.spinecut.formats.Prolog;
 import io.spinecut.formats.SliceReport;
-import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.formats.Splitter;
-import java.util.function.Supplier;
+import io.spinecut.formats.input.InputFormat;
+import io.spinecut.formats.input.Inputs;
+import io.spinecut.formats.input.Reading;
 import io.spinecut.formats.input.TextRun;
-import org.apache.commons.io.function.Uncheck;
-import java.io.UncheckedIOException;
+import io.spinecut.formats.source.Boundary;
+import io.spinecut.formats.source.Compression;
+import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.formats.source.Wire;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import org.apache.commons.io.function.Uncheck;
+import org.jspecify.annotations.Nullable;
+
 /** A worker's side of {@link FetchService}. */
 public final class FetchWorker {
   private static final int FILES_PER_REPLY = 1_000;
+  private static final long SHARED_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
   private final RemoteFiles files;
   private final IngestWorker drafter;
   private final IngestWorker.Compute readers;
   private final DecoderMemory decoders = DecoderMemory.forThisProcess();
-  private final MarkupMemory markup = new MarkupMemory(Runtime.getRuntime().maxMemory() / 3);
+  private final MarkupMemory markup = new MarkupMemory(SHARED_BYTES);
+  private final Semaphore tables = new Semaphore((int) (SHARED_BYTES >> 20));
 
-  /** Each of the {@code readers}' threads fetches, unpacks and cuts for one task, and holds a slice. */
+  /**
+   * Each of the {@code readers}' threads fetches, unpacks and cuts for one task, and holds a slice.
+   */
   public FetchWorker(RemoteFiles files, IngestWorker drafter, IngestWorker.Compute readers) {
     this.files = files;
     this.drafter = drafter;
@@ -56,18 +61,17 @@ public final class FetchWorker {
     if (request.hasList()) {
       return last.setHasRanges(Uncheck.get(task::list)).build();
     }
-    readers.run(() -> {
-      try (var heap = markup.share()) {
-        if (request.hasRun()) {
-          last.setRun(task.draftRun(heap));
-        } else {
-          task.draftRange(heap);
-        }
+    // Parquet would ask for its memory only after a download, so it waits for that beforehand.
+    int mebibytes = (int) (Math.min(task.reading().heapBytes(), SHARED_BYTES) >> 20);
+    tables.acquireUninterruptibly(mebibytes);
+    try {
+      readers.run(() -> {
+        Uncheck.run(() -> task.draft(last));
         return new byte[0];
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    });
+      });
+    } finally {
+      tables.release(mebibytes);
+    }
     return last.build();
   }
 
@@ -84,30 +88,46 @@ public final class FetchWorker {
 
     boolean list() throws IOException {
       List<RemoteFile> found = files.list(request.getList().getSourcesList(), fetched);
-      found.stream().gather(Gatherers.windowFixed(FILES_PER_REPLY))
+      found.stream()
+          .gather(Gatherers.windowFixed(FILES_PER_REPLY))
           .forEach(some -> replies.accept(FetchReply.newBuilder().addAllFiles(some).build()));
       if (found.size() > 1) {
         return false;
       }
       try (InputStream head = files.open(found.getFirst(), 0, _ -> {})) {
-        return !Compression.isCompressed(head.readNBytes(Compression.SIGNATURE_BYTES)) && files.hasRanges(found.getFirst());
+        return !Compression.isCompressed(head.readNBytes(Compression.SIGNATURE_BYTES))
+            && files.hasRanges(found.getFirst());
       }
     }
 
-    void draftRange(MarkupMemory.Share heap) throws IOException {
+    void draft(FetchReply.Builder last) throws IOException {
+      try (var heap = markup.share()) {
+        if (request.hasRun()) {
+          last.setRun(draftRun(heap));
+        } else {
+          draftRange(heap);
+        }
+      }
+    }
+
+    private void draftRange(MarkupMemory.Share heap) throws IOException {
       RangeTask range = request.getRange();
       try (InputStream input = files.open(range.getFile(), range.getStart(), fetched)) {
         Splitter splitter = split(range, input, heap);
         if (splitter != null) {
           splitter.stopNear(range.getStopNear());
           splitter.stopAt(range.getStopAt());
-          replies.accept(FetchReply.newBuilder().setProlog(ByteString.copyFrom(splitter.prolog().toBytes())).build());
+          replies.accept(
+              FetchReply.newBuilder()
+                  .setProlog(ByteString.copyFrom(splitter.prolog().toBytes()))
+                  .build());
           draft(splitter, heap);
         }
       }
     }
 
-    private @Nullable Splitter split(RangeTask range, InputStream input, MarkupMemory.Share heap) throws IOException {
+    private @Nullable Splitter split(RangeTask range, InputStream input, MarkupMemory.Share heap)
+        throws IOException {
       int most = request.getMostSliceBytes();
       if (range.getStart() == 0) {
         return Splitter.open(input, reading().stored(), dtd(), most, heap::grow);
@@ -116,12 +136,19 @@ public final class FetchWorker {
       Prolog prolog = Prolog.fromBytes(range.getProlog().toByteArray());
       return range.getBoundary().isEmpty()
           ? Splitter.guess(input, prolog, range.getStart(), range.getStopNear(), most)
-          : Splitter.resume(input, prolog, Wire.decode(range.getBoundary().toByteArray(), Boundary::read), most);
+          : Splitter.resume(
+              input, prolog, Wire.decode(range.getBoundary().toByteArray(), Boundary::read), most);
     }
 
-    RunReport draftRun(MarkupMemory.Share heap) throws IOException {
+    private RunReport draftRun(MarkupMemory.Share heap) throws IOException {
       RunTask run = request.getRun();
-      var place = new TextRun.Place(sources(run.getBeforeList(), false), sources(run.getOwnList(), true), sources(run.getAfterList(), false), run.getStart(), run.getEnding().toByteArray());
+      var place =
+          new TextRun.Place(
+              sources(run.getBeforeList(), false),
+              sources(run.getOwnList(), true),
+              sources(run.getAfterList(), false),
+              run.getStart(),
+              run.getEnding().toByteArray());
       try (var budget = decoders.share();
           var text = new TextRun(place, reading(), dtd(), budget, heap::grow)) {
         Splitter splitter = text.split(request.getMostSliceBytes());
@@ -140,7 +167,8 @@ public final class FetchWorker {
     private List<Supplier<Inputs.Input>> sources(List<RemoteFile> listed, boolean own) {
       LongConsumer counted = bytes -> fetched.accept(own ? bytes : 0);
       return listed.stream()
-          .<Supplier<Inputs.Input>>map(file -> () -> new Inputs.Input(RemoteFiles.name(file.getUrl()), files.open(file, 0, counted)))
+          .<Supplier<Inputs.Input>>map(file ->
+              () -> new Inputs.Input(RemoteFiles.name(file.getUrl()), files.open(file, 0, counted)))
           .toList();
     }
 

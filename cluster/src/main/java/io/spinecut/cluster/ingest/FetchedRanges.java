@@ -1,18 +1,19 @@
 package io.spinecut.cluster.ingest;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicReference;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.ingest.proto.FetchRequest;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.spinecut.formats.Prolog;
 import io.spinecut.cluster.ingest.proto.RangeTask;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
-import io.spinecut.tree.error.SpinecutException;
-import java.util.function.Supplier;
+import io.spinecut.formats.Prolog;
 import io.spinecut.formats.source.Wire;
+import io.spinecut.tree.error.SpinecutException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Shares one plain file among workers, as uploaders would share it. Each round fetches what is
  * missing, so one loop covers the start, resuming, wrong guesses and lost workers.
@@ -33,10 +34,23 @@ final class FetchedRanges {
   private final FetchTasks tasks;
   private final RemoteFile file;
   private final Supplier<String> partNames;
+
+  /**
+   * Once each range has had its try, gaps are read from their starts: more guesses would fail as
+   * those did.
+   */
+  private boolean hasGuessed;
+
   private volatile SpinecutException failure =
       SpinecutException.unavailable("NO_PROGRESS", "the workers saved nothing more of the source");
 
-  FetchedRanges(Services services, Checkpoints checkpoints, OpenUpload upload, FetchTasks tasks, RemoteFile file, Supplier<String> partNames) {
+  FetchedRanges(
+      Services services,
+      Checkpoints checkpoints,
+      OpenUpload upload,
+      FetchTasks tasks,
+      RemoteFile file,
+      Supplier<String> partNames) {
     this.services = services;
     this.checkpoints = checkpoints;
     this.upload = upload;
@@ -54,7 +68,9 @@ final class FetchedRanges {
       }
       List<UploadStatus.Range> before = work.status().saved();
       tasks.fetched().set(before.stream().mapToLong(it -> it.end() - it.start()).sum());
-      var _ = services.peers().concurrency().map(missing(work), tasks.width(), this::fetch);
+      List<Boolean> ended =
+          services.peers().concurrency().map(missing(work), tasks.width(), this::fetch);
+      hasGuessed |= !work.proven().isEmpty() && !ended.contains(false);
       work = checkpoints.load(upload);
       fruitless = work.status().saved().equals(before) ? fruitless + 1 : 0;
     }
@@ -72,11 +88,12 @@ final class FetchedRanges {
     long share = bytes / Math.min(MOST_RANGES, RANGES_PER_TASK * tasks.width());
     // A slice is a little shorter than asked for, and a range shouldn't end in a sliver.
     long slice = tasks.sliceBytes() - tasks.sliceBytes() / 16;
-    long length = saved.splittable() ? (share / slice + 1) * slice : file.getBytes();
+    long length = saved.splittable() && !hasGuessed ? (share / slice + 1) * slice : file.getBytes();
     List<RangeTask> ranges = new ArrayList<>();
     for (Gap gap : gaps) {
       var first = range(work, gap.start, Math.min(gap.end, gap.start + length)).setProlog(prolog);
-      work.boundaryAt(gap.start).ifPresent(it -> first.setBoundary(ByteString.copyFrom(Wire.encode(it::write))));
+      work.boundaryAt(gap.start)
+          .ifPresent(it -> first.setBoundary(ByteString.copyFrom(Wire.encode(it::write))));
       ranges.add(first.build());
       for (long at = gap.start + length; at < gap.end; at += length) {
         ranges.add(range(work, at, Math.min(gap.end, at + length)).setProlog(prolog).build());
@@ -90,7 +107,10 @@ final class FetchedRanges {
     List<UploadStatus.Range> saved = work.status().saved();
     for (int i = 0; i < saved.size(); i++) {
       if (saved.get(i).ending() == UploadStatus.Ending.CUT) {
-        gaps.add(new Gap(saved.get(i).end(), i + 1 < saved.size() ? saved.get(i + 1).start() : file.getBytes()));
+        gaps.add(
+            new Gap(
+                saved.get(i).end(),
+                i + 1 < saved.size() ? saved.get(i + 1).start() : file.getBytes()));
       }
     }
     return gaps;
@@ -98,7 +118,11 @@ final class FetchedRanges {
 
   private RangeTask.Builder range(SavedWork work, long start, long end) {
     long stop = end < file.getBytes() ? end : Long.MAX_VALUE;
-    return RangeTask.newBuilder().setFile(file).setStart(start).setStopNear(stop).setStopAt(work.firstStartFrom(stop));
+    return RangeTask.newBuilder()
+        .setFile(file)
+        .setStart(start)
+        .setStopNear(stop)
+        .setStopAt(work.firstStartFrom(stop));
   }
 
   private boolean fetch(RangeTask range) {
@@ -113,7 +137,9 @@ final class FetchedRanges {
                 checkpointer.set(new Checkpointer(services, upload, partNames.get(), 0, prolog));
               }
             },
-            slice -> Objects.requireNonNull(checkpointer.get()).add(slice, new UploadStatus.Check(range.getStart(), range.getStart(), 0)));
+            slice ->
+                Objects.requireNonNull(checkpointer.get())
+                    .add(slice, new UploadStatus.Check(range.getStart(), range.getStart(), 0)));
       } finally {
         if (checkpointer.get() instanceof Checkpointer begun) {
           begun.flush();

@@ -1,25 +1,26 @@
 package io.spinecut.cluster.ingest;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import com.google.protobuf.ByteString;
-import java.util.concurrent.CancellationException;
-import io.spinecut.cluster.ingest.proto.Checkpoint;
-import java.util.concurrent.ConcurrentHashMap;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.ingest.proto.Checkpoint;
 import io.spinecut.cluster.ingest.proto.FetchRequest;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
 import io.spinecut.cluster.ingest.proto.RunTask;
 import io.spinecut.cluster.ingest.proto.SavedSlice;
-import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.formats.SliceReport;
+import io.spinecut.formats.input.SkippedLines;
+import io.spinecut.formats.input.TextRun;
 import io.spinecut.formats.source.SourceError;
 import io.spinecut.tree.error.SpinecutException;
-import io.spinecut.formats.input.TextRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToLongFunction;
+
 /**
  * Shares files among workers in {@linkplain TextRun runs}. A run is saved once it is whole. Runs
  * that turn out not to meet are fetched again as one, so the result is always that of one reader.
@@ -37,7 +38,9 @@ final class FetchedRuns {
 
   private record Run(List<SavedSlice> slices, TextRun.Outcome outcome) {
     static Run of(Checkpoint saved) {
-      return new Run(saved.getSlicesList(), TextRun.Outcome.fromBytes(saved.getRun().getOutcome().toByteArray()));
+      return new Run(
+          saved.getSlicesList(),
+          TextRun.Outcome.fromBytes(saved.getRun().getOutcome().toByteArray()));
     }
 
     SliceReport first() {
@@ -66,13 +69,24 @@ final class FetchedRuns {
   private final AtomicInteger firstFault = new AtomicInteger();
   private List<Span> spans = new ArrayList<>();
 
-  /** {@code textBytes} estimates a file's text. The spans don't depend on the workers, so a resume finds them again. */
-  FetchedRuns(Services services, OpenUpload upload, FetchTasks tasks, List<RemoteFile> files, ToLongFunction<RemoteFile> textBytes) {
+  /**
+   * {@code textBytes} estimates a file's text. The spans don't depend on the workers, so a resume
+   * finds them again.
+   */
+  FetchedRuns(
+      Services services,
+      OpenUpload upload,
+      FetchTasks tasks,
+      List<RemoteFile> files,
+      ToLongFunction<RemoteFile> textBytes) {
     this.services = services;
     this.upload = upload;
     this.tasks = tasks;
     this.files = files;
-    long least = Math.max(services.peers().settings().maxSliceBytes() / 4, files.stream().mapToLong(textBytes).sum() / MOST_RUNS);
+    long least =
+        Math.max(
+            services.peers().settings().maxSliceBytes() / 4,
+            files.stream().mapToLong(textBytes).sum() / MOST_RUNS);
     long bytes = 0;
     for (int from = 0, to = 1; to <= files.size(); to++) {
       bytes += textBytes.applyAsLong(files.get(to - 1));
@@ -89,13 +103,21 @@ final class FetchedRuns {
     for (Checkpoint checkpoint : saved) {
       Span first = spans.get((int) (checkpoint.getRun().getStart() >> OFFSET_BITS));
       int to = first.from + checkpoint.getRun().getFiles();
-      done.put(new Span(first.start, first.from, to, checkpoint.getRun().getEnding()), Run.of(checkpoint));
+      done.put(
+          new Span(first.start, first.from, to, checkpoint.getRun().getEnding()),
+          Run.of(checkpoint));
     }
     for (List<Span> tried = List.of(); !tried.equals(spans); spans = mended(tried)) {
       tried = spans;
       firstFault.set(files.size());
-      tasks.fetched().set(
-          tried.stream().filter(done::containsKey).flatMap(it -> files.subList(it.from, it.to).stream()).mapToLong(RemoteFile::getBytes).sum());
+      tasks
+          .fetched()
+          .set(
+              tried.stream()
+                  .filter(done::containsKey)
+                  .flatMap(it -> files.subList(it.from, it.to).stream())
+                  .mapToLong(RemoteFile::getBytes)
+                  .sum());
       var _ = services.peers().concurrency().map(tried, tasks.width(), this::settle);
     }
     List<List<SavedSlice>> runs = new ArrayList<>();
@@ -120,7 +142,9 @@ final class FetchedRuns {
     List<Span> next = new ArrayList<>(List.of(tried.getFirst()));
     for (int i = 1; i < tried.size(); i++) {
       Span span = tried.get(i);
-      if (span.from <= firstFault.get() && !refused.containsKey(span) && !meet(run(tried.get(i - 1)), run(span), span)) {
+      if (span.from <= firstFault.get()
+          && !refused.containsKey(span)
+          && !meet(run(tried.get(i - 1)), run(span), span)) {
         Span before = next.removeLast();
         span = new Span(before.start, before.from, span.to, ByteString.EMPTY);
       }
@@ -135,10 +159,14 @@ final class FetchedRuns {
   }
 
   private static boolean meet(Run before, Run after, Span span) {
-    return before.standsAlone() && after.standsAlone() && before.outcome.meets(before.last(), after.first(), span.start);
+    return before.standsAlone()
+        && after.standsAlone()
+        && before.outcome.meets(before.last(), after.first(), span.start);
   }
 
-  /** Fetches a span unless that is done, or an earlier one has a fault. Returns whether it is sound. */
+  /**
+   * Fetches a span unless that is done, or an earlier one has a fault. Returns whether it is sound.
+   */
   private boolean settle(Span span) {
     for (int tries = 1; span.from <= firstFault.get(); ) {
       if (refused.containsKey(span) || (done.containsKey(span) && run(span).isMalformed())) {
@@ -170,7 +198,8 @@ final class FetchedRuns {
     var task =
         RunTask.newBuilder()
             .addAllBefore(files.subList(0, Math.min(1, span.from)))
-            .addAllBefore(files.subList(Math.min(span.from, Math.max(1, span.from - NEIGHBOURS)), span.from))
+            .addAllBefore(
+                files.subList(Math.min(span.from, Math.max(1, span.from - NEIGHBOURS)), span.from))
             .addAllOwn(files.subList(span.from, span.to))
             .addAllAfter(files.subList(span.to, Math.min(files.size(), span.to + NEIGHBOURS)))
             .setStart(span.start)
@@ -189,13 +218,18 @@ final class FetchedRuns {
         checkpoint::addSlices);
     if (checkpoint.getSlicesCount() > 0) {
       var place = new UploadStatus.Check(span.start, span.start, 0);
- upload.saveProgress(Conventions.SEGMENT_PREFIX + span.from, Checkpointer.store(services, upload, checkpoint.build(), place).build());
+      upload.saveProgress(
+          Conventions.SEGMENT_PREFIX + span.from,
+          Checkpointer.store(services, upload, checkpoint.build(), place).build());
     }
     return Run.of(checkpoint.build());
   }
 
   SkippedLines skipped() {
-    return spans.stream().takeWhile(done::containsKey).map(span -> run(span).outcome.skipped()).reduce(SkippedLines.NONE, SkippedLines::plus);
+    return spans.stream()
+        .takeWhile(done::containsKey)
+        .map(span -> run(span).outcome.skipped())
+        .reduce(SkippedLines.NONE, SkippedLines::plus);
   }
 
   /** Gives an error in the text its file's name and line. */

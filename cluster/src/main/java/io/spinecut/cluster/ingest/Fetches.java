@@ -1,34 +1,37 @@
 package io.spinecut.cluster.ingest;
 
-import io.spinecut.cluster.storage.Backlog;
-import java.util.function.BooleanSupplier;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
-import io.spinecut.formats.source.Compression;
-import io.spinecut.cluster.storage.Concurrency;
-import io.spinecut.cluster.storage.Envelope;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.proto.FetchProgress;
 import io.spinecut.cluster.ingest.proto.FetchReply;
 import io.spinecut.cluster.ingest.proto.FetchRequest;
-import java.util.HexFormat;
-import java.util.List;
 import io.spinecut.cluster.ingest.proto.ListTask;
-import java.util.Locale;
-import java.util.Map;
-import io.spinecut.cluster.catalog.proto.Member;
-import java.security.MessageDigest;
-import org.jspecify.annotations.Nullable;
-import io.spinecut.formats.input.Origins;
-import io.spinecut.cluster.storage.Peers;
-import io.spinecut.formats.input.Reading;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
 import io.spinecut.cluster.remote.RemoteFiles;
+import io.spinecut.cluster.storage.Backlog;
+import io.spinecut.cluster.storage.Concurrency;
+import io.spinecut.cluster.storage.Envelope;
+import io.spinecut.cluster.storage.Peers;
+import io.spinecut.cluster.storage.Spread;
+import io.spinecut.formats.input.Origins;
+import io.spinecut.formats.input.Reading;
+import io.spinecut.formats.source.Compression;
 import io.spinecut.formats.source.SourceDigest;
 import io.spinecut.tree.error.SpinecutException;
-import io.spinecut.cluster.storage.Spread;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import io.spinecut.cluster.catalog.proto.Upload;
-import io.spinecut.cluster.catalog.proto.Version;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A coordinator's entry point for sources that workers fetch. It sees their list and the drafts'
  * reports, but none of their bytes. An upload's key is tied to the listed files and their tags.
@@ -65,7 +68,8 @@ public final class Fetches {
       MessageDigest digest = SourceDigest.sha256();
       digest.update((reading.format() + " " + reading.skipBadLines()).getBytes(UTF_8));
       for (RemoteFile file : files) {
-        String line = "\n" + RemoteFiles.name(file.getUrl()) + "\n" + file.getBytes() + " " + file.getTag();
+        String line =
+            "\n" + RemoteFiles.name(file.getUrl()) + "\n" + file.getBytes() + " " + file.getTag();
         digest.update(line.getBytes(UTF_8));
       }
       return HexFormat.of().formatHex(digest.digest());
@@ -73,7 +77,8 @@ public final class Fetches {
   }
 
   /** A version to make. */
-  public record Order(Uploads.Request request, Listing listing, Reading reading, byte @Nullable [] dtd) {}
+  public record Order(
+      Uploads.Request request, Listing listing, Reading reading, byte @Nullable [] dtd) {}
 
   private final Uploads uploads;
   private final Services services;
@@ -89,22 +94,27 @@ public final class Fetches {
 
   private static long textBytes(RemoteFile file) {
     String name = RemoteFiles.name(file.getUrl()).toLowerCase(Locale.ROOT);
-    boolean packed = name.endsWith(".parquet") || Compression.SUFFIXES.stream().anyMatch(name::endsWith);
+    boolean packed =
+        name.endsWith(".parquet") || Compression.SUFFIXES.stream().anyMatch(name::endsWith);
     return Math.max(0, file.getBytes()) * (packed ? PACKING : 1);
   }
 
   static FetchProgress progress(Map<String, ByteString> parts) {
     ByteString part = parts.get(PROGRESS_PART);
-    return part == null ? FetchProgress.getDefaultInstance() : Envelope.unwrap(part.toByteArray(), FetchProgress.parser());
+    return part == null
+        ? FetchProgress.getDefaultInstance()
+        : Envelope.unwrap(part.toByteArray(), FetchProgress.parser());
   }
 
   /** A worker lists them, so only workers need the settings and a way to the store. */
   public Listing list(List<String> sources) {
-    var request = FetchRequest.newBuilder().setList(ListTask.newBuilder().addAllSources(sources)).build();
+    var request =
+        FetchRequest.newBuilder().setList(ListTask.newBuilder().addAllSources(sources)).build();
     services.peers().view().refresh();
     if (services.peers().view().members().stream().anyMatch(Backlog::isOlder)) {
       throw SpinecutException.unavailable(
-          "OLDER_NODES", "sources are fetched once every node runs this release; see 'spinecut status'");
+          "OLDER_NODES",
+          "sources are fetched once every node runs this release; see 'spinecut status'");
     }
     for (int tries = 1; ; tries++) {
       List<Member> workers = services.roster().workers();
@@ -147,7 +157,8 @@ public final class Fetches {
     try {
       return store(order, upload, abandoned);
     } catch (SpinecutException e) {
-      if (order.request.key().isEmpty() || e.code().equals("SOURCE_CHANGED")) {
+      if (order.request.key().isEmpty()
+          || Set.of("SOURCE_CHANGED", "NO_SUCH_SOURCE").contains(e.code())) {
         upload.abort();
       }
       return uploads.settle(upload, e).getVersion();
@@ -155,7 +166,10 @@ public final class Fetches {
   }
 
   private Version store(Order order, OpenUpload upload, BooleanSupplier abandoned) {
-    var common = FetchRequest.newBuilder().setFormat(order.reading.format().toString()).setSkipBadLines(order.reading.skipBadLines());
+    var common =
+        FetchRequest.newBuilder()
+            .setFormat(order.reading.format().toString())
+            .setSkipBadLines(order.reading.skipBadLines());
     if (order.dtd != null) {
       common.setDtd(ByteString.copyFrom(order.dtd));
     }
@@ -168,7 +182,9 @@ public final class Fetches {
       SavedWork work =
           watch.during(() ->
               isOwnText && order.listing.hasRanges
-                  ? new FetchedRanges(services, checkpoints, upload, tasks, files.getFirst(), uploads::newPart).fetch()
+                  ? new FetchedRanges(
+                          services, checkpoints, upload, tasks, files.getFirst(), uploads::newPart)
+                      .fetch()
                   : runs.fetch(checkpoints.loadRuns(upload)));
       return uploads.finish(upload, work, runs.skipped());
     } catch (SpinecutException e) {
@@ -176,8 +192,16 @@ public final class Fetches {
     }
   }
 
-  /** Records progress, which renews the lease, and stops the tasks if the upload closes or its client leaves. */
-  private record Watch(Peers peers, OpenUpload upload, FetchTasks tasks, long totalBytes, BooleanSupplier abandoned) {
+  /**
+   * Records progress, which renews the lease, and stops the tasks if the upload closes or its
+   * client leaves.
+   */
+  private record Watch(
+      Peers peers,
+      OpenUpload upload,
+      FetchTasks tasks,
+      long totalBytes,
+      BooleanSupplier abandoned) {
     SavedWork during(Supplier<SavedWork> fetching) {
       Concurrency concurrency = peers.concurrency();
       Concurrency.Pending<SavedWork> work = concurrency.fork(fetching);
@@ -185,7 +209,9 @@ public final class Fetches {
         long due = concurrency.nanoTime() + peers.settings().checkpointInterval().toNanos();
         concurrency.pollUntil(() -> work.isDone() || concurrency.nanoTime() - due > 0);
         if (abandoned.getAsBoolean()) {
-          tasks.stop(new SpinecutException(SpinecutException.Kind.CANCELLED, "CANCELLED", "the client has gone"));
+          tasks.stop(
+              new SpinecutException(
+                  SpinecutException.Kind.CANCELLED, "CANCELLED", "the client has gone"));
         }
         report();
       } while (!work.isDone());
@@ -194,11 +220,16 @@ public final class Fetches {
     }
 
     private void report() {
-      long fetched = Math.clamp(tasks.fetched().get(), 0, totalBytes > 0 ? totalBytes : Long.MAX_VALUE);
+      long fetched =
+          Math.clamp(tasks.fetched().get(), 0, totalBytes > 0 ? totalBytes : Long.MAX_VALUE);
       try {
         upload.saveProgress(
             PROGRESS_PART,
-            FetchProgress.newBuilder().setFetchedBytes(fetched).setTotalBytes(totalBytes).setBeat(peers.concurrency().nanoTime()).build());
+            FetchProgress.newBuilder()
+                .setFetchedBytes(fetched)
+                .setTotalBytes(totalBytes)
+                .setBeat(peers.concurrency().nanoTime())
+                .build());
       } catch (SpinecutException e) {
         if (!e.retryable()) {
           tasks.stop(e);

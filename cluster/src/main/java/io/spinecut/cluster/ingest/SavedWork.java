@@ -284,6 +284,7 @@ final class SavedWork {
         activity,
         attempts,
         whole,
-        whole.isPresent() ? digest() : "", Optional.empty());
+        whole.isPresent() ? digest() : "",
+        Optional.empty());
   }
 }

@@ -1,8 +1,8 @@
 package io.spinecut.cluster.ingest;
 
-import io.spinecut.cluster.ingest.proto.FetchProgress;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.proto.FetchProgress;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,7 +31,8 @@ public record UploadStatus(
     int activity,
     int attempts,
     Optional<Check> whole,
-    String digest, Optional<FetchProgress> fetching) {
+    String digest,
+    Optional<FetchProgress> fetching) {
 
   /** Bytes of the source. */
   public record Range(long start, long end, Ending ending) {}
@@ -57,10 +58,22 @@ public record UploadStatus(
         0,
         record.getAttempt(),
         Optional.empty(),
-        "", Optional.empty());
+        "",
+        Optional.empty());
   }
 
   static UploadStatus fetching(Upload record, FetchProgress progress, int activity) {
-    return new UploadStatus(record.getId(), Optional.empty(), List.of(), List.of(), false, false, activity, record.getAttempt(), Optional.empty(), "", Optional.of(progress));
+    return new UploadStatus(
+        record.getId(),
+        Optional.empty(),
+        List.of(),
+        List.of(),
+        false,
+        false,
+        activity,
+        record.getAttempt(),
+        Optional.empty(),
+        "",
+        Optional.of(progress));
   }
 }

@@ -1,6 +1,5 @@
 package io.spinecut.cluster.ingest;
 
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Upload;
@@ -27,14 +26,13 @@ import io.spinecut.formats.xml.XmlHeader;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
 import io.spinecut.tree.spine.Manifest;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
-import java.io.SequenceInputStream;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -319,7 +317,8 @@ public final class Uploads {
     return open(request, dtdChecksum, dtdDigest, fingerprint, "");
   }
 
-  private Upload open(Request request, int dtdChecksum, String dtdDigest, int fingerprint, String listing) {
+  private Upload open(
+      Request request, int dtdChecksum, String dtdDigest, int fingerprint, String listing) {
     long sizeHint = request.sizeHint();
     SpinecutException unfit = null;
     try {
@@ -338,7 +337,8 @@ public final class Uploads {
             .setSizeHint(sizeHint)
             .setDtdChecksum(dtdChecksum)
             .setDtdDigest(dtdDigest)
-            .setListing(listing).setFingerprint(fingerprint);
+            .setListing(listing)
+            .setFingerprint(fingerprint);
     request.under().ifPresent(source::setUnder);
     Upload record =
         catalog.beginUpload(
@@ -372,7 +372,8 @@ public final class Uploads {
                   .orElse("as a whole version"));
     }
     if (!first.listing().equals(listing)) {
-      throw sourceChanged("this ID was begun with other sources or options, or its files have changed since");
+      throw sourceChanged(
+          "this ID was begun with other sources or options, or its files have changed since");
     }
     if (fingerprint != 0 && first.fingerprint() != 0 && first.fingerprint() != fingerprint) {
       throw sourceChanged("another uploader began this ID with a different file");
@@ -407,7 +408,9 @@ public final class Uploads {
     }
     OpenUpload upload = new OpenUpload(catalog, record);
     try {
-      return upload.listing().isEmpty() ? requireOpen(upload, checkpoints.load(upload)).status() : fetchStatus(record);
+      return upload.listing().isEmpty()
+          ? requireOpen(upload, checkpoints.load(upload)).status()
+          : fetchStatus(record);
     } catch (SpinecutException e) {
       return UploadStatus.committed(settle(upload, e));
     }

@@ -1,9 +1,7 @@
 package io.spinecut.cluster.node;
 
-import io.spinecut.cluster.api.FetchRoutes;
-import io.spinecut.cluster.ingest.Fetches;
-import io.spinecut.cluster.ingest.RemoteFetch;
 import io.spinecut.cluster.api.ExportRoute;
+import io.spinecut.cluster.api.FetchRoutes;
 import io.spinecut.cluster.api.Routes;
 import io.spinecut.cluster.api.Tickets;
 import io.spinecut.cluster.api.UploadRoutes;
@@ -12,6 +10,8 @@ import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.ingest.Conversions;
 import io.spinecut.cluster.ingest.Exports;
+import io.spinecut.cluster.ingest.Fetches;
+import io.spinecut.cluster.ingest.RemoteFetch;
 import io.spinecut.cluster.ingest.RemoteIngest;
 import io.spinecut.cluster.ingest.Targets;
 import io.spinecut.cluster.ingest.Uploads;

@@ -1,10 +1,10 @@
 package io.spinecut.cluster.node;
 
-import io.spinecut.cluster.remote.RemoteSettings;
 import io.grpc.BindableService;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.exchange.ExchangeService;
 import io.spinecut.cluster.exchange.Reducers;
+import io.spinecut.cluster.remote.RemoteSettings;
 import io.spinecut.cluster.results.ResultWorker;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.RpcServer;
@@ -51,7 +51,7 @@ final class Worker {
         parts.add(
             WorkerStorage.start(
                 config.dir().resolve("data"),
- config.secrets().resolve(RemoteSettings.FILE),
+                config.secrets().resolve(RemoteSettings.FILE),
                 transfers,
                 StorageSettings.fromSystemProperties(),
                 rightOfWay,

@@ -1,16 +1,16 @@
 package io.spinecut.cluster.node;
 
-import io.spinecut.cluster.ingest.FetchEndpoint;
-import io.spinecut.cluster.ingest.FetchWorker;
-import io.spinecut.cluster.remote.RemoteFiles;
 import io.grpc.BindableService;
 import io.grpc.Channel;
 import io.grpc.ClientInterceptors;
 import io.grpc.ServerInterceptors;
 import io.spinecut.cluster.ingest.BackgroundThreads;
+import io.spinecut.cluster.ingest.FetchEndpoint;
+import io.spinecut.cluster.ingest.FetchWorker;
 import io.spinecut.cluster.ingest.IngestEndpoint;
 import io.spinecut.cluster.ingest.IngestWorker;
 import io.spinecut.cluster.ingest.RemoteIngest;
+import io.spinecut.cluster.remote.RemoteFiles;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.scheduler.RightOfWay;
 import io.spinecut.cluster.storage.Chore;
@@ -45,7 +45,8 @@ public final class WorkerStorage implements AutoCloseable {
   private final Chore scrub;
 
   private WorkerStorage(
-      Path folder, Path sources,
+      Path folder,
+      Path sources,
       Channels channels,
       StorageSettings settings,
       RightOfWay rightOfWay,
@@ -78,15 +79,24 @@ public final class WorkerStorage implements AutoCloseable {
         Math.min(runtime.maxMemory() / 4, SLICE_BYTES_PER_CORE * runtime.availableProcessors());
     var slices = ServerInterceptors.intercept(new IngestEndpoint(ingest, memoryBytes), rightOfWay);
     int readers = Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_READER, 1, 2 * threads);
-    var fetcher = new FetchWorker(new RemoteFiles(sources, settings.callTimeout().multipliedBy(2)), ingest, new BackgroundThreads(readers, rightOfWay::giveWay));
-    services = List.of(new StorageEndpoint(files, warming), () -> slices, new FetchEndpoint(fetcher));
+    var fetcher =
+        new FetchWorker(
+            new RemoteFiles(sources, settings.callTimeout().multipliedBy(2)),
+            ingest,
+            new BackgroundThreads(readers, rightOfWay::giveWay));
+    services =
+        List.of(new StorageEndpoint(files, warming), () -> slices, new FetchEndpoint(fetcher));
     var scrubs = new Scrubs(store, files, settings, Concurrency.system());
     scrub = new Chore("scrub", settings.scrubInterval(), settings.scrubInterval(), scrubs::tick);
   }
 
-  /** Opens the folder, which holds nothing else. {@code sources} is the file of settings for fetching. The channels should carry no queries. */
+  /**
+   * Opens the folder, which holds nothing else. {@code sources} is the file of settings for
+   * fetching. The channels should carry no queries.
+   */
   public static WorkerStorage start(
-      Path folder, Path sources,
+      Path folder,
+      Path sources,
       Channels channels,
       StorageSettings settings,
       RightOfWay rightOfWay,

@@ -1,37 +1,38 @@
 package io.spinecut.cluster.remote;
 
-import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
-import java.util.ArrayList;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import java.util.BitSet;
 import com.google.protobuf.ByteString;
-import java.util.Comparator;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import java.time.Duration;
+import io.spinecut.cluster.ingest.proto.RemoteFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
-import java.util.regex.Matcher;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.regions.Region;
-import io.spinecut.cluster.ingest.proto.RemoteFile;
+import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import java.util.function.Supplier;
-import java.net.URI;
-import java.io.UncheckedIOException;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
 /**
  * S3. The client is given its keys, region and defaults outright, so it never looks for them in the
  * environment, a profile or an instance's metadata.
@@ -56,14 +57,17 @@ final class ObjectStore implements Server {
             .defaultsMode(DefaultsMode.STANDARD)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .overrideConfiguration(it ->
-                it.defaultProfileFile(ProfileFile.aggregator().build()).retryStrategy(AwsRetryStrategy.doNotRetry()))
+                it.defaultProfileFile(ProfileFile.aggregator().build())
+                    .retryStrategy(AwsRetryStrategy.doNotRetry()))
             .httpClientBuilder(
                 UrlConnectionHttpClient.builder()
                     .connectionTimeout(timeout)
                     .socketTimeout(timeout)
                     .proxyConfiguration(it -> it.useEnvironmentVariablesValues(false))
                     .tlsTrustManagersProvider(settings::trust));
-    settings.get("s3.endpoint").ifPresent(it -> builder.endpointOverride(URI.create(it)).forcePathStyle(true));
+    settings
+        .get("s3.endpoint")
+        .ifPresent(it -> builder.endpointOverride(URI.create(it)).forcePathStyle(true));
     client = builder.build();
   }
 
@@ -85,24 +89,37 @@ final class ObjectStore implements Server {
     Address address = Address.of(source.endsWith("/") ? source + "**" : source);
     Matcher wildcard = WILDCARD.matcher(address.key);
     if (!wildcard.find()) {
-      var head = patience.persist(source, () -> call(source, () -> client.headObject(it -> it.bucket(address.bucket).key(address.key))));
+      var head =
+          patience.persist(
+              source,
+              () ->
+                  call(
+                      source,
+                      () -> client.headObject(it -> it.bucket(address.bucket).key(address.key))));
       return List.of(file(source, head.eTag(), head.contentLength()));
     }
-    var request = ListObjectsV2Request.builder().bucket(address.bucket).prefix(address.key.substring(0, wildcard.start()));
+    var request =
+        ListObjectsV2Request.builder()
+            .bucket(address.bucket)
+            .prefix(address.key.substring(0, wildcard.start()));
     String[] glob = WILDCARD.splitWithDelimiters(address.key, 0);
     List<RemoteFile> files = new ArrayList<>();
     for (boolean more = true; more && files.size() <= most; ) {
-      var page = patience.persist(source, () -> call(source, () -> client.listObjectsV2(request.build())));
+      var page =
+          patience.persist(source, () -> call(source, () -> client.listObjectsV2(request.build())));
       for (S3Object object : page.contents()) {
         if (!object.key().endsWith("/") && matches(glob, object.key())) {
-          files.add(file("s3://" + address.bucket + "/" + object.key(), object.eTag(), object.size()));
+          files.add(
+              file("s3://" + address.bucket + "/" + object.key(), object.eTag(), object.size()));
         }
       }
       more = Boolean.TRUE.equals(page.isTruncated());
       request.continuationToken(more ? Objects.requireNonNull(page.nextContinuationToken()) : null);
     }
     // Not every store lists in this order.
-    files.sort(Comparator.comparing(RemoteFile::getUrlBytes, ByteString.unsignedLexicographicalComparator()));
+    files.sort(
+        Comparator.comparing(
+            RemoteFile::getUrlBytes, ByteString.unsignedLexicographicalComparator()));
     return files;
   }
 
@@ -116,7 +133,9 @@ final class ObjectStore implements Server {
         int nameEnd = slash < 0 ? key.length() : slash;
         if (part.startsWith("**")) {
           for (int end = at; end <= key.length(); end++) {
-            next.set(end, end == at || !part.endsWith("/") || key.charAt(end - 1) == '/' || ends.get(end));
+            next.set(
+                end,
+                end == at || !part.endsWith("/") || key.charAt(end - 1) == '/' || ends.get(end));
           }
           break;
         } else if (part.equals("*")) {
@@ -144,9 +163,17 @@ final class ObjectStore implements Server {
   public Reply open(String url, long offset) throws IOException {
     Address address = Address.of(url);
     String range = offset == 0 ? null : "bytes=" + offset + "-";
-    var body = call(url, () -> client.getObject(it -> it.bucket(address.bucket).key(address.key).range(range)));
+    var body =
+        call(
+            url,
+            () -> client.getObject(it -> it.bucket(address.bucket).key(address.key).range(range)));
     var head = body.response();
-    return Reply.of(url, unquoted(head.eTag()), Objects.requireNonNullElse(head.contentLength(), -1L), head.contentRange(), body);
+    return Reply.of(
+        url,
+        unquoted(head.eTag()),
+        Objects.requireNonNullElse(head.contentLength(), -1L),
+        head.contentRange(),
+        body);
   }
 
   /** The store's own words are left out, since they may repeat a key or a token. */

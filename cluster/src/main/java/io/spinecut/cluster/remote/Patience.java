@@ -1,11 +1,12 @@
 package io.spinecut.cluster.remote;
 
-import java.security.cert.CertificateException;
 import io.spinecut.cluster.storage.Concurrency;
-import java.time.Duration;
-import java.io.IOException;
 import io.spinecut.tree.error.SpinecutException;
+import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+
 /** Tries a server again, after pauses that grow, until it has failed for too long on end. */
 record Patience(Duration limit, Runnable beforeTry) {
   private static final long FIRST_PAUSE_MILLIS = 20;
@@ -27,7 +28,9 @@ record Patience(Duration limit, Runnable beforeTry) {
           throw new SpinecutException(
               SpinecutException.Kind.CONFLICT,
               "SOURCE_REFUSED",
-              RemoteFiles.name(url) + ": the workers don't trust its server's certificate; see 'authority' in " + RemoteSettings.FILE);
+              RemoteFiles.name(url)
+                  + ": the workers don't trust its server's certificate; see 'authority' in "
+                  + RemoteSettings.FILE);
         }
         if (System.nanoTime() - failedNanos > limit.toNanos()) {
           String cause = e instanceof Server.Busy ? e.getMessage() : e.getClass().getSimpleName();
@@ -35,7 +38,8 @@ record Patience(Duration limit, Runnable beforeTry) {
               RemoteFiles.UNAVAILABLE, RemoteFiles.name(url) + " can't be read: " + cause);
         }
       }
-      Concurrency.system().sleep(Duration.ofMillis(ThreadLocalRandom.current().nextLong(pause / 2, pause)));
+      Concurrency.system()
+          .sleep(Duration.ofMillis(ThreadLocalRandom.current().nextLong(pause / 2, pause)));
     }
   }
 }

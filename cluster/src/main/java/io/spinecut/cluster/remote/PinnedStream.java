@@ -1,13 +1,14 @@
 package io.spinecut.cluster.remote;
 
+import io.spinecut.cluster.ingest.proto.RemoteFile;
 import io.spinecut.formats.source.BulkInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import org.apache.commons.io.IOUtils;
 import java.io.InputStream;
 import java.util.function.LongConsumer;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
-import io.spinecut.cluster.ingest.proto.RemoteFile;
+
 /** The bytes of one state of a file. After a broken read it goes on where it was. */
 final class PinnedStream extends BulkInputStream {
   private final Server server;
@@ -17,7 +18,8 @@ final class PinnedStream extends BulkInputStream {
   private @Nullable InputStream body;
   private long position;
 
-  PinnedStream(Server server, RemoteFile file, long offset, Patience patience, LongConsumer fetched) {
+  PinnedStream(
+      Server server, RemoteFile file, long offset, Patience patience, LongConsumer fetched) {
     this.server = server;
     this.file = file;
     this.position = offset;
@@ -53,7 +55,8 @@ final class PinnedStream extends BulkInputStream {
     Server.Reply reply = server.open(file.getUrl(), position);
     body = reply.body();
     RemoteFile now = reply.file();
-    boolean resized = Math.min(now.getBytes(), file.getBytes()) >= 0 && now.getBytes() != file.getBytes();
+    boolean resized =
+        Math.min(now.getBytes(), file.getBytes()) >= 0 && now.getBytes() != file.getBytes();
     if (resized || !now.getTag().equals(file.getTag())) {
       throw RemoteFiles.changed(file.getUrl());
     }

@@ -1,9 +1,10 @@
 package io.spinecut.cluster.remote;
 
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import io.spinecut.tree.error.SpinecutException;
+
 /** The URLs that may be fetched. */
 record Prefixes(List<String> allowed) {
   private static final Pattern S3 = Pattern.compile("s3://[a-z0-9][a-z0-9.-]{1,62}/\\P{Cc}*");
@@ -20,7 +21,8 @@ record Prefixes(List<String> allowed) {
     for (String entry : list.isBlank() ? new String[0] : list.strip().split("\\s*,\\s*")) {
       String prefix = entry.matches("\\w+://[^/]+") ? entry + "/" : entry;
       if (!isUrl(prefix) || prefix.contains("*") || prefix.contains("?")) {
-        throw RemoteSettings.bad("'allow' lists prefixes such as s3://BUCKET/ or https://HOST/dumps/, without wildcards");
+        throw RemoteSettings.bad(
+            "'allow' lists prefixes such as s3://BUCKET/ or https://HOST/dumps/, without wildcards");
       }
       prefixes.add(prefix);
     }
@@ -40,7 +42,8 @@ record Prefixes(List<String> allowed) {
   void require(String url) {
     if (!isUrl(url)) {
       throw SpinecutException.invalid(
-          "BAD_SOURCE", "a source is s3://BUCKET/GLOB or https://HOST/PATH, with no user or password");
+          "BAD_SOURCE",
+          "a source is s3://BUCKET/GLOB or https://HOST/PATH, with no user or password");
     }
     if (!allows(url)) {
       throw refusal(RemoteFiles.name(url) + " is");
@@ -51,6 +54,9 @@ record Prefixes(List<String> allowed) {
     return new SpinecutException(
         SpinecutException.Kind.FORBIDDEN,
         "SOURCE_NOT_ALLOWED",
-        subject + " under no prefix that 'allow' lists in " + RemoteSettings.FILE + ", in the workers' secrets folder");
+        subject
+            + " under no prefix that 'allow' lists in "
+            + RemoteSettings.FILE
+            + ", in the workers' secrets folder");
   }
 }

@@ -1,17 +1,20 @@
 package io.spinecut.cluster.remote;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import io.spinecut.cluster.ingest.proto.RemoteFile;
 import io.spinecut.cluster.storage.Concurrency;
-import java.util.ArrayList;
-import java.time.Duration;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.spinecut.cluster.ingest.proto.RemoteFile;
-import io.spinecut.tree.error.SpinecutException;
-/** A worker's only way to a source. It reads the settings at each call, so a change needs no restart. */
+
+/**
+ * A worker's only way to a source. It reads the settings at each call, so a change needs no
+ * restart.
+ */
 public final class RemoteFiles {
   /** The code for a server that kept failing, which is no fault of the worker's. */
   public static final String UNAVAILABLE = "SOURCE_UNAVAILABLE";
@@ -40,16 +43,23 @@ public final class RemoteFiles {
   public List<RemoteFile> list(List<String> sources, LongConsumer fetched) {
     sources.forEach(this::server);
     var room = new AtomicInteger(MOST_FILES);
-    return Concurrency.system().map(sources, LISTS_AT_ONCE, source -> list(source, room, fetched)).stream().flatMap(List::stream).toList();
+    return Concurrency.system()
+        .map(sources, LISTS_AT_ONCE, source -> list(source, room, fetched))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   private List<RemoteFile> list(String source, AtomicInteger room, LongConsumer fetched) {
-    List<RemoteFile> found = server(source).list(source, Math.max(0, room.get()), patience(fetched));
+    List<RemoteFile> found =
+        server(source).list(source, Math.max(0, room.get()), patience(fetched));
     if (found.isEmpty()) {
-      throw new SpinecutException(SpinecutException.Kind.NOT_FOUND, "NO_SUCH_SOURCE", "nothing matches " + source);
+      throw new SpinecutException(
+          SpinecutException.Kind.NOT_FOUND, "NO_SUCH_SOURCE", "nothing matches " + source);
     }
     if (room.addAndGet(-found.size()) < 0) {
-      throw SpinecutException.invalid("TOO_MANY_SOURCES", "an ingest takes at most 100,000 files; add the rest with --append");
+      throw SpinecutException.invalid(
+          "TOO_MANY_SOURCES", "an ingest takes at most 100,000 files; add the rest with --append");
     }
     return found;
   }
@@ -58,11 +68,14 @@ public final class RemoteFiles {
   public boolean hasRanges(RemoteFile file) {
     String url = file.getUrl();
     return file.getBytes() > 1
-        && patience(_ -> {}).persist(url, () -> {
-          Server.Reply reply = server(url).open(url, file.getBytes() - 1);
-          reply.body().close();
-          return reply.start() > 0;
-        });
+        && patience(_ -> {})
+            .persist(
+                url,
+                () -> {
+                  Server.Reply reply = server(url).open(url, file.getBytes() - 1);
+                  reply.body().close();
+                  return reply.start() > 0;
+                });
   }
 
   /**
@@ -96,6 +109,8 @@ public final class RemoteFiles {
 
   static SpinecutException changed(String url) {
     return new SpinecutException(
-        SpinecutException.Kind.CONFLICT, "SOURCE_CHANGED", name(url) + " changed while it was read, so nothing is stored");
+        SpinecutException.Kind.CONFLICT,
+        "SOURCE_CHANGED",
+        name(url) + " changed while it was read, so nothing is stored");
   }
 }

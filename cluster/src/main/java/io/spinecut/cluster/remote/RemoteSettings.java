@@ -1,30 +1,36 @@
 package io.spinecut.cluster.remote;
 
 import io.spinecut.cluster.security.KeyFiles;
-import org.jspecify.annotations.Nullable;
-import java.security.cert.CertificateFactory;
+import io.spinecut.tree.error.SpinecutException;
+import java.io.IOException;
+import java.io.StringReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
-import java.security.GeneralSecurityException;
-import java.io.IOException;
-import java.io.InputStream;
-import java.security.KeyStore;
-import java.util.List;
 import java.nio.file.NoSuchFileException;
-import java.util.Optional;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
-import io.spinecut.tree.error.SpinecutException;
-import java.io.StringReader;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
-/** A worker's file of settings for sources, which docs/object-stores.md describes. No message shows its content. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's file of settings for sources, which docs/object-stores.md describes. No message shows
+ * its content.
+ */
 public final class RemoteSettings {
   /** Its name in the folder of secrets. */
   public static final String FILE = "sources.properties";
 
   private static final List<String> KEYS =
-      List.of("allow", "authority", "s3.endpoint", "s3.region", "s3.accessKey", "s3.secretKey", "s3.sessionToken");
+      List.of(
+          "allow",
+          "authority",
+          "s3.endpoint",
+          "s3.region",
+          "s3.accessKey",
+          "s3.secretKey",
+          "s3.sessionToken");
 
   private final Properties values = new Properties();
   private final Path file;
@@ -66,7 +72,9 @@ public final class RemoteSettings {
 
   /** Null stands for the JDK's authorities. */
   TrustManager @Nullable [] trust() {
-    return get("authority").map(pem -> new TrustManager[] {KeyFiles.trustManager(file.resolveSibling(pem))}).orElse(null);
+    return get("authority")
+        .map(pem -> new TrustManager[] {KeyFiles.trustManager(file.resolveSibling(pem))})
+        .orElse(null);
   }
 
   static SpinecutException bad(String cause) {

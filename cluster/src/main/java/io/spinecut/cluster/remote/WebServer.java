@@ -1,17 +1,18 @@
 package io.spinecut.cluster.remote;
 
-import java.time.Duration;
-import java.security.GeneralSecurityException;
-import javax.net.ssl.HttpsURLConnection;
-import java.io.IOException;
-import java.util.List;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
-import java.util.Set;
 import io.spinecut.tree.error.SpinecutException;
+import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+
 /** HTTPS. It follows redirects itself, so as to check each. */
 final class WebServer implements Server {
   private static final int MOST_REDIRECTS = 8;
@@ -36,11 +37,13 @@ final class WebServer implements Server {
   /** It asks by GET, since a signed URL is good for one method only. */
   @Override
   public List<RemoteFile> list(String source, int most, Patience patience) {
-    return patience.persist(source, () -> {
-      Reply reply = open(source, 0);
-      reply.body().close();
-      return List.of(reply.file());
-    });
+    return patience.persist(
+        source,
+        () -> {
+          Reply reply = open(source, 0);
+          reply.body().close();
+          return List.of(reply.file());
+        });
   }
 
   @Override
@@ -70,7 +73,8 @@ final class WebServer implements Server {
       return new URI(new URI(url).toASCIIString());
     } catch (URISyntaxException e) {
       throw SpinecutException.invalid(
-          "BAD_SOURCE", RemoteFiles.name(source) + " is, or redirects to, a malformed URL: " + e.getReason());
+          "BAD_SOURCE",
+          RemoteFiles.name(source) + " is, or redirects to, a malformed URL: " + e.getReason());
     }
   }
 
@@ -95,8 +99,14 @@ final class WebServer implements Server {
       connection.disconnect();
       throw SpinecutException.invalid(
           "BAD_SOURCE",
-          RemoteFiles.name(url) + " has no ETag or Last-Modified to show a change by; download it, and ingest the file");
+          RemoteFiles.name(url)
+              + " has no ETag or Last-Modified to show a change by; download it, and ingest the file");
     }
-    return Reply.of(url, tag, connection.getContentLengthLong(), connection.getHeaderField("Content-Range"), connection.getInputStream());
+    return Reply.of(
+        url,
+        tag,
+        connection.getContentLengthLong(),
+        connection.getHeaderField("Content-Range"),
+        connection.getInputStream());
   }
 }

@@ -86,7 +86,8 @@ public final class ConvertedText extends BulkInputStream {
   }
 
   TextRun.Outcome outcome(long end) {
-    return new TextRun.Outcome(end, joiner.endingWithNotes(), badLines.areAll(), skipped(), joiner.origins());
+    return new TextRun.Outcome(
+        end, joiner.endingWithNotes(), badLines.areAll(), skipped(), joiner.origins());
   }
 
   @Override
@@ -127,9 +128,9 @@ public final class ConvertedText extends BulkInputStream {
     }
     Inputs.Input next = inputs.next();
     if (next == null) {
-if (!isPartial) {
-badLines.requireAnyGood();
-}
+      if (!isPartial) {
+        badLines.requireAnyGood();
+      }
       joiner.finish(text);
       ended = true;
       return;

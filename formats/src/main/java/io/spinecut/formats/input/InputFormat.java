@@ -1,8 +1,8 @@
 package io.spinecut.formats.input;
 
-import java.util.List;
 import io.spinecut.formats.Format;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.List;
 import java.util.Locale;
 
 /** What a source can be written in. */

@@ -20,9 +20,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +82,10 @@ final class Joiner {
     wrapper = head.wrapper;
     hasItems = head.hasItems;
     offset = start;
-    ending = endingWithNotes.length > 0 || wrapper == null ? endingWithNotes : wrapper.root.closer().getBytes(ISO_8859_1);
+    ending =
+        endingWithNotes.length > 0 || wrapper == null
+            ? endingWithNotes
+            : wrapper.root.closer().getBytes(ISO_8859_1);
   }
 
   void finish(ValueBuffer text) {

@@ -1,14 +1,15 @@
 package io.spinecut.formats.input;
 
-import java.util.concurrent.ConcurrentSkipListMap;
+import io.spinecut.formats.source.SourceError;
+import io.spinecut.formats.source.Wire;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
-import io.spinecut.formats.source.SourceError;
-import io.spinecut.tree.error.SpinecutException;
-import io.spinecut.formats.source.Wire;
+
 /** Where the stretches of a joined text came from. One thread may add while another explains. */
 public final class Origins {
   /** What to add to a place in the text to get the place in a source. */
@@ -79,7 +80,9 @@ public final class Origins {
   static Origins read(DataInput in) throws IOException {
     var origins = new Origins();
     for (int left = in.readInt(); left > 0; left--) {
-      origins.add(in.readLong(), new Origin(Wire.readText(in), in.readLong(), in.readLong(), in.readBoolean()));
+      origins.add(
+          in.readLong(),
+          new Origin(Wire.readText(in), in.readLong(), in.readLong(), in.readBoolean()));
     }
     origins.broken = in.readBoolean() ? SourceError.read(in) : null;
     return origins;

@@ -32,7 +32,7 @@ final class ParquetRows implements Converter {
   private static final long LONGEST_STREAM = 4L << 30;
 
   /** About what the library reads ahead. */
-  private static final long READ_AHEAD_BYTES = 128 << 20;
+  static final long READ_AHEAD_BYTES = 128 << 20;
 
   private final InputStream source;
   private final FileChannel channel;

@@ -16,6 +16,11 @@ public record Reading(InputFormat format, boolean skipBadLines) {
     return format.stored();
   }
 
+  /** The heap that reading usually takes, where that is more than a few buffers. */
+  public long heapBytes() {
+    return format == InputFormat.PARQUET ? ParquetRows.READ_AHEAD_BYTES : 0;
+  }
+
   /** Whether even a single source has to go through {@link ConvertedText}. */
   public boolean converts() {
     return skipBadLines || format.isTable();

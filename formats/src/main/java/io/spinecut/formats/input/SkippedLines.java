@@ -1,12 +1,12 @@
 package io.spinecut.formats.input;
 
-import java.util.ArrayList;
+import io.spinecut.formats.source.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.stream.Stream;
-import io.spinecut.formats.source.Wire;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The malformed records that were left out. One that spans lines counts once.
@@ -40,7 +40,10 @@ public record SkippedLines(long count, List<Line> first, String cause) {
 
   /** With those of later sources. */
   public SkippedLines plus(SkippedLines later) {
-    return new SkippedLines(count + later.count, Stream.concat(first.stream(), later.first.stream()).toList(), count > 0 ? cause : later.cause);
+    return new SkippedLines(
+        count + later.count,
+        Stream.concat(first.stream(), later.first.stream()).toList(),
+        count > 0 ? cause : later.cause);
   }
 
   void write(DataOutput out) throws IOException {

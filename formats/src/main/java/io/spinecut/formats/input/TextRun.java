@@ -1,25 +1,27 @@
 package io.spinecut.formats.input;
 
-import io.spinecut.formats.source.Boundary;
-import java.io.ByteArrayInputStream;
-import java.io.Closeable;
-import io.spinecut.formats.source.Compression;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.spinecut.formats.Format;
-import java.io.IOException;
-import java.io.InputStream;
-import io.spinecut.formats.json.JsonSkimmer;
-import java.util.List;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import io.spinecut.formats.Prolog;
-import java.io.SequenceInputStream;
 import io.spinecut.formats.SliceReport;
-import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.formats.Splitter;
-import java.util.function.Supplier;
+import io.spinecut.formats.json.JsonSkimmer;
+import io.spinecut.formats.source.Boundary;
+import io.spinecut.formats.source.Compression;
+import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.formats.source.Wire;
 import io.spinecut.formats.xml.XmlSkimmer;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.ByteArrayInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The stretch of a {@link ConvertedText} that some neighbouring sources make, read without the
  * others. It begins at the first legal cut in its own text, and ends at the first in the next
@@ -38,7 +40,11 @@ public final class TextRun implements Closeable {
    * @param ending for the last run, the first one's {@link Outcome#ending}
    */
   public record Place(
-      List<Supplier<Inputs.Input>> before, List<Supplier<Inputs.Input>> own, List<Supplier<Inputs.Input>> after, long start, byte[] ending) {}
+      List<Supplier<Inputs.Input>> before,
+      List<Supplier<Inputs.Input>> own,
+      List<Supplier<Inputs.Input>> after,
+      long start,
+      byte[] ending) {}
 
   /**
    * What reading a run has shown.
@@ -46,12 +52,16 @@ public final class TextRun implements Closeable {
    * @param end the offset at which its own text ends
    * @param ending the end of the first source, if that is more than an end tag and white space
    */
-  public record Outcome(long end, byte[] ending, boolean hasOnlyBadLines, SkippedLines skipped, Origins origins) {
+  public record Outcome(
+      long end, byte[] ending, boolean hasOnlyBadLines, SkippedLines skipped, Origins origins) {
     /** Whether this run's last slice ends just where, and as, the first of the next run starts. */
     public boolean meets(SliceReport last, SliceReport next, long nextStart) {
       Boundary to = last.to();
       Boundary from = next.from();
-      return !last.last() && to.offset() - end == from.offset() - nextStart && to.state() == from.state() && to.depth() == from.depth();
+      return !last.last()
+          && to.offset() - end == from.offset() - nextStart
+          && to.state() == from.state()
+          && to.depth() == from.depth();
     }
 
     public byte[] toBytes() {
@@ -65,7 +75,15 @@ public final class TextRun implements Closeable {
     }
 
     public static Outcome fromBytes(byte[] bytes) {
-      return Wire.decode(bytes, in -> new Outcome(in.readLong(), Wire.readBytes(in), in.readBoolean(), SkippedLines.read(in), Origins.read(in)));
+      return Wire.decode(
+          bytes,
+          in ->
+              new Outcome(
+                  in.readLong(),
+                  Wire.readBytes(in),
+                  in.readBoolean(),
+                  SkippedLines.read(in),
+                  Origins.read(in)));
     }
   }
 
@@ -79,7 +97,12 @@ public final class TextRun implements Closeable {
   private int opened;
   private long end = Long.MAX_VALUE;
 
-  public TextRun(Place place, Reading reading, byte @Nullable [] dtd, Compression.@Nullable Budget budget, LongConsumer heap) {
+  public TextRun(
+      Place place,
+      Reading reading,
+      byte @Nullable [] dtd,
+      Compression.@Nullable Budget budget,
+      LongConsumer heap) {
     this.place = place;
     this.reading = reading;
     this.dtd = dtd;
@@ -90,7 +113,10 @@ public final class TextRun implements Closeable {
     if (!isAll) {
       text.allowOnlyBadLines();
     }
-    stream = isAll && place.own.size() == 1 && !reading.converts() ? Compression.unpack(place.own.getFirst().get().bytes(), budget) : text;
+    stream =
+        isAll && place.own.size() == 1 && !reading.converts()
+            ? Compression.unpack(place.own.getFirst().get().bytes(), budget)
+            : text;
   }
 
   private Inputs.@Nullable Input next() {
@@ -110,8 +136,14 @@ public final class TextRun implements Closeable {
 
   /** Gives null if the run can only be read together with the one before it. */
   public @Nullable Splitter split(int sliceBytes) throws IOException {
-    InputStream source = hasLines() && !place.after.isEmpty() ? new SequenceInputStream(stream, new ByteArrayInputStream(BLANK_LINES)) : stream;
-    Splitter splitter = place.before.isEmpty() ? Splitter.open(source, reading.stored(), dtd, sliceBytes, heap) : follow(source, sliceBytes);
+    InputStream source =
+        hasLines() && !place.after.isEmpty()
+            ? new SequenceInputStream(stream, new ByteArrayInputStream(BLANK_LINES))
+            : stream;
+    Splitter splitter =
+        place.before.isEmpty()
+            ? Splitter.open(source, reading.stored(), dtd, sliceBytes, heap)
+            : follow(source, sliceBytes);
     if (splitter != null) {
       splitter.stopOnceKnown(() -> end);
     }
@@ -132,7 +164,8 @@ public final class TextRun implements Closeable {
     var from = Boundary.guessed(place.start, hasLines() ? 0 : 1, state);
     Splitter splitter = Splitter.resume(source, prolog, from, sliceBytes);
     if (prolog.format() == Format.XML) {
-      var _ = splitter.next(1); // The text before the first tag is part of the earlier run's last node.
+      var _ =
+          splitter.next(1); // The text before the first tag is part of the earlier run's last node.
     }
     return splitter;
   }
@@ -141,7 +174,13 @@ public final class TextRun implements Closeable {
   private Prolog readHead(int sliceBytes) throws IOException {
     boolean needed = !hasLines() || reading.format() == InputFormat.CSV;
     var rest = place.before.iterator();
-    try (var head = new ConvertedText(() -> needed && rest.hasNext() ? rest.next().get() : null, reading, dtd, budget, heap)) {
+    try (var head =
+        new ConvertedText(
+            () -> needed && rest.hasNext() ? rest.next().get() : null,
+            reading,
+            dtd,
+            budget,
+            heap)) {
       head.allowOnlyBadLines();
       Prolog prolog = Splitter.open(head, reading.stored(), dtd, sliceBytes, heap).prolog();
       while (!hasLines() && !head.hasItems() && head.skip(1 << 16) > 0) {}
