@@ -87,7 +87,7 @@ final class FetchedRanges {
     long bytes = gaps.stream().mapToLong(gap -> gap.end - gap.start).sum();
     long share = bytes / Math.min(MOST_RANGES, RANGES_PER_TASK * tasks.width());
     // A slice is a little shorter than asked for, and a range shouldn't end in a sliver.
-    long slice = tasks.sliceBytes() - tasks.sliceBytes() / 16;
+    long slice = (long) tasks.sliceBytes() - tasks.sliceBytes() / 16;
     long length = saved.splittable() && !hasGuessed ? (share / slice + 1) * slice : file.getBytes();
     List<RangeTask> ranges = new ArrayList<>();
     for (Gap gap : gaps) {
@@ -99,7 +99,7 @@ final class FetchedRanges {
         ranges.add(range(work, at, Math.min(gap.end, at + length)).setProlog(prolog).build());
       }
     }
-    return ranges;
+    return List.copyOf(ranges);
   }
 
   private List<Gap> gaps(SavedWork work) {

@@ -120,7 +120,7 @@ final class ObjectStore implements Server {
     files.sort(
         Comparator.comparing(
             RemoteFile::getUrlBytes, ByteString.unsignedLexicographicalComparator()));
-    return files;
+    return List.copyOf(files);
   }
 
   /** Keeps the set of places that the glob's parts so far can end at, so it never backtracks. */
