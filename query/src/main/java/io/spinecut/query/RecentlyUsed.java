@@ -1,9 +1,12 @@
 package io.spinecut.query;
 
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +20,7 @@ final class RecentlyUsed<V> {
   static final int MAX_KEY_BYTES = 4 << 20;
   private static final long LIFETIME_NANOS = Duration.ofSeconds(30).toNanos();
 
-  private final SequencedMap<ByteBuffer, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+  private final SequencedSet<Entry> entries = new LinkedHashSet<>();
   private long weight;
 
   /** A table takes about so many times the bytes of the message that it was read from. */
@@ -26,6 +29,10 @@ final class RecentlyUsed<V> {
   /** Its value is made once, by the first thread to ask, while others wait. */
   private final class Entry {
     final byte[] message;
+
+    /** The arrays, by identity, that were found to equal the message. */
+    private final Set<byte[]> copies = Collections.newSetFromMap(new WeakHashMap<>(2));
+
     long usedAt;
     long bytes;
     private @Nullable V value;
@@ -33,6 +40,13 @@ final class RecentlyUsed<V> {
     Entry(byte[] message) {
       this.message = message;
       bytes = message.length;
+    }
+
+    boolean isFor(byte[] other) {
+      return other.length == message.length
+          && (other == message
+              || copies.contains(other)
+              || (Arrays.equals(message, other) && copies.add(other)));
     }
 
     int weight() {
@@ -64,28 +78,31 @@ final class RecentlyUsed<V> {
 
   /** The next use makes room. */
   private synchronized void weigh(Entry entry, long bytes) {
-    if (bytes > entry.bytes && entries.containsValue(entry)) {
+    if (bytes > entry.bytes && entries.contains(entry)) {
       weight -= entry.weight();
       entry.bytes = bytes;
       weight += entry.weight();
     }
   }
 
+  /** Every task asks, and a message may hold a table of megabytes, so none is ever hashed. */
+  private Entry find(byte[] message) {
+    for (Entry known : entries.reversed()) {
+      if (known.isFor(message)) {
+        return known;
+      }
+    }
+    Entry fresh = new Entry(message);
+    weight += fresh.weight();
+    return fresh;
+  }
+
   private synchronized Entry entry(byte[] message) {
-    // The tasks of one call share an array, which may be too long to hash for each of them.
-    Entry entry = entries.isEmpty() ? null : entries.lastEntry().getValue();
-    if (entry == null || entry.message != message) {
-      entry = entries.get(ByteBuffer.wrap(message));
-    }
-    if (entry == null) {
-      entry = new Entry(message);
-      entries.put(ByteBuffer.wrap(message), entry);
-      weight += entry.weight();
-    }
+    Entry entry = find(message);
+    entries.addLast(entry);
     entry.usedAt = System.nanoTime();
-    while (weight > MAX_KEY_BYTES
-        || entry.usedAt - entries.firstEntry().getValue().usedAt > LIFETIME_NANOS) {
-      weight -= entries.pollFirstEntry().getValue().weight();
+    while (weight > MAX_KEY_BYTES || entry.usedAt - entries.getFirst().usedAt > LIFETIME_NANOS) {
+      weight -= entries.removeFirst().weight();
     }
     return entry;
   }
