@@ -51,7 +51,7 @@ class LargeSetsTest {
             xml + "</a>".repeat(LEVELS),
             IngestOptions.of(Format.XML).withChunkBytes(chunkBytes).withTileRows(tileRows));
     boolean fits = above.size() <= ItemSet.MAX_ITEMS;
-    check(document, "count(//a[@k = ancestor::a/@k])", fits, repeats);
+    check(document, "count(//a[@k = ancestor::a/@k])", true, repeats);
     check(document, "sum(//a/count(distinct-values(ancestor::a/@k)))", fits, distinctAbove);
     check(document, "sum(//a/count(distinct-values(.//a/string(@k))))", fits, distinctBelow);
   }

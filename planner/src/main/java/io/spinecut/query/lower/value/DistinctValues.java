@@ -3,6 +3,7 @@ package io.spinecut.query.lower.value;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Value.Arranged;
 import io.spinecut.query.lower.value.Value.Each;
 import io.spinecut.query.lower.value.Value.Items;
@@ -76,6 +77,11 @@ public final class DistinctValues {
               + " compared and joined. To go through them, add them to the keys of a 'group by'");
     }
     Dates.requireOneZoneEach(context, atoms);
+    return asParts(context, atoms);
+  }
+
+  /** The same along any path, for as many as a set holds. */
+  static Value asParts(Context context, Value atoms) {
     PartRows rows =
         ItemSets.of(context, ItemSets.DISTINCT, atoms)
             .checked(context, "distinct-values", ADVICE)
@@ -98,7 +104,9 @@ public final class DistinctValues {
   static Amounts countDistinct(Context context, Value atoms) {
     var _ = ItemTypes.oneType(context, atoms);
     Amounts ofGroups =
-        atoms instanceof Members members ? GroupMembers.countDistinct(context, members) : null;
+        atoms instanceof Members members
+            ? GroupMembers.countDistinct(context, hoped(context, members))
+            : null;
     if (ofGroups != null) {
       return ofGroups;
     }
@@ -120,6 +128,31 @@ public final class DistinctValues {
       return grouped.orElse(values.countDistinct());
     }
     return sizesBeside(small, grouped, ValueSets.ofWanted(small, Dates.comparable(small, atoms)));
+  }
+
+  /**
+   * A named field that members share, such as {@code ../title}, as one value, in a plan that
+   * {@linkplain Compilation#hopes hopes}. That takes no set.
+   */
+  private static Members hoped(Context context, Members members) {
+    Context rows = members.enter(context);
+    if (members.body() instanceof Each each
+        && rows.isInDocument()
+        && Singles.isAtMostOne(each.body())
+        && isSharedField(each.over().route())
+        && context.compilation().choosesToHope()) {
+      Equijoin.requireOne(rows, each);
+      return members.with(Singles.anyOne(rows, each));
+    }
+    return members;
+  }
+
+  private static boolean isSharedField(Route route) {
+    return !route.isFunctional()
+        && !route.staysInside()
+        && !route.hasJoin()
+        && route.from(route.functionalPrefix()).isDownByLevels()
+        && Equijoin.areNamed(route);
   }
 
   private static Amounts countBySets(Context context, Value atoms) {

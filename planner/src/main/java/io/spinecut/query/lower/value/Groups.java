@@ -132,9 +132,17 @@ public final class Groups implements Membership {
 
   /** On the members' rows, their group's total of some integers that don't depend on the groups. */
   Amounts onMembers(NumberCombiner kind, Amounts values) {
+    return totalAt(members, keys, kind, values);
+  }
+
+  /** The same on the rows of any context, for the group that has some keys. */
+  Amounts totalAt(Context context, List<Atom> sought, NumberCombiner kind, Amounts values) {
     sink.add(new Grouping.Aggregate(kind, values.operator()));
     return Amounts.of(
-        sink.totalAt(sink.aggregates().size() - 1, members.wanted().operator(), fields));
+        sink.totalAt(
+            sink.aggregates().size() - 1,
+            context.wanted().operator(),
+            GroupMembers.fields(context, sought)));
   }
 
   /**

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's or a group's own values, {@linkplain SetPlan#BY_KEY gathered by key} from any number of
  * paths and from words. Each is on a row that only one owner leads to, and is grouped with that
- * owner's keys.
+ * owner's keys. A field that owners share is first listed for each of them.
  */
 final class KeyedValues {
   private static final Atom RANK = Atom.Numeric.of(Amounts.RANK);
@@ -72,6 +72,8 @@ final class KeyedValues {
       case Each(Nodes over, Value body) when over.route().branches().size() > 1 ->
           over.route().branches().stream()
               .allMatch(branch -> add(rows, keys, new Each(over.along(branch), body)));
+      case Each each when rows.isInDocument() && each.over().route().isField() ->
+          add(rows, keys, DistinctValues.asParts(rows, Dates.comparable(rows, each)));
       case Words words when rows.isInDocument() -> add(rows, keys, words.onRows(rows));
       case Parted parted -> addBelow(rows, parted.enter(rows), keys, parted.body());
       default -> false;

@@ -159,6 +159,13 @@ final class PathComparisons {
         && KeyedValues.of(context, withoutNan(right)) instanceof KeyedValues others) {
       return own.meets(others);
     }
+    Mask shared =
+        SharedValues.contain(
+            context, withoutNan(left), withoutNan(right), near -> inPlace(near, right));
+    return shared != null ? shared : inPlace(left, right);
+  }
+
+  private Mask inPlace(Value left, Value right) {
     ValueSets first = sets(left);
     ValueSets second = sets(right);
     String advice = "compare with one node, as in ancestor::a[1]/@id, or use 'group by'";
