@@ -5,8 +5,8 @@
 Every benchmark so far was written beside the engine, so none can tell a general gain from one that fits its own queries. The release costs 16 task ms a GB
 on the project's own mix, and 69 and 75 on two mixes written by others. `spinecut bench analysts` adds three more such mixes, of three documents and thirty questions each.
 
-**A set counts as seen once anyone has profiled the engine on it.** Sets 1 and 2 are open for tuning. Keep sets 3 to 5 to judge the result: don't open
-`Mastodon`, `Changesets` or `Registry` (set 3), and read only the last line of their runs. Note here when one has been spent, and get a new one from someone who hasn't read the engine.
+**A set counts as seen once anyone has profiled the engine on it.** Sets 1 to 4 are open for tuning. Keep set 5 to judge the result: don't open
+`Contracts`, `LegalEntities` or `TalkPages`, and read only the last line of its runs. Note here when one has been spent, and get a new one from someone who hasn't read the engine.
 
 ## What their author had read
 
@@ -84,7 +84,7 @@ Two questions make half of the mean: a group by `issued/date-parts/_[1]/_[1]`, a
 
 ## Sets 4 and 5, and their busy hour
 
-Set 2 has been spent: it was profiled. Before that it cost a mean of 431 task ms a GB, and a geometric mean of 163: see [the first gains](first-gains-and-costs.md). Sets 3 to 5 are unseen. Don't open `Reviews`, `Discogs` or `Traces` (set 4), `Contracts`, `LegalEntities` or `TalkPages` (set 5).
+Set 2 has been spent: it was profiled. Before that it cost a mean of 431 task ms a GB, and a geometric mean of 163: see [the first gains](first-gains-and-costs.md). Sets 3 and 4 have been spent [too](#sets-3-and-4-before-they-were-profiled).
 
 Their author had read the round's brief, the targets, the style notes, the interface's "To add", `docs/queries.md` (with most of its section on cost), `docs/benchmarks.md`, this page with its table of set 1,
 the `analysts` package's shared classes, `HackerNews` and single lines of the other dumps, the busy hour's sources, and the generator's and client's types that those use. Not the engine, its design or the pages on performance.
@@ -105,3 +105,18 @@ All twelve joins are now accepted, and `SetsTest` checks them. A failure of that
 
 Nothing has run above 15 MB a document, so the time and memory of `--prepare` at full size are unmeasured, and so is the main number.
 It makes up to 31 passes over each document's records, and can be shared among nine machines at most.
+
+## Sets 3 and 4 before they were profiled
+
+CPU ms a GB at c9469320, on one thread in one process, with planning and merging: 200 MB a document, seed 41, the best of six runs on a quiet host. The dearer forms then ran a few times more under the profiler,
+and the best includes those runs; no code had been changed for these sets. Two later runs on a busier host gave means of 78 and 86 over all four sets, where this one gave 81.
+
+| Set | Tuned for | Mean | Without its joins | Geometric mean | Worst | Forms over 100, of 30 |
+|---|---|---|---|---|---|---|
+| 1 | yes | 46 | | 26 | 448 | 1 |
+| 2 | yes | 38 | | 21 | 254 | 3 |
+| 3 | no | 109 | | 40 | 962 | 9 |
+| 4 | no | 130 | 79 | 43 | 1,128 | 9 |
+
+So a fresh set costs about twice to three times what a tuned one does. The worst were a join that compares its sides (1,128), a top ten of 844,000 titles (970), a median of a nested field in a recursive document (962),
+and such a field against its grandparent's (624). In a busy hour on 30 overloaded workers of one core, sets 3 to 5 took 463 task ms a GB, and the dear forms came in much the same order.

@@ -70,6 +70,11 @@ public final class TextRange implements WordTest {
     return high.length == low.length + 1 && shared == low.length && high[shared] == 0;
   }
 
+  /** Whether it has just the strings that start with the low bound. */
+  public boolean isPrefix() {
+    return high.length == low.length + 1 && shared == low.length && high[shared] == PAST_ALL;
+  }
+
   /** The number that its only string spells, if it has one string and that does. */
   public @Nullable BigDecimal onlyNumber() {
     return isOneString() ? Numeral.parse(new Slice().set(low, 0, low.length)) : null;

@@ -16,20 +16,28 @@ public final class AsciiSet {
   private final byte[] byHigh = new byte[Long.SIZE];
 
   public AsciiSet(IntPredicate isMember) {
+    for (int character = 0; character < Byte.SIZE * NIBBLES; character++) {
+      byLow[character % NIBBLES] |=
+          (byte) (isMember.test(character) ? 1 << character / NIBBLES : 0);
+    }
     for (int lane = 0; lane < Long.SIZE; lane++) {
       byHigh[lane] = (byte) (1 << lane % NIBBLES);
-      for (int high = 0; high < Byte.SIZE; high++) {
-        byLow[lane] |= (byte) (isMember.test(high * NIBBLES + lane % NIBBLES) ? 1 << high : 0);
-      }
+      byLow[lane] = byLow[lane % NIBBLES];
     }
+  }
+
+  public boolean has(byte character) {
+    return (byLow[character & 0xf] & byHigh[character >> 4 & 0xf]) != 0;
   }
 
   /** A bit for each member among the bytes from an offset on. There is at least one byte. */
   public long find(byte[] bytes, int from, int end) {
     int count = Math.min(Long.SIZE, end - from);
+    if (!hasVectors(bytes, from)) {
+      return findEach(bytes, from, count);
+    }
     long found = 0;
-    int done = 0;
-    for (; done < count && hasVector(bytes, from + done); done += BYTES.length()) {
+    for (int done = 0; done < Long.SIZE; done += BYTES.length()) {
       ByteVector some = ByteVector.fromArray(BYTES, bytes, from + done);
       ByteVector high =
           some.reinterpretAsLongs().lanewise(VectorOperators.LSHR, 4).reinterpretAsBytes();
@@ -40,23 +48,29 @@ public final class AsciiSet {
                   .toLong()
               << done;
     }
-    for (; done < count; done++) {
-      byte next = bytes[from + done];
-      found |= (byLow[next & 0xf] & byHigh[next >> 4 & 0xf]) == 0 ? 0 : 1L << done;
-    }
     return found & (-1L >>> -count);
+  }
+
+  private long findEach(byte[] bytes, int from, int count) {
+    long found = 0;
+    for (int done = 0; done < count; done++) {
+      found |= has(bytes[from + done]) ? 1L << done : 0;
+    }
+    return found;
   }
 
   /** The same for the bytes that are no part of ASCII. */
   public static long findOthers(byte[] bytes, int from, int end) {
     int count = Math.min(Long.SIZE, end - from);
     long found = 0;
-    int done = 0;
-    for (; done < count && hasVector(bytes, from + done); done += BYTES.length()) {
-      found |= ByteVector.fromArray(BYTES, bytes, from + done).lt((byte) 0).toLong() << done;
-    }
-    for (; done < count; done++) {
-      found |= bytes[from + done] < 0 ? 1L << done : 0;
+    if (hasVectors(bytes, from)) {
+      for (int done = 0; done < Long.SIZE; done += BYTES.length()) {
+        found |= ByteVector.fromArray(BYTES, bytes, from + done).lt((byte) 0).toLong() << done;
+      }
+    } else {
+      for (int done = 0; done < count; done++) {
+        found |= bytes[from + done] < 0 ? 1L << done : 0;
+      }
     }
     return found & (-1L >>> -count);
   }
@@ -72,7 +86,7 @@ public final class AsciiSet {
     return end;
   }
 
-  private static boolean hasVector(byte[] bytes, int at) {
-    return BYTES.length() >= NIBBLES && at + BYTES.length() <= bytes.length;
+  private static boolean hasVectors(byte[] bytes, int at) {
+    return BYTES.length() >= NIBBLES && at + Long.SIZE <= bytes.length;
   }
 }

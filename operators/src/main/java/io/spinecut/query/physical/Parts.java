@@ -31,7 +31,8 @@ public final class Parts<V> extends Operator<Parts.Split<V>> {
     private final Frame owners;
     private final Values<V> values;
     private final int[] starts;
-    private final int[] ownerOf;
+    private final int size;
+    private int[] ownerOf = {};
 
     /**
      * {@code starts} says how many parts come before each row, and before the one after the last.
@@ -40,11 +41,7 @@ public final class Parts<V> extends Operator<Parts.Split<V>> {
       this.owners = owners;
       this.starts = starts;
       this.values = values;
-      int rows = owners.scratch().rows();
-      ownerOf = new int[starts[rows]];
-      for (int row = 0; row < rows; row++) {
-        Arrays.fill(ownerOf, starts[row], starts[row + 1], row);
-      }
+      size = starts[owners.scratch().rows()];
     }
 
     public Frame owners() {
@@ -52,11 +49,11 @@ public final class Parts<V> extends Operator<Parts.Split<V>> {
     }
 
     public int size() {
-      return ownerOf.length;
+      return size;
     }
 
     public V value(int part) {
-      return values.of(ownerOf[part], part);
+      return values.of(owner(part), part);
     }
 
     public Values<V> values() {
@@ -64,7 +61,17 @@ public final class Parts<V> extends Operator<Parts.Split<V>> {
     }
 
     public int owner(int part) {
+      if (ownerOf.length == 0) {
+        findOwners();
+      }
       return ownerOf[part];
+    }
+
+    private void findOwners() {
+      ownerOf = new int[size];
+      for (int row = 0; starts[row] < size; row++) {
+        Arrays.fill(ownerOf, starts[row], starts[row + 1], row);
+      }
     }
 
     /** The first part of a row. Its others follow, up to the first of the next row. */

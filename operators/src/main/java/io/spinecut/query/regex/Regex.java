@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** A pattern, and the test of whether a text has a match. Threads may share it. */
 public final class Regex implements WordTest {
@@ -22,6 +23,10 @@ public final class Regex implements WordTest {
   private final String pattern;
   private final List<Needle> words;
   private final Map<Thread, Searcher> searchers = new ConcurrentHashMap<>();
+
+  /** The same by their threads' IDs, since a look in the map takes as long as a short search. */
+  private final @Nullable Searcher[] recent = new Searcher[256];
+
   final Flags flags;
 
   /** The pattern as it is written, with so many capturing groups. */
@@ -103,10 +108,14 @@ public final class Regex implements WordTest {
 
   /** This thread's searcher, which keeps what it has learnt of the automata. */
   public Searcher searcher() {
-    Searcher searcher = searchers.get(Thread.currentThread());
-    return searcher != null
-        ? searcher
-        : searchers.computeIfAbsent(Thread.currentThread(), _ -> new Searcher(this));
+    Thread thread = Thread.currentThread();
+    int place = (int) thread.threadId() & recent.length - 1;
+    Searcher searcher = recent[place];
+    if (searcher == null || !searcher.owner.equals(thread)) {
+      searcher = searchers.computeIfAbsent(thread, _ -> new Searcher(this));
+      recent[place] = searcher;
+    }
+    return searcher;
   }
 
   /** Whether a text of any length can be summarized by an {@link Effect}. */

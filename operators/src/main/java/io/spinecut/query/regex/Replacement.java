@@ -76,7 +76,8 @@ public final class Replacement implements TextChange {
     if (!find(searcher, text, text.start())) {
       return;
     }
-    var result = new GrowingBytes();
+    GrowingBytes result = searcher.result;
+    result.reset();
     int from = text.start();
     do {
       result.write(text.bytes(), from, searcher.matchStart() - from);

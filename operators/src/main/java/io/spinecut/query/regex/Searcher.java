@@ -1,10 +1,21 @@
 package io.spinecut.query.regex;
 
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.memory.GrowingBytes;
 import org.jspecify.annotations.Nullable;
 
 /** Finds one pattern's matches, on one thread. */
 public final class Searcher {
+  /** What a {@link FlatSearch} may try on any text, and for each byte where it finds matches. */
+  private static final int FREE_TRIES = 48;
+
+  private static final int TRIES_PER_BYTE = 2;
+
+  /**
+   * An automaton passes about so many bytes in the time of a try, and tells if there is a match.
+   */
+  private static final int BYTES_PER_TRY = 16;
+
   private final Regex regex;
   private final Alphabet alphabet;
   private @Nullable Automaton any;
@@ -12,16 +23,37 @@ public final class Searcher {
   private @Nullable Tracer capturing;
 
   private final @Nullable SetSearch bySet;
+  private final @Nullable FlatSearch flat;
+
+  /** Those of the last match that had its groups found. */
+  private int[] bounds = {};
+
   private int matchStart;
   private int matchEnd;
+
+  /** Whether a tracer has read the text in hand. */
+  private boolean isTraced;
+
+  final Thread owner = Thread.currentThread();
+
+  /** Room for a {@link Replacement} to work in. */
+  final GrowingBytes result = new GrowingBytes();
 
   Searcher(Regex regex) {
     this.regex = regex;
     alphabet = new Alphabet(regex.sets);
     bySet = SetSearch.of(regex.term, alphabet);
+    flat = FlatSearch.of(regex, alphabet);
   }
 
   boolean hasMatch(Slice text) {
+    if (flat != null && text.length() > 2 * Long.SIZE) {
+      flat.allow(text.length() / BYTES_PER_TRY);
+      boolean found = flat.find(text, text.start());
+      if (found || !flat.hasGivenUp()) {
+        return found;
+      }
+    }
     Automaton automaton = any();
     return automaton.accepts(
         automaton.run(automaton.start(), text.bytes(), text.start(), text.end()));
@@ -57,24 +89,28 @@ public final class Searcher {
       matchEnd = matchStart + regex.literalBytes;
       return matchStart >= 0;
     }
-    if (plain == null) {
-      plain = new Tracer(regex.term, 0, regex.flags.multiline(), alphabet);
-    }
-    return trace(plain, text, from);
+    return trace(text, from, /* withGroups= */ false);
   }
 
   /** The same, and finds the groups as well. A text is searched by one of the two throughout. */
   boolean findWithGroups(Slice text, int from) {
-    return trace(capturing(), text, from);
+    return trace(text, from, /* withGroups= */ true);
   }
 
   /** -1 for a group that took no part in the match. Group 0 is the match. */
   int groupStart(int group) {
-    return group == 0 ? matchStart : capturing().start(group);
+    return group == 0 ? matchStart : bounds[2 * group];
   }
 
   int groupEnd(int group) {
-    return group == 0 ? matchEnd : capturing().end(group);
+    return group == 0 ? matchEnd : bounds[2 * group + 1];
+  }
+
+  private Tracer plain() {
+    if (plain == null) {
+      plain = new Tracer(regex.term, 0, regex.flags.multiline(), alphabet);
+    }
+    return plain;
   }
 
   private Tracer capturing() {
@@ -116,12 +152,34 @@ public final class Searcher {
     }
   }
 
-  private boolean trace(Tracer tracer, Slice text, int from) {
-    if ((from == text.start() && !regex.test(text)) || !tracer.find(text, from)) {
+  private boolean trace(Slice text, int from, boolean withGroups) {
+    boolean isNew = from == text.start();
+    if (flat != null && isNew) {
+      flat.allow(FREE_TRIES + (long) TRIES_PER_BYTE * text.length());
+    }
+    if (flat != null && (isNew || !isTraced)) {
+      isTraced = false;
+      if (flat.find(text, from)) {
+        return found(flat.bounds);
+      } else if (!flat.hasGivenUp()) {
+        return false;
+      }
+    }
+    Tracer tracer = withGroups ? capturing() : plain();
+    if (isNew && !regex.test(text)) {
       return false;
     }
-    matchStart = tracer.start(0);
-    matchEnd = tracer.end(0);
+    if (isNew || !isTraced) {
+      tracer.read(text);
+      isTraced = true;
+    }
+    return tracer.find(text, from) && found(tracer.bounds);
+  }
+
+  private boolean found(int[] ofGroups) {
+    bounds = ofGroups;
+    matchStart = bounds[0];
+    matchEnd = bounds[1];
     return true;
   }
 }

@@ -21,7 +21,7 @@ final class Tracer {
   private final Prospects prospects;
 
   /** Where each group starts and ends, or -1. Group 0 is the match. */
-  private final int[] bounds;
+  final int[] bounds;
 
   private final int[] stack;
   private final long[] visited;
@@ -42,11 +42,12 @@ final class Tracer {
     visited = new long[program.size()];
   }
 
-  /** As {@link Searcher#find}. */
+  void read(Slice text) {
+    prospects.read(text);
+  }
+
+  /** As {@link Searcher#find}, in the text that was last read. */
   boolean find(Slice text, int from) {
-    if (from == text.start()) {
-      prospects.read(text);
-    }
     int at = prospects.nextStart(from);
     if (at < 0) {
       return false;
@@ -60,15 +61,6 @@ final class Tracer {
     }
     bounds[1] = at;
     return true;
-  }
-
-  /** -1 for a group that took no part in the match. */
-  int start(int group) {
-    return bounds[2 * group];
-  }
-
-  int end(int group) {
-    return bounds[2 * group + 1];
   }
 
   /**

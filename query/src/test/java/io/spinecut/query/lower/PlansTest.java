@@ -244,8 +244,8 @@ class PlansTest {
     LocalDocument document = xml("<r k='7'><fits k='7'>" + items + "</fits><i k='0'/></r>");
     assertThat(Answers.of("//*[self::fits]/(@k = .//i/@k, count(distinct-values(i/@k)))", document))
         .isEqualTo("true; " + ItemSet.MAX_ITEMS);
-    for (String use :
-        List.of("@k = .//i/@k", "count(distinct-values(.//@k))", "string-join(.//@k)")) {
+    assertThat(Answers.of("count(//*[@k = .//i/@k])", document)).isEqualTo("2");
+    for (String use : List.of("count(distinct-values(.//@k))", "string-join(.//@k)")) {
       assertThat(Answers.of("//*/(" + use + ")", document)).isEqualTo("error TOO_MANY_ITEMS");
     }
   }

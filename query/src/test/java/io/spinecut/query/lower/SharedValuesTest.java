@@ -41,12 +41,13 @@ class SharedValuesTest {
 
   @Test
   void aGroupCountsTheValuesOfFieldsThatItsMembersShare() {
-    String page =
-        "<p><title>%1$d</title><tag>%1$d</tag><tag>-%2$d</tag><r u='a'/><r u='%3$s'/></p>";
+
     LocalDocument wiki =
         xml(
             IntStream.range(0, 10_000)
-                .mapToObj(at -> page.formatted(at, at % 7 + 1, at % 2 == 0 ? "a" : "b"))
+                .mapToObj(at ->
+                    "<p><title>%1$d</title><tag>%1$d</tag><tag>-%2$d</tag><r u='a'/><r u='%3$s'/></p>"
+                        .formatted(at, at % 7 + 1, at % 2 == 0 ? "a" : "b"))
                 .collect(Collectors.joining("", "<w>", "</w>")));
     String query = "for $r in //r group by $u := $r/@u return count(distinct-values($r/../%s))";
     assertThat(Answers.of(query.formatted("title"), wiki)).isEqualTo("10000; 5000");

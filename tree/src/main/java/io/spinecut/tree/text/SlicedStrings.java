@@ -49,7 +49,14 @@ final class SlicedStrings extends BlockedStrings {
     int[] starts = pool.ints(count(block) + 1);
     byte[] text = pool.bytes(codes.count());
     int exceptions = readStarts(block, codes, starts);
-    spell(codes, findEscapes(block, codes, exceptions), exceptions, 0, codes.count(), text);
+    var _ =
+        spell(
+            codes,
+            findEscapes(block, codes, exceptions),
+            exceptions,
+            0,
+            Bits.words(codes.count()),
+            text);
     return new Block(first(block), count(block), text, starts);
   }
 
@@ -62,13 +69,13 @@ final class SlicedStrings extends BlockedStrings {
     return escaped;
   }
 
-  /** Writes a range of a block's text in its place, with the rest of its first and last word. */
-  private void spell(Planes codes, long[] escaped, int exceptions, int from, int to, byte[] text) {
-    int first = from >>> 6;
-    int end = Bits.words(to);
+  /**
+   * Writes some words of 64 bytes in their place, given their first exception. Returns the next.
+   */
+  private int spell(Planes codes, long[] escaped, int exception, int first, int end, byte[] text) {
     SymbolKernels.BEST.spell(codes, first, end - first, alphabet.byteOf(), text, 64 * first);
-    int exception = exceptions + Bits.count(escaped, 64 * first);
     SymbolKernels.BEST.patch(codes.bytes(), exception, escaped, first, end, text);
+    return exception + Bits.count(escaped, first, end);
   }
 
   @Override
@@ -125,9 +132,12 @@ final class SlicedStrings extends BlockedStrings {
       int[] starts = scratch.temporary.ints(count(block) + 1);
       int exceptions = readStarts(block, codes, starts);
       int[] found = scratch.temporary.ints(count(block));
-      int count = findStrings(places, starts, count(block), found);
       int first = first(block);
-      if (pattern.isExact() && test.isOnlyWords()) {
+      int count =
+          test instanceof TextRange range
+              ? findStarts(range, places, starts, block, found)
+              : findStrings(places, starts, count(block), found);
+      if (pattern.isExact() && (test.isOnlyWords() || isOnlyItsStart())) {
         for (int i = 0; i < count; i++) {
           int index = first + found[i];
           passing[index >>> 6] |= chosen[index >>> 6] & 1L << index;
@@ -135,16 +145,42 @@ final class SlicedStrings extends BlockedStrings {
       } else if (count > 0) {
         long[] escaped = findEscapes(block, codes, exceptions);
         byte[] text = scratch.temporary.bytes(codes.count());
-        for (int i = 0; i < count; i++) {
+        for (int i = 0, spelled = 0; i < count; i++) {
           int index = first + found[i];
           if (Bits.get(chosen, index) && !Bits.get(passing, index)) {
             value.set(text, starts[found[i]], starts[found[i] + 1]);
-            spell(codes, escaped, exceptions, value.start(), value.end(), text);
+            int word = Math.max(spelled, value.start() >>> 6);
+            exceptions += Bits.count(escaped, spelled, word);
+            spelled = Bits.words(value.end());
+            exceptions = spell(codes, escaped, exceptions, word, spelled, text);
             boolean passes = (pattern.isExact() || pattern.word().test(value)) && test.test(value);
             passing[index >>> 6] |= passes ? 1L << index : 0;
           }
         }
       }
+    }
+
+    private boolean isOnlyItsStart() {
+      return test instanceof TextRange range && (range.isOneString() || range.isPrefix());
+    }
+
+    /** Lists the chosen strings that start at a place, and have a length that the range allows. */
+    private int findStarts(TextRange range, long[] places, int[] starts, int block, int[] into) {
+      int least = range.sharedBytes();
+      int most = range.isOneString() ? least : Integer.MAX_VALUE;
+      int first = first(block);
+      int end = first(block + 1);
+      int count = 0;
+      for (int from = first; from < end; from = (from | 63) + 1) {
+        for (long left = chosenFrom(chosen, from, end); left != 0; left &= left - 1) {
+          int string = from - first + Long.numberOfTrailingZeros(left);
+          int start = starts[string];
+          int length = starts[string + 1] - start;
+          into[count] = string;
+          count += (int) (places[start >>> 6] >>> start) & ~(length - least | most - length) >>> 31;
+        }
+      }
+      return count;
     }
 
     /** Writes the mask of the places where the word may start, and says whether there are any. */
@@ -176,11 +212,11 @@ final class SlicedStrings extends BlockedStrings {
         before[word + 1] = sum;
       }
       int overhang = pattern.word().bytes().length - 1;
-      int reach = test instanceof TextRange ? 1 : Integer.MAX_VALUE;
+
       int count = 0;
       for (int string = 0; string < strings; string++) {
         int start = starts[string];
-        int end = start + Math.max(0, Math.min(reach, starts[string + 1] - start - overhang));
+        int end = start + Math.max(0, starts[string + 1] - start - overhang);
         into[count] = string;
         count += rank(places, before, start) - rank(places, before, end) >>> 31;
       }

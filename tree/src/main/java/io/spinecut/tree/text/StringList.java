@@ -123,14 +123,21 @@ public abstract sealed class StringList permits GridStrings, BlockedStrings {
     int[] starts = scratch.temporary.ints(block.count);
     int[] lengths = scratch.temporary.ints(block.count);
     int count = 0;
-    for (int at = 0; at < block.count; at++) {
-      int index = block.first + at;
-      starts[count] = block.starts[at];
-      lengths[count] = block.starts[at + 1] - block.starts[at];
-      count += (int) (chosen[index >>> 6] >>> index) & 1;
+    int end = block.first + block.count;
+    for (int from = block.first; from < end; from = (from | 63) + 1) {
+      for (long left = chosenFrom(chosen, from, end); left != 0; left &= left - 1) {
+        int at = from - block.first + Long.numberOfTrailingZeros(left);
+        starts[count] = block.starts[at];
+        lengths[count++] = block.starts[at + 1] - block.starts[at];
+      }
     }
     into.addAll(block.bytes, starts, lengths, count);
     scratch.temporary.release(mark);
+  }
+
+  /** The bits of a mask from one index up to another, or to the end of the first one's word. */
+  static long chosenFrom(long[] chosen, int from, int end) {
+    return chosen[from >>> 6] >>> from & -1L >>> -Math.min(Long.SIZE, end - from);
   }
 
   /** Writes the mask of the chosen strings that pass a test. */

@@ -115,6 +115,20 @@ public final class PartColumns {
     }
     long[] owners = scratch.emptyMask();
     long[] totals = scratch.longs();
+    long bound = numbers.bound() * (sign == 0 ? split.size() : 1);
+    if (numbers.isConstant()) {
+      for (int row = 0, word = 0, inWords = 0, before = 0; row < scratch.rows(); row++) {
+        int end = split.start(row + 1);
+        for (; word < end >>> 6; word++) {
+          inWords += Long.bitCount(valid[word]);
+        }
+        int count = inWords + Long.bitCount(valid[word] & (1L << end) - 1) - before;
+        before += count;
+        totals[row] = numbers.constantValue() * (sign == 0 ? count : 1);
+        owners[row >>> 6] |= (long) Integer.signum(count) << row;
+      }
+      return Narrow.of(scratch, owners, totals, numbers.scale(), bound);
+    }
     long[] values = numbers.values();
     for (int part = Bits.next(valid, 0, split.size()); part >= 0; ) {
       int row = split.owner(part);
@@ -130,7 +144,6 @@ public final class PartColumns {
       Bits.set(owners, row);
       part = Bits.next(valid, part, split.size());
     }
-    long bound = numbers.bound() * (sign == 0 ? split.size() : 1);
     return Narrow.of(scratch, owners, totals, numbers.scale(), bound);
   }
 

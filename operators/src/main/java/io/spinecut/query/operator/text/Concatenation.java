@@ -82,7 +82,12 @@ final class Concatenation extends TextScan<byte[], Texts> {
       long[] wanted = frame.among(frame.real(), source.wanted());
       return source
           .change()
-          .apply(new SubtreeValues(frame, wanted, frame.boundary(this).inside().before()));
+          .apply(
+              new SubtreeValues(
+                  frame,
+                  wanted,
+                  frame.boundary(this).inside().before(),
+                  abridgement() instanceof Abridgement.Around));
     }
     Shape shape = frame.shape();
     long[] rows = textRows(frame);

@@ -61,7 +61,7 @@ final class PatternScan extends TextScan<Effect, long[]> {
     if (isFolded(frame) && readsFoldedText(frame)) {
       source
           .change()
-          .apply(new SubtreeValues(frame, scratch.copy(wanted), new byte[0]))
+          .apply(new SubtreeValues(frame, scratch.copy(wanted), new byte[0], false))
           .retain(regex, wanted);
       return wanted;
     }

@@ -23,10 +23,15 @@ final class SubtreeValues extends Texts {
   private final Frame frame;
   private final long[] wanted;
   private final byte[] inHole;
+  private final boolean isForSearch;
   private @Nullable Texts all;
 
-  SubtreeValues(Frame frame, long[] wanted, byte[] inHole) {
+  /**
+   * @param isForSearch whether a string passes the tests that are made if a part of it does
+   */
+  SubtreeValues(Frame frame, long[] wanted, byte[] inHole, boolean isForSearch) {
     super(frame.scratch());
+    this.isForSearch = isForSearch;
     this.frame = frame;
     this.wanted = wanted;
     this.inHole = inHole;
@@ -46,31 +51,41 @@ final class SubtreeValues extends Texts {
         && frame.tile().fields() <= MOST_FIELDS
         && WordTraces.of(WordTest.wordsOf(test)) instanceof WordTraces traces) {
       Bits.and(wanted, rows, scratch.rows());
-      Bits.and(above(traces, rows), rows, scratch.rows());
-      join(scratch.copy(rows)).retain(test, rows);
+      if (!scratch.isEmpty(rows)) {
+        retainAbove(traces, test, rows);
+      }
     } else {
       super.retain(test, rows);
     }
   }
 
-  /** At least those of some rows that have a trace below them, or the hole. */
-  private long[] above(WordTraces traces, long[] tops) {
-    if (scratch.isEmpty(tops)) {
-      return tops;
-    }
+  private void retainAbove(WordTraces traces, Predicate<Slice> test, long[] tops) {
     Tile tile = frame.tile();
     Shape shape = frame.shape();
     long[] covered = scratch.and(scratch.or(tops, shape.seeing(Axis.ANCESTOR, tops)), frame.real());
     long[] found = scratch.emptyMask();
+    long[] passed = scratch.emptyMask();
     for (int field = -1; field < tile.fields(); field++) {
       if ((field < 0 ? tile : tile.field(field)).value(StringValues.TEXT_HOLDERS)
           instanceof ValueColumn column) {
-        traces.mark(scratch, column, covered, found);
+        long[] own = traces.find(scratch, column, covered);
+        Bits.or(own, found, scratch.rows());
+        if (isForSearch && !scratch.isEmpty(own)) {
+          column.retain(test, own);
+          Bits.or(own, passed, scratch.rows());
+        }
       }
     }
-    return scratch.or(
-        scratch.or(found, shape.seeing(Axis.DESCENDANT, found)),
-        shape.seeingBeyond(Axis.DESCENDANT, false, inHole.length > 0));
+    long[] sure = scratch.and(tops, atOrAbove(passed));
+    long[] suspects =
+        scratch.or(atOrAbove(found), shape.seeingBeyond(Axis.DESCENDANT, false, inHole.length > 0));
+    Bits.and(scratch.andNot(suspects, sure), tops, scratch.rows());
+    join(scratch.copy(tops)).retain(test, tops);
+    Bits.or(sure, tops, scratch.rows());
+  }
+
+  private long[] atOrAbove(long[] rows) {
+    return scratch.or(rows, frame.shape().seeing(Axis.DESCENDANT, rows));
   }
 
   private Texts join(long[] rows) {

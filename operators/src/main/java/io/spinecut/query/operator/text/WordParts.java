@@ -10,53 +10,80 @@ import io.spinecut.query.physical.Parts;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.query.regex.Searcher;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringSink;
+import io.spinecut.tree.TextRange;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** The words of one tile's strings, as offsets into those. */
+/** The words of one tile's strings, as offsets into a copy of those. */
 public final class WordParts implements Parts.Values<Datum> {
   /** What a word takes here and in the first columns on its row. */
   private static final int BYTES_PER_WORD = 40;
 
-  /** By row, the bytes of its string, and how many words come before its own. */
-  private final byte[][] strings;
+  /** Room for a vector that starts in the last string. */
+  private static final int SPARE_BYTES = 128;
 
+  private static final int WORDS_AT_ONCE = 1024;
+
+  private byte[] text = new byte[1 << 12];
+  private int strings;
+
+  /** By row, how many words come before its own. */
   private final int[] firsts;
 
   /** For each word, its start and its end. */
   private final int[] bounds;
 
   private WordParts(Scratch scratch, long[] rows, Texts texts, Searcher searcher) {
-    Heap.expect((long) Long.BYTES * scratch.rows());
-    strings = new byte[scratch.rows()][];
-    firsts = scratch.ints();
     int[] starts = scratch.ints();
     int[] ends = scratch.ints();
-    Slice text = new Slice();
+    texts.list(rows, value -> append(value, starts, ends));
+
+    firsts = scratch.ints();
     firsts[0] = 0;
-    for (int row = 0; row < scratch.rows(); row++) {
+    Slice value = new Slice();
+    for (int row = 0, string = 0; row < scratch.rows(); row++) {
       int words = 0;
       if (Bits.get(rows, row)) {
-        texts.read(row, text);
-        Cancellation.pollIfLong(text.length());
-        strings[row] = text.bytes();
-        starts[row] = text.start();
-        ends[row] = text.end();
-        words = text.length() == 0 ? 0 : searcher.count(text) + 1;
+        value.set(text, starts[string], ends[string++]);
+        Cancellation.pollIfLong(value.length());
+        words = value.length() == 0 ? 0 : searcher.count(value) + 1;
       }
       firsts[row + 1] = Math.addExact(firsts[row], words);
     }
+
     Heap.expect((long) BYTES_PER_WORD * firsts[scratch.rows()]);
     bounds = new int[Math.multiplyExact(2, firsts[scratch.rows()])];
+    int string = 0;
     for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
-      if (starts[row] < ends[row]) {
-        bounds[2 * firsts[row]] = starts[row];
-        searcher.list(text.set(strings[row], starts[row], ends[row]), bounds, 2 * firsts[row] + 1);
-        bounds[2 * firsts[row + 1] - 1] = ends[row];
+      if (value.set(text, starts[string], ends[string++]).length() > 0) {
+        bounds[2 * firsts[row]] = value.start();
+        searcher.list(value, bounds, 2 * firsts[row] + 1);
+        bounds[2 * firsts[row + 1] - 1] = value.end();
       }
     }
+  }
+
+  /** Many rows in turn may have one long string, such as their parent's. It is copied once. */
+  private void append(Slice value, int[] starts, int[] ends) {
+    int size = strings == 0 ? 0 : ends[strings - 1];
+    if (value.length() > SPARE_BYTES
+        && value.length() <= size
+        && Arrays.equals(
+            text, size - value.length(), size, value.bytes(), value.start(), value.end())) {
+      size -= value.length();
+    }
+    int room = Math.addExact(size + SPARE_BYTES, value.length());
+    if (room > text.length) {
+      Heap.expect(2L * room);
+      text = Arrays.copyOf(text, Math.max(room, 2 * text.length));
+    }
+    System.arraycopy(value.bytes(), value.start(), text, size, value.length());
+    starts[strings] = size;
+    ends[strings++] = size + value.length();
   }
 
   /** A part for each word that {@code tokenize} finds on the rows of a mask. */
@@ -77,42 +104,67 @@ public final class WordParts implements Parts.Values<Datum> {
   /** The strings of such parts. */
   public static Operator<Texts> texts(Parts<Datum> parts) {
     return Operator.local(
-        "word", List.of(), List.of(parts), frame -> new Column(frame.scratch(), frame.get(parts)));
-  }
-
-  private Slice read(int row, int word, Slice into) {
-    return into.set(strings[row], bounds[2 * word], bounds[2 * word + 1]);
+        "word",
+        List.of(),
+        List.of(parts),
+        frame -> ((WordParts) frame.get(parts).values()).new Column(frame.scratch()));
   }
 
   @Override
   public Datum of(int row, int word) {
-    return new Datum.Plain(Answer.Type.STRING, read(row, word, new Slice()).toString());
+    Slice value = new Slice().set(text, bounds[2 * word], bounds[2 * word + 1]);
+    return new Datum.Plain(Answer.Type.STRING, value.toString());
   }
 
-  private static final class Column extends Texts {
-    private final Parts.Split<Datum> split;
-    private final WordParts words;
-
-    Column(Scratch scratch, Parts.Split<Datum> split) {
+  private final class Column extends Texts {
+    Column(Scratch scratch) {
       super(scratch);
-      this.split = split;
-      this.words = (WordParts) split.values();
     }
 
     @Override
     public void read(int word, Slice into) {
-      var _ = words.read(split.owner(word), word, into);
+      into.set(text, bounds[2 * word], bounds[2 * word + 1]);
+    }
+
+    @Override
+    public void list(long[] rows, StringSink into) {
+      int[] starts = new int[WORDS_AT_ONCE + Long.SIZE];
+      int[] lengths = new int[starts.length];
+      for (int at = 0, count = 0, last = Bits.words(scratch.rows()) - 1; at <= last; at++) {
+        for (long left = rows[at]; left != 0; left &= left - 1) {
+          int word = at * Long.SIZE + Long.numberOfTrailingZeros(left);
+          starts[count] = bounds[2 * word];
+          lengths[count++] = bounds[2 * word + 1] - bounds[2 * word];
+        }
+        if (count >= WORDS_AT_ONCE || at == last) {
+          into.addAll(text, starts, lengths, count);
+          count = 0;
+        }
+      }
     }
 
     @Override
     public void retain(Predicate<Slice> test, long[] rows) {
-      Slice text = new Slice();
+      if (test instanceof TextRange range && range.isOneString()) {
+        retainOfLength(range.low().length, rows);
+      }
+      Slice value = new Slice();
       for (int at = 0; at < Bits.words(scratch.rows()); at++) {
         for (long left = rows[at]; left != 0; left &= left - 1) {
-          read(at * Long.SIZE + Long.numberOfTrailingZeros(left), text);
-          Cancellation.pollIfLong(text.length());
-          rows[at] ^= test.test(text) ? 0 : Long.lowestOneBit(left);
+          read(at * Long.SIZE + Long.numberOfTrailingZeros(left), value);
+          Cancellation.pollIfLong(value.length());
+          rows[at] ^= test.test(value) ? 0 : Long.lowestOneBit(left);
         }
+      }
+    }
+
+    private void retainOfLength(int bytes, long[] rows) {
+      for (int first = 0; first < scratch.rows(); first += Long.SIZE) {
+        long alike = 0;
+        for (int word = first; word < Math.min(scratch.rows(), first + Long.SIZE); word++) {
+          alike |= ((bounds[2 * word + 1] - bounds[2 * word] ^ bytes) - 1L >>> 63) << word;
+        }
+        rows[first / Long.SIZE] &= alike;
       }
     }
   }

@@ -53,28 +53,33 @@ final class WordTraces {
     return new Needle(new Slice().set(word.bytes(), from, to), word.isAnyCase());
   }
 
-  /** Adds to a mask those of some rows whose value is a trace. */
-  void mark(Scratch scratch, ValueColumn column, long[] among, long[] found) {
+  /** Those of some rows whose value is a trace, as a new mask. */
+  long[] find(Scratch scratch, ValueColumn column, long[] among) {
     long[] rows = scratch.mask();
     column.present(rows);
     Bits.and(among, rows, scratch.rows());
     if (scratch.isEmpty(rows)) {
-      return;
+      return rows;
     }
-    // Numbers, times and a dictionary's entries cost less to test than to measure.
-    if (column.dictionary() == null && !column.mayHaveNumbers() && column.timestamps() == null) {
-      long[] having = scratch.copy(rows);
+    long[] having = scratch.none();
+    // Numbers, times, short strings and a dictionary's entries cost less to test than to measure.
+    if (column.dictionary() == null
+        && !column.mayHaveNumbers()
+        && column.timestamps() == null
+        && column.mayBeLongerThan(LONGEST_WORD)) {
+      having = scratch.copy(rows);
       column.retain(byHalves, having);
-      Bits.or(having, found, scratch.rows());
-      int[] bytes = lengths == null ? scratch.ints() : lengths;
-      lengths = bytes;
-      column.lengths(rows, bytes);
-      scratch.retain(rows, row -> bytes[row] < longest - 1);
+
+      // Prose has its lengths in characters stored apart.
+      int[] characters = lengths == null ? scratch.ints() : lengths;
+      lengths = characters;
+      column.characters(rows, characters);
+      scratch.retain(rows, row -> characters[row] < longest - 1);
     }
     if (!scratch.isEmpty(rows)) {
       column.retain(byMiddles, rows);
-      Bits.or(rows, found, scratch.rows());
     }
+    return Bits.or(having, rows, rows, scratch.rows());
   }
 
   private boolean isTrace(Slice value) {

@@ -19,13 +19,17 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.LongUnaryOperator;
-import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /** Makes dates, and takes them apart in the zone that they were written in. */
 final class DateFunctions {
   private static final Amounts FIRST = seconds("0000-01-01T00:00:00Z");
   private static final Amounts AFTER_LAST = seconds("+10000-01-01T00:00:00Z");
   private static final long LARGEST_PART = Dates.LARGEST_YEAR;
+
+  /** The {@link #yearMonthDay} of each day from 1970 to 2059. */
+  private static final int[] USUAL_DAYS =
+      IntStream.range(0, 1 << 15).map(day -> (int) ofDay(day)).toArray();
 
   private DateFunctions() {}
 
@@ -35,8 +39,8 @@ final class DateFunctions {
     add(library, "parse-ietf-date", Dates::parseIetf);
     for (Unit unit : new Unit[] {Unit.DATE, Unit.DATE_TIME}) {
       add(library, nameOfPart("year", unit), DateFunctions::year);
-      addPart(library, "month", unit, ofDay(LocalDate::getMonthValue));
-      addPart(library, "day", unit, ofDay(LocalDate::getDayOfMonth));
+      addPart(library, "month", unit, seconds -> yearMonthDay(seconds) >> 5 & 15);
+      addPart(library, "day", unit, seconds -> yearMonthDay(seconds) & 31);
     }
     addPart(library, "hours", Unit.DATE_TIME, seconds -> Math.floorMod(seconds, Dates.DAY) / 3600);
     addPart(library, "minutes", Unit.DATE_TIME, seconds -> Math.floorMod(seconds, 3600) / 60);
@@ -44,9 +48,7 @@ final class DateFunctions {
         library,
         "day-of-week",
         (context, atom) ->
-            Numeric.of(
-                Dates.local(context, atom)
-                    .ofFloor("weekday", 7, ofDay(day -> day.getDayOfWeek().getValue()))));
+            Numeric.of(Dates.local(context, atom).ofFloor("weekday", 7, DateFunctions::weekday)));
     library.addOfAtoms("format-date", 2, 2, DateFunctions::format);
     library.addOfAtoms("format-dateTime", 2, 2, DateFunctions::format);
     add(library, "seconds-from-dateTime", DateFunctions::secondsOfMinute);
@@ -75,7 +77,7 @@ final class DateFunctions {
     Amounts local = Dates.local(context, atom);
     return Numeric.of(
         local
-            .ofFloor("year", LARGEST_PART, ofDay(LocalDate::getYear))
+            .ofFloor("year", LARGEST_PART, seconds -> yearMonthDay(seconds) >> 9)
             .both(
                 (years, clock) ->
                     Tracking.of("year", years, clock, it -> newYear(it, 0), it -> newYear(it, 1)),
@@ -89,8 +91,20 @@ final class DateFunctions {
         LocalDate.of((int) Math.floor(near) + later, 1, 1).toEpochDay() * Dates.DAY);
   }
 
-  private static LongUnaryOperator ofDay(ToIntFunction<LocalDate> field) {
-    return seconds -> field.applyAsInt(LocalDate.ofEpochDay(Math.floorDiv(seconds, Dates.DAY)));
+  /** 1970 began on a Thursday. */
+  private static long weekday(long seconds) {
+    return Math.floorMod(Math.floorDiv(seconds, Dates.DAY) + 3, 7) + 1L;
+  }
+
+  /** The year above nine bits, of which the month has four and the day five. */
+  private static long yearMonthDay(long seconds) {
+    long day = Math.floorDiv(seconds, Dates.DAY);
+    return day >= 0 && day < USUAL_DAYS.length ? USUAL_DAYS[(int) day] : ofDay(day);
+  }
+
+  private static long ofDay(long day) {
+    LocalDate date = LocalDate.ofEpochDay(day);
+    return (long) date.getYear() << 9 | date.getMonthValue() << 5 | date.getDayOfMonth();
   }
 
   /** Times within one step of the picture share a number, which is printed once for each tile. */
