@@ -1,6 +1,7 @@
 package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
 import io.spinecut.tree.bits.Bits;
@@ -76,7 +77,37 @@ public final class ChosenTexts extends Texts {
 
   @Override
   public @Nullable Coded coded(long[] rows) {
-    return soleSource(rows) instanceof Texts source ? source.coded(rows) : super.coded(rows);
+    if (soleSource(rows) instanceof Texts source) {
+      return source.coded(rows);
+    }
+    long[] first = scratch.and(rows, mask);
+    long[] rest = scratch.andNot(rows, mask);
+    Coded ofFirst = chosen.coded(first);
+    Coded ofRest = others.coded(rest);
+    return ofFirst == null && ofRest == null
+        ? null
+        : merged(
+            scratch.exactly(rows),
+            ofFirst != null ? ofFirst : chosen.oneByOne(first),
+            ofRest != null ? ofRest : others.oneByOne(rest));
+  }
+
+  private Coded merged(Selection rows, Coded first, Coded rest) {
+    long[] areFirst = rows.pack(mask);
+    int[] codes = scratch.ints();
+    for (int at = 0, firsts = 0; at < rows.count(); at++) {
+      codes[at] =
+          Bits.get(areFirst, at)
+              ? first.codes()[firsts++]
+              : first.bound() + rest.codes()[at - firsts];
+    }
+    return new Coded(
+        codes,
+        first.bound() + rest.bound(),
+        (wanted, into) -> {
+          first.listFrom(0, wanted, into);
+          rest.listFrom(first.bound(), wanted, into);
+        });
   }
 
   @Override

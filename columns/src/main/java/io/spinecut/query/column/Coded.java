@@ -1,6 +1,7 @@
 package io.spinecut.query.column;
 
 import io.spinecut.tree.StringSink;
+import io.spinecut.tree.bits.Bits;
 import java.util.function.BiConsumer;
 
 /**
@@ -9,4 +10,26 @@ import java.util.function.BiConsumer;
  * @param codes the n-th is that of the n-th row, and below the bound
  * @param entries hands over, in order, the strings of a mask of codes that some row has
  */
-public record Coded(int[] codes, int bound, BiConsumer<long[], StringSink> entries) {}
+public record Coded(int[] codes, int bound, BiConsumer<long[], StringSink> entries) {
+  /** Words past a mask's last, which kernels may read. */
+  private static final int SPARE_WORDS = 16;
+
+  /** A new mask of codes. */
+  long[] noCodes() {
+    return new long[Bits.words(bound) + SPARE_WORDS];
+  }
+
+  /** Hands over the entries of a mask in which these codes start at an offset. */
+  void listFrom(int offset, long[] wanted, StringSink into) {
+    long[] own = noCodes();
+    int end = offset + bound;
+    for (int at = Bits.next(wanted, offset, end);
+        at >= 0 && at < end;
+        at = Bits.next(wanted, at + 1, end)) {
+      Bits.set(own, at - offset);
+    }
+    if (!Bits.isEmpty(own, bound)) {
+      entries.accept(own, into);
+    }
+  }
+}

@@ -2,7 +2,6 @@ package io.spinecut.query.column;
 
 import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.LimbLanes;
-import io.spinecut.query.kernel.Pairing;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.tree.Limb;
@@ -305,22 +304,6 @@ public final class Narrow extends Numbers {
             });
     gathered.single = row -> alone(sources.get()[row]);
     return new Narrow(scratch, rows, scale, bound, gathered);
-  }
-
-  /** Gives each start the number of its target. Only targets are valid. */
-  public Narrow toStarts(Pairing pairing) {
-    long[] starts = pairing.startsOf(valid);
-    if (isConstant()) {
-      return validOn(starts);
-    }
-    Store moved =
-        Store.deferred(
-            scratch,
-            scratch::none,
-            rows -> rows.repack(values(scratch.exactly(valid)), scratch.exactly(starts)));
-    moved.reacher = this::reach;
-    moved.single = row -> alone(pairing.applyAsInt(row));
-    return new Narrow(scratch, starts, scale, bound, moved);
   }
 
   /** For a sum: the same, perhaps as a constant that isn't valid where these are 0. */

@@ -146,6 +146,9 @@ final class NarrowScan {
   }
 
   private long[] needed() {
+    if (!sum && axis == Axis.PARENT) {
+      return scratch.none();
+    }
     if (lift.get().isPresent()) {
       return members.get().orElseThrow().holders().mask();
     }
@@ -165,15 +168,28 @@ final class NarrowScan {
       return withHole(rows.repack(totals, lists.parents()), lists.parents().mask(), rows);
     }
     if (!sum && axis == Axis.PARENT) {
-      // The maximum of one number is its sum, and where there is none the result isn't valid.
-      return numbers
-          .values(rows)
-          .sums(shape.forest(rows), axis, outside == identity ? 0 : outside, 0, bound);
+      return ofParents(rows);
     }
     Integers values = numbers.filled(rows, identity, shape.real());
     return sum
         ? values.sums(shape.forest(rows), axis, outside, inside, bound)
         : values.maxima(shape.forest(rows), axis, outside, inside);
+  }
+
+  /** The maximum of one number is its sum, and where there is none the result isn't valid. */
+  private Integers ofParents(Selection rows) {
+    long[] wanted = rows.mask();
+    Selection both =
+        rows.isEveryRow()
+            ? rows
+            : scratch.atLeast(
+                shape.withHole(
+                    scratch.or(wanted, scratch.and(shape.seeing(Axis.CHILD, wanted), given()))));
+    return rows.repack(
+        numbers
+            .values(both)
+            .sums(shape.forest(both), axis, outside == identity ? 0 : outside, 0, bound),
+        both);
   }
 
   /** Gives the hole's parent what is in the hole, too. */

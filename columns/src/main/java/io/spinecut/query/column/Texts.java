@@ -12,6 +12,7 @@ import io.spinecut.tree.WordTest;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -45,6 +46,14 @@ public abstract class Texts {
       @Override
       public boolean isConstant() {
         return constant;
+      }
+
+      @Override
+      public int codes(long[] rows, int[] into) {
+        if (constant) {
+          Arrays.fill(into, 0, scratch.rows(), 0);
+        }
+        return constant ? 1 : -1;
       }
 
       @Override
@@ -351,6 +360,24 @@ public abstract class Texts {
     }
     return new Coded(
         packed, bound, (wanted, into) -> readEach(wanted, bound, code -> rowOfCode[code], into));
+  }
+
+  /** The same, or else a code for each row. */
+  final Coded numbered(long[] rows) {
+    return coded(rows) instanceof Coded coded ? coded : oneByOne(rows);
+  }
+
+  final Coded oneByOne(long[] rows) {
+    int count = scratch.count(rows);
+    long[] own = scratch.copy(rows);
+    return new Coded(
+        scratch.counting(count),
+        count,
+        (wanted, into) -> {
+          long[] places = scratch.mask();
+          Bits.copy(wanted, places, count);
+          list(scratch.exactly(own).unpack(places), into);
+        });
   }
 
   /** Parts some rows by the columns that their strings come from, each with its own dictionary. */

@@ -1,95 +1,266 @@
 package io.spinecut.query.column;
 
+import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Runs;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.kernel.Selection;
+import io.spinecut.query.kernel.Shape;
 import io.spinecut.tree.bits.Bits;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives some rows on one side of {@link Runs}, the <i>targets</i>, the values of one <i>source</i>
- * each on the other. A later target never has an earlier source, so packed columns keep their
- * order.
+ * Gives some rows, the <i>targets</i>, the values of one <i>source</i> row each. Masks go to and
+ * fro a word at a time, and columns go packed, so the work is in proportion to the rows asked for.
  */
-public final class Transfer {
+public abstract class Transfer {
+  /** So many targets look for their own sources, before those of all are listed. */
+  private static final int FEW = 16;
+
+  final Scratch from;
   final Scratch to;
-  private final Runs runs;
+  private int asked;
+  private int @Nullable [] sourceByTarget;
 
-  /** The items that are sources, or null if the parents are. */
-  private final long @Nullable [] chosen;
+  private Transfer(Scratch from, Scratch to) {
+    this.from = from;
+    this.to = to;
+  }
 
-  private final Lazy<int[]> itemOfParent;
+  /** The targets of the sources among some rows. They must not be changed. */
+  public abstract long[] targetsOf(long[] rows);
 
-  private Transfer(Runs runs, long @Nullable [] chosen) {
-    this.runs = runs;
-    this.chosen = chosen;
-    to = chosen == null ? runs.items : runs.parents;
-    itemOfParent = new Lazy<>(() -> runs.itemOfParent(chosen == null ? runs.items.all() : chosen));
+  /** The other way round. */
+  abstract long[] sourcesOf(long[] targets);
+
+  /** Whether the n-th of some targets has the n-th of their sources. */
+  abstract boolean pairsOff(long[] sources, long[] targets);
+
+  /** As {@link #carry}, for rows that don't pair off. */
+  Integers rearrange(Integers values, Selection sources, Selection targets) {
+    int[] places = from.ints();
+    int[] listed = from.ints();
+    for (int at = 0, count = Bits.list(sources.mask(), from.rows(), listed); at < count; at++) {
+      places[listed[at]] = at;
+    }
+    int[] byTarget = sourceByTarget();
+    int[] taken = to.ints();
+    for (int at = 0, count = Bits.list(targets.mask(), to.rows(), taken); at < count; at++) {
+      taken[at] = places[byTarget[taken[at]]];
+    }
+    return values.take(taken, targets.count(), to);
   }
 
   /** From parents to all their items. */
   public static Transfer down(Runs runs) {
-    return new Transfer(runs, null);
+    return new Transfer(runs.parents, runs.items) {
+      @Override
+      public long[] targetsOf(long[] rows) {
+        return runs.itemsOf(rows);
+      }
+
+      @Override
+      long[] sourcesOf(long[] targets) {
+        return runs.parentsOf(targets);
+      }
+
+      @Override
+      boolean pairsOff(long[] sources, long[] targets) {
+        return from.count(sources) == to.count(targets);
+      }
+
+      @Override
+      Integers rearrange(Integers values, Selection sources, Selection targets) {
+        return runs.handDown(values, targets);
+      }
+    };
   }
 
   /** From some items, no two of one run, to their parents. */
   public static Transfer up(Runs runs, long[] chosen) {
-    return new Transfer(runs, chosen);
+    return new Transfer(runs.items, runs.parents) {
+      @Override
+      public long[] targetsOf(long[] rows) {
+        return runs.parentsOf(from.and(rows, chosen));
+      }
+
+      @Override
+      long[] sourcesOf(long[] targets) {
+        return from.and(runs.itemsOf(targets), chosen);
+      }
+
+      @Override
+      boolean pairsOff(long[] sources, long[] targets) {
+        return true;
+      }
+    };
   }
 
-  boolean isOneToOne() {
-    return chosen != null;
+  /** From a tile's rows to all their children. */
+  public static Transfer down(Shape shape) {
+    return new Transfer(shape.scratch(), shape.scratch()) {
+      @Override
+      public long[] targetsOf(long[] rows) {
+        return shape.seeing(Axis.PARENT, rows);
+      }
+
+      @Override
+      long[] sourcesOf(long[] targets) {
+        return shape.seeing(Axis.CHILD, targets);
+      }
+
+      @Override
+      boolean pairsOff(long[] sources, long[] targets) {
+        return shape.pairsOff(targets);
+      }
+
+      @Override
+      Integers rearrange(Integers values, Selection sources, Selection targets) {
+        return shape.handDown(values, sources, targets);
+      }
+    };
   }
 
-  /** The targets of the sources among some rows, as a new array. */
-  public long[] targetsOf(long[] rows) {
-    return chosen == null ? runs.itemsOf(rows) : runs.parentsOf(runs.items.and(rows, chosen));
+  /** From some of a tile's rows, no two of which are siblings, to their parents. */
+  public static Transfer up(Shape shape, long[] chosen) {
+    return new Transfer(shape.scratch(), shape.scratch()) {
+      @Override
+      public long[] targetsOf(long[] rows) {
+        return shape.seeing(Axis.CHILD, from.and(rows, chosen));
+      }
+
+      @Override
+      long[] sourcesOf(long[] targets) {
+        return shape.childrenAmong(chosen, targets);
+      }
+
+      @Override
+      boolean pairsOff(long[] sources, long[] targets) {
+        return shape.pairsOff(chosen);
+      }
+
+      @Override
+      Integers rearrange(Integers values, Selection sources, Selection targets) {
+        Integers numbered = Integers.of(to, to.counting(targets.count()), targets.count());
+        int[] parents = shape.handDown(numbered, targets, sources).toInts();
+        int[] taken = to.ints();
+        for (int at = 0; at < sources.count(); at++) {
+          taken[parents[at]] = at;
+        }
+        return values.take(taken, targets.count(), to);
+      }
+    };
   }
 
-  /** The other way round. */
-  long[] sourcesOf(long[] rows) {
-    return chosen == null
-        ? runs.parentsOf(rows)
-        : Bits.and(runs.itemsOf(rows), chosen, runs.items.mask(), runs.items.rows());
+  /** Between any rows, given each target's source, which is one of the candidates. */
+  public static Transfer byRow(
+      Scratch scratch, long[] candidates, long[] allTargets, Supplier<int[]> byTarget) {
+    Lazy<int[]> known = new Lazy<>(byTarget);
+    return new Transfer(scratch, scratch) {
+      @Override
+      public long[] targetsOf(long[] rows) {
+        if (scratch.isWithin(candidates, rows)) {
+          return allTargets;
+        }
+        long[] found = scratch.copy(allTargets);
+        scratch.retain(found, row -> Bits.get(rows, sourceOf(row)));
+        return found;
+      }
+
+      @Override
+      long[] sourcesOf(long[] targets) {
+        long[] found = scratch.emptyMask();
+        int[] listed = scratch.ints();
+        for (int at = 0, count = Bits.list(targets, scratch.rows(), listed); at < count; at++) {
+          Bits.set(found, sourceOf(listed[at]));
+        }
+        return found;
+      }
+
+      @Override
+      boolean pairsOff(long[] sources, long[] targets) {
+        return false;
+      }
+
+      @Override
+      public int sourceOf(int target) {
+        return known.get()[target];
+      }
+
+      @Override
+      int[] sourceByTarget() {
+        return known.get();
+      }
+    };
   }
 
   public int sourceOf(int target) {
-    return (chosen == null ? runs.parentOfItem() : itemOfParent.get())[target];
+    return sourceByTarget == null && asked++ < FEW
+        ? from.next(sourcesOf(to.only(target)), 0)
+        : sourceByTarget()[target];
   }
 
-  private int firstTargetOf(int source) {
-    return (chosen == null ? itemOfParent.get() : runs.parentOfItem())[source];
+  int[] sourceByTarget() {
+    if (sourceByTarget == null) {
+      long[] targets = targetsOf(from.all());
+      long[] sources = sourcesOf(targets);
+      int[] listed = from.ints();
+      Integers rows = Integers.of(from, listed, Bits.list(sources, from.rows(), listed));
+      sourceByTarget =
+          to.everyRow().repack(carry(rows, sources, targets), to.exactly(targets)).toInts();
+    }
+    return sourceByTarget;
+  }
+
+  /** From a column that is packed for just the sources of some targets, the same for those. */
+  final Integers carry(Integers values, long[] sources, long[] targets) {
+    if (pairsOff(sources, targets)) {
+      return from == to ? values : values.copyTo(to);
+    }
+    return rearrange(values, from.exactly(sources), to.exactly(targets));
   }
 
   /** Gives some targets the codes of their sources. */
-  public int[] of(int[] codes, long[] targets) {
+  public final int[] of(int[] codes, long[] targets) {
     return of(codes, targets, to.ints());
   }
 
-  int[] of(int[] codes, long[] targets, int[] into) {
-    int[] sources = chosen == null ? runs.parentOfItem() : itemOfParent.get();
+  final int[] of(int[] codes, long[] targets, int[] into) {
     int[] listed = to.ints();
-    for (int at = 0, count = Bits.list(targets, to.rows(), listed); at < count; at++) {
-      into[listed[at]] = codes[sources[listed[at]]];
+    int count = Bits.list(targets, to.rows(), listed);
+    if (count > 0) {
+      long[] sources = sourcesOf(targets);
+      Integers given =
+          from.exactly(sources).repack(Integers.of(from, codes, from.rows()), from.everyRow());
+      int[] moved = carry(given, sources, targets).toInts();
+      for (int at = 0; at < count; at++) {
+        into[listed[at]] = moved[at];
+      }
     }
     return into;
   }
 
-  public Numbers of(Numbers numbers) {
-    long[] valid = targetsOf(numbers.valid);
+  public final Numbers of(Numbers numbers) {
+    return of(numbers, to.all());
+  }
+
+  /** The same, for the targets among some rows. */
+  final Numbers of(Numbers numbers, long[] rows) {
+    long[] valid = Bits.and(targetsOf(numbers.valid), rows, to.mask(), to.rows());
     if (to.isEmpty(valid)) {
       return Numbers.none(to);
     }
     return switch (numbers) {
-      case Narrow narrow -> of(narrow, valid);
+      case Narrow narrow -> onTargets(narrow, valid);
       case Limbs limbs ->
-          Limbs.of(to, valid, limbs.terms().stream().map(it -> of(it, valid)).toList());
+          Limbs.of(to, valid, limbs.terms().stream().map(it -> onTargets(it, valid)).toList());
       case Wide wide -> new Wide(to, valid, row -> wide.get(sourceOf(row)));
     };
   }
 
-  private Narrow of(Narrow numbers, long[] valid) {
+  private Narrow onTargets(Narrow numbers, long[] valid) {
     if (numbers.isConstant()) {
       return Narrow.constant(to, valid, numbers.constantValue(), numbers.scale());
     }
@@ -97,31 +268,12 @@ public final class Transfer {
         Store.packed(
             to,
             valid,
-            packing -> {
-              Integers given = numbers.values(numbers.scratch.exactly(sourcesOf(valid)));
-              return isOneToOne() ? given.copyTo(to) : runs.handDown(given, packing);
+            _ -> {
+              long[] sources = sourcesOf(valid);
+              return carry(numbers.values(from.exactly(sources)), sources, valid);
             });
     store.reacher = numbers::reach;
     store.single = row -> numbers.alone(sourceOf(row));
     return new Narrow(to, valid, numbers.scale(), numbers.bound(), store);
-  }
-
-  /** The values stay in their columns, if each source has them on its own row. */
-  public Picks of(Picks picks) {
-    Picks.Provenance moved =
-        picks.provenance() instanceof Picks.Provenance known
-                && known.sources() == Picks.Provenance.OWN_ROW
-            ? new Picks.Provenance(
-                new Lazy<>(() -> new TransferredTexts(this, known.texts().get())),
-                new Lazy<>(() -> of(known.numbers().get())),
-                (position, _) -> firstTargetOf(known.finder().rowAt(position, 0)),
-                row -> known.node().apply(sourceOf(row)),
-                known.isInOrder())
-            : null;
-    return new Picks(
-        targetsOf(picks.valid()),
-        new Lazy<>(() -> of(picks.positions().get().where(picks.valid()))),
-        picks.lookup(),
-        moved);
   }
 }

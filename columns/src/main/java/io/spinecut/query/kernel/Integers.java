@@ -64,6 +64,31 @@ public final class Integers {
     return ints;
   }
 
+  /** The values, which are known to be ints. */
+  public int[] toInts() {
+    if (ints != null) {
+      return ints;
+    }
+    long[] values = longs();
+    int[] into = scratch.ints();
+    for (int place = 0; place < count; place++) {
+      into[place] = (int) values[place];
+    }
+    return into;
+  }
+
+  /** The values at so many places, in the arrays of a scratch that has room for them. */
+  public Integers take(int[] places, int taken, Scratch other) {
+    if (ints != null) {
+      int[] into = other.ints();
+      for (int at = 0; at < taken; at++) {
+        into[at] = ints[places[at]];
+      }
+      return of(other, into, taken);
+    }
+    return of(other, LimbLanes.gather(longs(), places, other.longs(), taken), taken);
+  }
+
   public long[] longs() {
     if (longs == null) {
       longs = IntLanes.widen(requireNonNull(ints), scratch.longs(), count);
@@ -177,13 +202,12 @@ public final class Integers {
    * last.
    */
   Integers repeat(long[] firsts, int places, Scratch other) {
-    long[] values = longs();
-    long[] into = other.longs();
+    int[] taken = other.ints();
     for (int place = 0, at = -1; place < places; place++) {
       at += (int) (firsts[place >>> 6] >>> place) & 1;
-      into[place] = values[at];
+      taken[place] = at;
     }
-    return of(other, into, places);
+    return take(taken, places, other);
   }
 
   /** The maxima (sign 1) or minima (-1) of so many runs, given the mask of their first places. */

@@ -1,7 +1,6 @@
 package io.spinecut.query.kernel;
 
 import io.spinecut.tree.bits.Bits;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,11 +8,10 @@ import org.jspecify.annotations.Nullable;
  * one member of theirs. A mask goes from one side to the other a word at a time, and a packed
  * column is the same on both.
  */
-public final class Pairing implements IntUnaryOperator {
+final class Pairing {
   private final Scratch scratch;
   private final long[] starts;
   private final long[] targets;
-  private int @Nullable [] targetByStart;
 
   Pairing(Scratch scratch, long[] starts, long[] targets) {
     this.scratch = scratch;
@@ -39,21 +37,17 @@ public final class Pairing implements IntUnaryOperator {
         : null;
   }
 
-  public long[] starts() {
-    return starts;
-  }
-
-  public long[] targets() {
+  long[] targets() {
     return targets;
   }
 
   /** The targets of the starts among some rows, which must not be changed. */
-  public long[] targetsOf(long[] rows) {
+  long[] targetsOf(long[] rows) {
     return move(rows, starts, targets);
   }
 
   /** The other way round. */
-  public long[] startsOf(long[] rows) {
+  long[] startsOf(long[] rows) {
     return move(rows, targets, starts);
   }
 
@@ -66,25 +60,5 @@ public final class Pairing implements IntUnaryOperator {
     Bits.extract(rows, from, scratch.rows(), places);
     Bits.deposit(places, to, scratch.rows(), moved);
     return moved;
-  }
-
-  /** This and then another, of which all these targets are starts. */
-  public Pairing then(Pairing next) {
-    return new Pairing(scratch, starts, next.targetsOf(targets));
-  }
-
-  /** The target of one start. */
-  @Override
-  public int applyAsInt(int start) {
-    if (targetByStart == null) {
-      int[] from = scratch.ints();
-      int[] to = scratch.ints();
-      targetByStart = scratch.ints();
-      var _ = Bits.list(targets, scratch.rows(), to);
-      for (int at = 0, count = Bits.list(starts, scratch.rows(), from); at < count; at++) {
-        targetByStart[from[at]] = to[at];
-      }
-    }
-    return targetByStart[start];
   }
 }

@@ -131,6 +131,15 @@ public final class Scratch {
     return chars.lend();
   }
 
+  /** The numbers from 0, so many of them. */
+  public int[] counting(int count) {
+    int[] numbers = ints();
+    for (int at = 0; at < count; at++) {
+      numbers[at] = at;
+    }
+    return numbers;
+  }
+
   public byte[] bytes() {
     return bytes.lend();
   }

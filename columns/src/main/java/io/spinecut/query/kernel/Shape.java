@@ -112,9 +112,24 @@ public final class Shape {
     return scans.scan(axis, marks);
   }
 
-  /** Some rows' parents and those rows, if they pair off in order. Roots are left out. */
-  public @Nullable Pairing pairing(long[] children) {
-    return scans.pairing(children);
+  /** Whether the n-th of some rows, less the roots, is the child of the n-th of their parents. */
+  public boolean pairsOff(long[] children) {
+    return scans.pairing(children) != null;
+  }
+
+  /** Those of some rows whose parents are marked. They must not be changed. */
+  public long[] childrenAmong(long[] rows, long[] marks) {
+    return scans.pairing(rows) instanceof Pairing pairing
+        ? pairing.targetsOf(marks)
+        : scratch.and(rows, seeing(Axis.PARENT, marks));
+  }
+
+  /** From a column that is packed for the parents of some rows, the same for those rows. */
+  public Integers handDown(Integers values, Selection parents, Selection children) {
+    Selection both = scratch.atLeast(withHole(scratch.or(parents.mask(), children.mask())));
+    // A sum over the parent is one of the values, so no bound is needed for it to fit.
+    return children.repack(
+        both.repack(values, parents).sums(forest(both), Axis.PARENT, 0, 0, 0), both);
   }
 
   /**

@@ -14,6 +14,10 @@ public final class Utf8 {
         left.bytes(), left.start(), left.end(), right.bytes(), right.start(), right.end());
   }
 
+  public static boolean areEqual(Slice left, Slice right) {
+    return left.length() == right.length() && occursAt(left, 0, right);
+  }
+
   public static boolean occursAt(Slice text, int offset, Slice part) {
     int from = text.start() + offset;
     return offset >= 0

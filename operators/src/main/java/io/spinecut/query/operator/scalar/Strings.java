@@ -80,7 +80,9 @@ public final class Strings {
         relation.name(),
         left,
         right,
-        (a, b) -> relation.holds(Utf8.compare(a, b)),
+        relation == Relation.EQUAL || relation == Relation.NOT_EQUAL
+            ? (a, b) -> Utf8.areEqual(a, b) == (relation == Relation.EQUAL)
+            : (a, b) -> relation.holds(Utf8.compare(a, b)),
         bound -> TextFilters.range(relation, bound),
         /* opposite= */ relation == Relation.NOT_EQUAL);
   }

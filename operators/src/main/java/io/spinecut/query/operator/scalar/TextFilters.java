@@ -1,8 +1,10 @@
 package io.spinecut.query.operator.scalar;
 
+import io.spinecut.query.column.CopiedTexts;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
@@ -94,6 +96,11 @@ public final class TextFilters {
                 return;
               }
 
+              if (CopiedTexts.of(first, rows) instanceof CopiedTexts lefts
+                  && CopiedTexts.of(second, rows) instanceof CopiedTexts rights) {
+                retainPairs(frame.scratch(), lefts, rights, test, rows);
+                return;
+              }
               frame
                   .scratch()
                   .retain(
@@ -106,6 +113,22 @@ public final class TextFilters {
                       });
             })
         .costly();
+  }
+
+  private static void retainPairs(
+      Scratch scratch,
+      CopiedTexts lefts,
+      CopiedTexts rights,
+      BiPredicate<Slice, Slice> test,
+      long[] rows) {
+    Slice left = new Slice();
+    Slice right = new Slice();
+    long[] passed = scratch.emptyMask();
+    for (int at = 0; at < lefts.count(); at++) {
+      passed[at >>> 6] |= (test.test(lefts.read(at, left), rights.read(at, right)) ? 1L : 0) << at;
+      Cancellation.pollIfLong(Math.max(left.length(), right.length()));
+    }
+    Bits.deposit(passed, scratch.copy(rows), scratch.rows(), rows);
   }
 
   private static Predicate<Frame> ruledOut(Operator<Texts> text, Constant<Predicate<Slice>> test) {

@@ -248,7 +248,7 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
                   new CodedCells<>(transfer.of(coded.codes(), valid), coded.bound(), each);
               case NumberCells(Numbers numbers) -> new NumberCells(transfer.of(numbers));
               case PickCombiner.PickCells(Picks picks) ->
-                  new PickCombiner.PickCells(transfer.of(picks));
+                  new PickCombiner.PickCells(picks.through(transfer));
               default -> each;
             };
     return new Cells<>(valid, values);

@@ -14,13 +14,14 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
-import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +32,13 @@ public enum PickCombiner implements Combiner<PickCombiner.Candidate> {
   LAST;
 
   /** A node's position, and where to look up its values. */
-  public record Candidate(long position, LongFunction<Picked> lookup) {
+  public record Candidate(long position, Supplier<Picked> node) {
     private static Candidate of(Picked picked) {
-      return new Candidate(picked.position(), _ -> picked);
+      return new Candidate(picked.position(), () -> picked);
     }
 
     private Picked picked() {
-      return lookup.apply(position);
+      return node.get();
     }
   }
 
@@ -49,7 +50,8 @@ public enum PickCombiner implements Combiner<PickCombiner.Candidate> {
 
     @Override
     public Candidate apply(int row) {
-      return new Candidate(picks.positions().get().get(row).longValue(), picks.lookup());
+      return new Candidate(
+          picks.positions().get().get(row).longValue(), () -> picks.node().apply(row));
     }
   }
 
@@ -63,21 +65,23 @@ public enum PickCombiner implements Combiner<PickCombiner.Candidate> {
     @Override
     public Candidate decode(long position) {
       Candidate visitor = visitors.get(position);
-      return visitor != null ? visitor : new Candidate(position, own.lookup());
+      return visitor != null
+          ? visitor
+          : new Candidate(position, () -> own.at(scratch, BigDecimal.valueOf(position)));
     }
 
     @Override
     public Cells<Candidate> decode(long[] valid, long[] positions) {
       Numbers column = Narrow.of(scratch, valid, positions, 0, Narrow.LIMIT - 1);
-      Picks.Provenance provenance = own.provenance();
+      long[] visited = scratch.copy(visitors.isEmpty() ? scratch.none() : valid);
+      long[] sorted = visitors.keySet().stream().mapToLong(it -> it).sorted().toArray();
+      scratch.retain(visited, row -> Arrays.binarySearch(sorted, positions[row]) >= 0);
       return PickCells.of(
-          new Picks(
-              valid,
-              () -> column,
-              position -> decode(position).picked(),
-              provenance == null
-                  ? null
-                  : provenance.with(visitors.keySet().stream().mapToLong(it -> it), null)));
+          Picks.of(scratch, column.where(visited), row -> decode(positions[row]).picked())
+              .orElse(
+                  scratch,
+                  visited,
+                  own.at(scratch, scratch.andNot(valid, visited), () -> positions)));
     }
   }
 
@@ -97,22 +101,19 @@ public enum PickCombiner implements Combiner<PickCombiner.Candidate> {
         frame -> {
           Cells<Candidate> cells = frame.get(input);
           if (cells.values() instanceof PickCells(Picks picks)) {
-            return new Picks(cells.valid(), picks.positions(), picks.lookup(), picks.provenance());
+            return picks.on(cells.valid());
           }
-          Map<Long, Candidate> byPosition = new HashMap<>();
+          Candidate[] byRow = new Candidate[frame.scratch().rows()];
           Numbers positions =
               NumberMath.compute(
                   frame.scratch(),
                   cells.valid(),
                   row -> {
                     Candidate candidate = cells.values().apply(row);
-                    byPosition.put(candidate.position, candidate);
+                    byRow[row] = candidate;
                     return BigDecimal.valueOf(candidate.position);
                   });
-          return new Picks(
-              cells.valid(),
-              () -> positions,
-              position -> Objects.requireNonNull(byPosition.get(position)).picked());
+          return Picks.of(frame.scratch(), positions, row -> byRow[row].picked());
         });
   }
 
@@ -131,7 +132,10 @@ public enum PickCombiner implements Combiner<PickCombiner.Candidate> {
           .filter(Objects::nonNull)
           .forEach(visitor -> byPosition.put(visitor.position, visitor));
       return new Ledger.Integers<>(
-          this == LAST ? 1 : -1, false, positions, new ByPosition(scratch, picks, byPosition));
+          this == LAST ? 1 : -1,
+          false,
+          positions,
+          new ByPosition(scratch, picks.on(cells.valid()), byPosition));
     }
     return Combiner.super.ledger(scratch, cells, visitors);
   }

@@ -9,8 +9,7 @@ import io.spinecut.query.column.Picks.Picked;
 import io.spinecut.query.column.RunTotals;
 import io.spinecut.query.column.Transfer;
 import io.spinecut.query.kernel.Axis;
-import io.spinecut.query.kernel.Lazy;
-import io.spinecut.query.kernel.Pairing;
+import io.spinecut.query.kernel.Integers;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Runs;
 import io.spinecut.query.kernel.Scratch;
@@ -27,15 +26,10 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Optional;
-import java.util.function.IntUnaryOperator;
-import java.util.function.LongFunction;
-import java.util.function.Supplier;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The first or last node in document order, with what it carries. */
-enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
+enum PickMonoid implements Monoid.Joining<Picks, Optional<Picked>> {
   FIRST(-1),
   LAST(1);
 
@@ -65,25 +59,34 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
     if (frame.scratch().isEmpty(valid)) {
       return Optional.empty();
     }
+    return Optional.of(copy(best(frame, picks, valid)));
+  }
+
+  /** A summary often wants the one pick of the hole's parent, and no other row's position. */
+  private Picked best(Frame frame, Picks picks, long[] rows) {
     Scratch scratch = frame.scratch();
-    // A summary often wants the one pick of the hole's parent, and no other row's position.
-    if (picks.provenance() instanceof Picks.Provenance known
-        && known.sources() instanceof IntUnaryOperator sources
-        && (known.isInOrder() || scratch.count(valid) == 1)) {
-      int source =
-          sources.applyAsInt(sign < 0 ? scratch.next(valid, 0) : Bits.last(valid, scratch.rows()));
-      return Optional.of(
-          copy(
-              source < 0
-                  ? picks.lookup().apply(known.visitors()[~source])
-                  : known.node().apply(source)));
+    if (picks.isInOrder()
+        || scratch.count(rows) == 1
+        || (picks.isBelow() && frame.owner() == null && !nest(frame.shape(), rows))) {
+      return picks.node().apply(end(scratch, rows, sign));
     }
-    if (ofFieldsAfterHole(frame, picks, valid) instanceof Picked picked) {
-      return Optional.of(copy(picked));
+    if (ofFieldsAfterHole(frame, picks, rows) instanceof Picked picked) {
+      return picked;
     }
-    return NumberTotals.extreme(picks.positions().get().where(valid), sign)
-        .map(position -> picks.lookup().apply(position.longValue()))
-        .map(PickMonoid::copy);
+    return picks
+        .on(rows)
+        .at(scratch, NumberTotals.extreme(picks.positionsOn(scratch, rows), sign).orElseThrow());
+  }
+
+  private static int end(Scratch scratch, long[] rows, int side) {
+    return side < 0 ? scratch.next(rows, 0) : Bits.last(rows, scratch.rows());
+  }
+
+  /** Whether one of some rows lies below another. */
+  private static boolean nest(Shape shape, long[] rows) {
+    Scratch scratch = shape.scratch();
+    return !scratch.isWithin(rows, shape.roots())
+        && scratch.overlap(shape.seeing(Axis.ANCESTOR, rows), rows);
   }
 
   /**
@@ -91,18 +94,13 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
    * unless the picks are such fields themselves.
    */
   private @Nullable Picked ofFieldsAfterHole(Frame frame, Picks picks, long[] rows) {
-    Scratch scratch = frame.scratch();
-    if (!(frame.owner() instanceof Frame owner
-        && owner.tile().hole() >= 0
-        && picks.provenance() instanceof Picks.Provenance known
-        && known.sources() == Picks.Provenance.OWN_ROW
-        && scratch.isWithin(rows, owner.shape().spine())
-        && frame.tile().fieldsBeforeHole() == 0)) {
-      return null;
-    }
-    int row = sign < 0 ? Bits.last(rows, scratch.rows()) : scratch.next(rows, 0);
-    Picked picked = known.node().apply(row);
-    return picked.position() == Nodes.lonePosition(frame, row) ? picked : null;
+    return frame.owner() instanceof Frame owner
+            && owner.tile().hole() >= 0
+            && picks.isBelow()
+            && frame.scratch().isWithin(rows, owner.shape().spine())
+            && frame.tile().fieldsBeforeHole() == 0
+        ? picks.node().apply(end(frame.scratch(), rows, -sign))
+        : null;
   }
 
   /** A field comes after its row, whose position is cheap where those of fields are not. */
@@ -114,9 +112,7 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
     Picks picks = field.get(input);
     int first = field.scratch().next(field.scratch().and(picks.valid(), field.real()), 0);
     return first >= 0
-        && picks.provenance() instanceof Picks.Provenance known
-        && known.sources() == Picks.Provenance.OWN_ROW
-        && owner.tile().isInDocumentOrder()
+        && picks.isBelow()
         && Nodes.lonePosition(owner, first) >= total.get().position();
   }
 
@@ -128,87 +124,102 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
   @Override
   public Picks scan(
       Frame frame, Axis axis, Picks picks, Optional<Picked> outside, Optional<Picked> inside) {
-    LongFunction<Picked> lookup =
-        position -> {
-          if (outside.isPresent() && outside.get().position() == position) {
-            return outside.get();
-          }
-          return inside.isPresent() && inside.get().position() == position
-              ? inside.get()
-              : picks.lookup().apply(position);
-        };
-    Supplier<Numbers> positions =
-        new Lazy<>(() ->
-            NumberTotals.extremes(
-                frame.shape(),
-                axis,
-                sign,
-                picks.positionsOn(frame.scratch(), picks.valid()),
-                position(outside),
-                position(inside)));
-    Picks.Provenance provenance = picks.provenance();
-    LongStream visitors =
-        Stream.concat(outside.stream(), inside.stream()).mapToLong(Picked::position);
-    IntUnaryOperator held = provenance == null ? null : provenance.sources();
-    if (provenance == null || held == null) {
-      return new Picks(
-          positions.get().valid(),
-          positions,
-          lookup,
-          provenance == null ? null : provenance.with(visitors, null));
+    Scratch scratch = frame.scratch();
+    Shape shape = frame.shape();
+    Picks given = picks.on(scratch.and(picks.valid(), shape.real()));
+    Picks own = scratch.isEmpty(given.valid()) ? given : withinTile(shape, axis, given);
+    Picks found = own;
+    // Where a row sees two nodes beyond the tile, the better is laid over the other.
+    boolean insideIsBetter = inside.isPresent() && combine(outside, inside).equals(inside);
+    for (boolean isInside : new boolean[] {!insideIsBetter, insideIsBetter}) {
+      if ((isInside ? inside : outside).orElse(null) instanceof Picked beyond) {
+        long[] seeing = shape.seeingBeyond(axis, !isInside, isInside);
+        long[] kept = beating(frame, axis, given, own, scratch.and(seeing, own.valid()), beyond);
+        found =
+            Picks.constant(scratch, beyond).orElse(scratch, scratch.andNot(seeing, kept), found);
+      }
     }
-    if (axis == Axis.CHILD
-        && inside.isEmpty()
-        && (held == Picks.Provenance.OWN_ROW || held instanceof Pairing)
-        && frame.shape().pairing(picks.valid()) instanceof Pairing children) {
-      Pairing sources = held instanceof Pairing below ? children.then(below) : children;
-      return new Picks(children.starts(), positions, lookup, provenance.with(visitors, sources));
-    }
-    // Where a row sees only one other, it takes over that row's source, whatever the order.
-    boolean inOrder = provenance.isInOrder() && !isAmongPaths(frame, outside);
-    int firstVisitor = provenance.visitors().length;
-    IntUnaryOperator sourceOf = seen -> seen < 0 ? seen - firstVisitor : held.applyAsInt(seen);
-    if (axis == Axis.CHILD
-        && (inOrder || inside.isEmpty())
-        && SoleFields.byParent(frame.shape(), picks.valid()) instanceof int[] children) {
-      long[] valid = withHoleParent(frame.shape(), picks.valid(), inside.isPresent(), children);
-      return new Picks(
-          valid,
-          positions,
-          lookup,
-          provenance.with(visitors, row -> sourceOf.applyAsInt(children[row])));
-    }
-    if (!inOrder && axis != Axis.PARENT) {
-      return new Picks(positions.get().valid(), positions, lookup, provenance.with(visitors, null));
-    }
-    // Rows are in document order too, and cost nothing to find.
-    int rows = frame.scratch().rows();
-    int hole = frame.shape().hole();
-    Optional<BigDecimal> around =
-        outside.map(it -> it.position() < frame.origin().start() ? -1 : rows).map(this::signed);
-    Numbers picked =
-        NumberTotals.extremes(
-            frame.shape(),
-            axis,
-            1,
-            signedRows(frame.scratch(), picks.valid()),
-            around,
-            inside.map(_ -> signed(hole)));
-    long[] signed = ((Narrow) picked).values();
-    int insideIndex = outside.isPresent() ? 1 : 0;
-    IntUnaryOperator sources =
-        row -> {
-          int source = sign * (int) signed[row];
-          return sourceOf.applyAsInt(
-              source < 0 || source == rows ? ~0 : source == hole ? ~insideIndex : source);
-        };
-    return new Picks(picked.valid(), positions, lookup, provenance.with(visitors, sources));
+    return found.ordered(
+        /* inOrder= */ false,
+        given.isBelow()
+            && !axis.looksOutside()
+            && inside.map(it -> isInHole(frame, it)).orElse(true));
   }
 
-  /** The rows of a path may pick nodes below them, and so may those above the tile. */
-  private static boolean isAmongPaths(Frame frame, Optional<Picked> visitor) {
-    long rank = visitor.map(Picked::position).orElse(-1L) - frame.origin().start();
-    return frame instanceof PathFrame && rank >= 0 && rank < frame.extent().before();
+  private Picks withinTile(Shape shape, Axis axis, Picks picks) {
+    Scratch scratch = shape.scratch();
+    long[] valid = picks.valid();
+    if (axis == Axis.PARENT) {
+      return picks.through(Transfer.down(shape));
+    }
+    long[] seeing = shape.seeing(axis, valid);
+    if (axis == Axis.CHILD) {
+      int parents = scratch.count(seeing);
+      if (parents == scratch.count(valid)
+          || parents == scratch.count(scratch.andNot(valid, shape.roots()))) {
+        return picks.through(Transfer.up(shape, valid));
+      }
+      if (picks.isBelow()) {
+        Axis better = sign < 0 ? Axis.PRECEDING_SIBLING : Axis.FOLLOWING_SIBLING;
+        return picks.through(
+            Transfer.up(shape, scratch.andNot(valid, shape.seeing(better, valid))));
+      }
+    }
+    boolean goesByRows =
+        picks.isInOrder()
+            || (picks.isBelow() && axis.isOfSiblings())
+            || ((picks.isBelow() || axis == Axis.ANCESTOR) && !nest(shape, valid));
+    return goesByRows
+        ? picks.through(Transfer.byRow(scratch, valid, seeing, () -> bestRows(shape, axis, valid)))
+        : picks.at(scratch, seeing, () -> best(shape, axis, picks.positionsOn(scratch, valid)));
+  }
+
+  private int[] bestRows(Shape shape, Axis axis, long[] valid) {
+    Scratch scratch = shape.scratch();
+    int rows = scratch.rows();
+    Numbers numbered =
+        Narrow.of(scratch, valid, Integers.of(scratch, scratch.counting(rows), rows), 0, rows);
+    return Integers.of(scratch, best(shape, axis, numbered), rows).toInts();
+  }
+
+  private long[] best(Shape shape, Axis axis, Numbers keys) {
+    return ((Narrow)
+            NumberTotals.extremes(shape, axis, sign, keys, Optional.empty(), Optional.empty()))
+        .values();
+  }
+
+  /** Those of some rows whose own pick, of the given ones, beats a node from beyond the tile. */
+  private long[] beating(
+      Frame frame, Axis axis, Picks given, Picks own, long[] rows, Picked beyond) {
+    Scratch scratch = frame.scratch();
+    if (scratch.isEmpty(rows)) {
+      return rows;
+    }
+    long offset = beyond.position() - frame.origin().start();
+    long size = frame.extent().before() + frame.origin().skipped() + frame.extent().after();
+    if ((given.isBelow() || given.isInOrder()) && (offset < 0 || offset >= size)) {
+      return (offset < 0) == (sign > 0) ? rows : scratch.none();
+    }
+    if (given.isInOrder() && isInHole(frame, beyond)) {
+      long[] better = frame.shape().seenFromHole(sign < 0 ? Axis.BEFORE : Axis.AFTER);
+      return scratch.and(rows, frame.shape().seeing(axis, scratch.and(better, given.valid())));
+    }
+    if (scratch.count(rows) == 1) {
+      long position = own.node().apply(scratch.next(rows, 0)).position();
+      return sign * (position - beyond.position()) > 0 ? rows : scratch.none();
+    }
+    long[] kept = scratch.copy(rows);
+    NumberMath.retain(
+        own.positionsOn(scratch, rows),
+        sign > 0 ? Relation.GREATER : Relation.LESS,
+        Numbers.constant(scratch, BigDecimal.valueOf(beyond.position())),
+        kept);
+    return kept;
+  }
+
+  private static boolean isInHole(Frame frame, Picked node) {
+    long offset = node.position() - frame.origin().start() - frame.extent().before();
+    return offset >= 0 && offset < frame.origin().skipped();
   }
 
   @Override
@@ -224,14 +235,14 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
           right.positionsOn(scratch, right.valid()),
           beaten);
     }
-    return PickChoice.between(scratch, scratch.andNot(left.valid(), beaten), left, right);
+    return left.orElse(scratch, scratch.andNot(left.valid(), beaten), right);
   }
 
   @Override
   public Picks toParents(Runs runs, Picks column) {
     long[] valid = column.valid();
     long[] chosen = sign < 0 ? runs.firstOf(valid) : runs.lastOf(valid);
-    boolean inOrder = column.provenance() instanceof Picks.Provenance known && known.isInOrder();
+    boolean inOrder = column.isInOrder() || column.isBelow();
     if (!inOrder && !runs.items.isSame(chosen, valid)) {
       Numbers positions = column.positions().get().where(valid);
       Numbers best = Transfer.down(runs).of(RunTotals.totals(runs, positions, sign));
@@ -239,63 +250,29 @@ enum PickMonoid implements Monoid<Picks, Optional<Picked>> {
       NumberMath.retain(positions, Relation.EQUAL, best, winners);
       chosen = runs.firstOf(winners);
     }
-    return Transfer.up(runs, chosen).of(column);
+    return column.through(Transfer.up(runs, chosen)).ordered(inOrder, column.isBelow());
   }
 
   @Override
   public Picks toItems(Runs runs, Picks column) {
-    return Transfer.down(runs).of(column);
+    return column
+        .through(Transfer.down(runs))
+        .ordered(column.isInOrder() || column.isBelow(), /* below= */ false);
   }
 
   @Override
   public Picks none(Scratch scratch) {
-    return new Picks(
-        scratch.none(),
-        () -> Numbers.none(scratch),
-        position -> {
-          throw new IllegalArgumentException("no node is picked at " + position);
-        });
+    return Picks.none(scratch);
   }
 
   /** But for those of a path, the order of the rows then says nothing of their nodes'. */
   @Override
   public Picks moved(Frame from, Operator<Picks> input) {
     Picks picks = from.get(input);
-    Picks.Provenance provenance = picks.provenance();
-    return new Picks(
-        from.scratch().and(picks.valid(), from.real()),
-        picks.positions(),
-        picks.lookup(),
-        provenance == null || from instanceof PathFrame
-            ? provenance
-            : provenance.with(LongStream.empty(), provenance.sources()));
-  }
-
-  /** Gives the rows that pick a child, and lets the hole's parent choose the only visitor. */
-  private long[] withHoleParent(Shape shape, long[] marks, boolean visited, int[] children) {
-    long[] parents = shape.seeing(Axis.CHILD, marks);
-    long[] aboveHole = shape.seeingBeyond(Axis.CHILD, false, visited);
-    int row = shape.scratch().next(aboveHole, 0);
-    if (row >= 0 && (!Bits.get(parents, row) || sign * (shape.hole() - children[row]) > 0)) {
-      children[row] = ~0;
-    }
-    return shape.scratch().or(parents, aboveHole);
-  }
-
-  private BigDecimal signed(int row) {
-    return BigDecimal.valueOf((long) sign * row);
-  }
-
-  private Numbers signedRows(Scratch scratch, long[] valid) {
-    long[] values = scratch.longs();
-    for (int row = 0, rows = scratch.rows(); row < rows; row++) {
-      values[row] = (long) sign * row;
-    }
-    return Narrow.of(scratch, valid, values, 0, scratch.rows());
-  }
-
-  private static Optional<BigDecimal> position(Optional<Picked> picked) {
-    return picked.map(it -> BigDecimal.valueOf(it.position()));
+    Picks real = picks.on(from.scratch().and(picks.valid(), from.real()));
+    return from instanceof PathFrame
+        ? real
+        : real.ordered(/* inOrder= */ false, picks.isBelow() && from.owner() != null);
   }
 
   @Override

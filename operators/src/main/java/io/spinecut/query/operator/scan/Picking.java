@@ -1,7 +1,6 @@
 package io.spinecut.query.operator.scan;
 
-import io.spinecut.query.column.Narrow;
-import io.spinecut.query.column.NumberMath;
+import io.spinecut.query.column.ChosenTexts;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Picks;
 import io.spinecut.query.column.Picks.Picked;
@@ -14,11 +13,7 @@ import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
-import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Carries one node's string and number to other rows: start with {@link #candidates}, move them
@@ -41,22 +36,23 @@ public final class Picking {
         frame ->
             new Picks(
                 frame.get(mask),
+                () -> frame.get(text),
+                () -> frame.get(number),
                 () -> frame.get(Nodes.POSITION),
-                position -> picked(frame, Nodes.rowAt(frame, position), position, text, number),
-                new Picks.Provenance(
-                    () -> frame.get(text),
-                    () -> frame.get(number),
-                    (position, near) -> Nodes.rowAt(frame, position, near),
-                    row -> picked(frame, row, Nodes.lonePosition(frame, row), text, number),
-                    frame.tile().isInDocumentOrder())));
+                row -> picked(frame, row, text, number),
+                frame.tile().isInDocumentOrder(),
+                /* isBelow= */ true));
   }
 
   private static Picked picked(
-      Frame frame, int row, long position, Operator<Texts> text, Operator<Numbers> number) {
+      Frame frame, int row, Operator<Texts> text, Operator<Numbers> number) {
     Slice slice = new Slice();
     frame.get(text).read(row, slice);
     Numbers numbers = frame.get(number);
-    return new Picked(position, slice, Bits.get(numbers.valid(), row) ? numbers.get(row) : null);
+    return new Picked(
+        Nodes.lonePosition(frame, row),
+        slice,
+        Bits.get(numbers.valid(), row) ? numbers.get(row) : null);
   }
 
   /** The picks of the rows within the mask. */
@@ -71,11 +67,7 @@ public final class Picking {
         Support.within(0, 1),
         frame -> {
           Picks picks = frame.get(input);
-          return new Picks(
-              frame.among(picks.valid(), mask),
-              picks.positions(),
-              picks.lookup(),
-              picks.provenance());
+          return picks.on(frame.among(picks.valid(), mask));
         });
   }
 
@@ -102,8 +94,18 @@ public final class Picking {
         "picked text",
         List.of(),
         List.of(input),
-        frame ->
-            new PickedTexts(frame, frame.get(input), input.scope() == Operator.Scope.CONSTANT));
+        frame -> {
+          Scratch scratch = frame.scratch();
+          Picks picks = frame.get(input);
+          Texts empty = Texts.constant(scratch, new byte[0]);
+          if (scratch.isEmpty(picks.valid())) {
+            return empty;
+          }
+          Texts texts = picks.texts().get();
+          return input.scope() == Operator.Scope.CONSTANT
+              ? texts
+              : new ChosenTexts(scratch, picks.valid(), texts, empty);
+        });
   }
 
   /** The number carried to each row of the guard. */
@@ -117,45 +119,7 @@ public final class Picking {
           Scratch scratch = frame.scratch();
           Picks picks = frame.get(input);
           long[] rows = frame.among(picks.valid(), guard);
-          if (input.scope() == Operator.Scope.CONSTANT && !scratch.isEmpty(rows)) {
-            var number = picks.get(0).number();
-            return number == null
-                ? Numbers.none(scratch)
-                : Numbers.constant(scratch, number).where(rows);
-          }
-          Numbers copied = scratch.isEmpty(rows) ? null : copyNumbers(picks, rows);
-          return copied != null
-              ? copied
-              : NumberMath.compute(scratch, rows, row -> picks.get(row).number());
+          return scratch.isEmpty(rows) ? Numbers.none(scratch) : picks.numbers().get().where(rows);
         });
-  }
-
-  /** Null unless the numbers are known to be in one column, and fit in longs. */
-  private static @Nullable Numbers copyNumbers(Picks picks, long[] rows) {
-    if (!(picks.provenance() instanceof Picks.Provenance provenance
-        && sources(picks, provenance) instanceof IntUnaryOperator sources)) {
-      return null;
-    }
-    List<@Nullable BigDecimal> visitors = new ArrayList<>();
-    for (long position : provenance.visitors()) {
-      visitors.add(picks.lookup().apply(position).number());
-    }
-    return NumberMath.gather(provenance.numbers().get(), visitors, rows, sources);
-  }
-
-  /** The sources of a {@link Picks.Provenance}, found by position if need be. Some row is valid. */
-  static @Nullable IntUnaryOperator sources(Picks picks, Picks.Provenance provenance) {
-    if (provenance.sources() != null) {
-      return provenance.sources();
-    }
-    if (!(picks.positions().get().where(picks.valid()) instanceof Narrow narrow)) {
-      return null;
-    }
-    long[] picked = narrow.values();
-
-    return row -> {
-      int visitor = provenance.visitor(picked[row]);
-      return visitor >= 0 ? ~visitor : provenance.finder().rowAt(picked[row], row);
-    };
   }
 }

@@ -6,7 +6,6 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Sink;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.BiFunction;
 
@@ -62,13 +61,8 @@ public final class Totals {
   private static Operator<Picks> pick(PickMonoid monoid, Operator<Picks> picks) {
     return result(
         new Total<>(monoid, picks),
-        (scratch, picked) -> {
-          Numbers position =
-              picked.isEmpty()
-                  ? Numbers.none(scratch)
-                  : Numbers.constant(scratch, BigDecimal.valueOf(picked.get().position()));
-          return new Picks(position.valid(), () -> position, _ -> picked.orElseThrow());
-        });
+        (scratch, picked) ->
+            picked.isEmpty() ? Picks.none(scratch) : Picks.constant(scratch, picked.get()));
   }
 
   static <C, V> Operator<C> of(

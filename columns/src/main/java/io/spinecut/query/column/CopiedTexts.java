@@ -1,0 +1,129 @@
+package io.spinecut.query.column;
+
+import io.spinecut.query.kernel.Cancellation;
+import io.spinecut.query.kernel.Scratch;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringSink;
+import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.memory.Heap;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The strings of some rows, decoded in bulk into one array, where those that share a code share
+ * their bytes. That takes a fraction of the time of reading them one by one.
+ */
+public final class CopiedTexts {
+  private static final int MAX_BYTES = 2 << 20;
+
+  /** Room for a vector that starts in the last string. */
+  private static final int SPARE_BYTES = 128;
+
+  private final byte[] bytes;
+  private final int[] starts;
+  private final int[] lengths;
+  private final int count;
+
+  private CopiedTexts(byte[] bytes, int[] starts, int[] lengths, int count) {
+    this.bytes = bytes;
+    this.starts = starts;
+    this.lengths = lengths;
+    this.count = count;
+  }
+
+  /** Null if there are no rows, or their strings are too long. */
+  public static @Nullable CopiedTexts of(Texts texts, long[] rows) {
+    Scratch scratch = texts.scratch;
+    int count = scratch.count(rows);
+    if (count == 0) {
+      return null;
+    }
+    Copier copier = new Copier(scratch, count);
+    if (!(texts.coded(rows) instanceof Coded coded)) {
+      texts.list(rows, copier);
+      return copier.isFull
+          ? null
+          : new CopiedTexts(copier.bytes, copier.starts, copier.lengths, count);
+    }
+    int[] codes = coded.codes();
+    int[] entryOfCode = new int[coded.bound()];
+    for (int at = 0; at < count; at++) {
+      entryOfCode[codes[at]] = 1;
+    }
+    long[] used = coded.noCodes();
+    for (int code = 0, entries = 0; code < entryOfCode.length; code++) {
+      used[code >>> 6] |= (long) entryOfCode[code] << code;
+      entries += entryOfCode[code];
+      entryOfCode[code] = entries - 1;
+    }
+    coded.entries().accept(used, copier);
+    if (copier.isFull) {
+      return null;
+    }
+    int[] starts = scratch.ints();
+    int[] lengths = scratch.ints();
+    for (int at = 0; at < count; at++) {
+      starts[at] = copier.starts[entryOfCode[codes[at]]];
+      lengths[at] = copier.lengths[entryOfCode[codes[at]]];
+    }
+    return new CopiedTexts(copier.bytes, starts, lengths, count);
+  }
+
+  public int count() {
+    return count;
+  }
+
+  /** Points the slice at the string of the n-th of the rows. */
+  public Slice read(int nth, Slice into) {
+    return into.set(bytes, starts[nth], starts[nth] + lengths[nth]);
+  }
+
+  void list(StringSink into) {
+    into.addAll(bytes, starts, lengths, count);
+  }
+
+  private static final class Copier implements StringSink {
+    final int[] starts;
+    final int[] lengths;
+    byte[] bytes;
+    boolean isFull;
+    private int size;
+    private int count;
+
+    Copier(Scratch scratch, int most) {
+      starts = scratch.ints();
+      lengths = scratch.ints();
+      bytes = new byte[Math.min(Long.BYTES * most, 1 << 15) + SPARE_BYTES];
+    }
+
+    @Override
+    public void add(Slice text) {
+      Cancellation.pollIfLong(text.length());
+      int start = reserve(text.length());
+      if (!isFull) {
+        System.arraycopy(text.bytes(), text.start(), bytes, start, text.length());
+      }
+    }
+
+    @Override
+    public void addShort(long key) {
+      int start = reserve(Bytes.keyLength(key));
+      Bytes.setLong(bytes, start, key);
+    }
+
+    private int reserve(int length) {
+      int start = size;
+      isFull |= length > MAX_BYTES - size;
+      if (!isFull) {
+        size += length;
+        starts[count] = start;
+        lengths[count++] = length;
+      }
+      if (size + SPARE_BYTES > bytes.length) {
+        Heap.expect(2L * size);
+        bytes = Arrays.copyOf(bytes, 2 * size + SPARE_BYTES);
+      }
+      return start;
+    }
+  }
+}
