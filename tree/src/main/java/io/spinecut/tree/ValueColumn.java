@@ -94,6 +94,14 @@ public interface ValueColumn {
     }
   }
 
+  /**
+   * If its values lie in several columns on these rows, those. Each may have a dictionary or a
+   * clock, which the whole lacks. It reads no section.
+   */
+  default List<ValueColumn> storedParts() {
+    return List.of();
+  }
+
   /** Null unless the values are stored as the codes of one dictionary. It reads no section. */
   default @Nullable Dictionary dictionary() {
     return null;

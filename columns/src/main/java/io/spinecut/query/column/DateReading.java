@@ -81,7 +81,8 @@ public record DateReading(Kind kind, boolean withoutTime, boolean withTime) {
   }
 
   /** Valid on those of the rows whose text is such a date. They are parsed only if they must be. */
-  public Numbers read(Texts texts, long[] rows, Supplier<ParsedDates> parsed) {
+  public Numbers read(Texts whole, long[] rows, Supplier<ParsedDates> parsed) {
+    Texts texts = whole instanceof StoredTexts all ? all.partOn(rows) : whole;
     if (texts instanceof StoredTexts stored && stored.timestamps() instanceof Timestamps times) {
       return shift(times, stored.present(), texts.scratch).where(rows);
     }

@@ -11,6 +11,8 @@ import io.spinecut.tree.ZonedTimes;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ public final class StoredTexts extends Texts {
   private final @Nullable ValueColumn column;
   private long @Nullable [] present;
   private @Nullable Numbers numbers;
+  private @Nullable List<StoredTexts> parts;
 
   public StoredTexts(Scratch scratch, @Nullable ValueColumn column) {
     super(scratch);
@@ -31,6 +34,47 @@ public final class StoredTexts extends Texts {
   /** Null if no row has a value. */
   public @Nullable ValueColumn column() {
     return column;
+  }
+
+  private List<StoredTexts> parts() {
+    if (parts == null) {
+      List<ValueColumn> stored = column == null ? List.of() : column.storedParts();
+      parts =
+          stored.isEmpty()
+              ? List.of()
+              : stored.stream().map(it -> new StoredTexts(scratch, it)).toList();
+    }
+    return parts;
+  }
+
+  /**
+   * The same strings on some rows, from only the {@linkplain ValueColumn#storedParts parts} that
+   * have them.
+   */
+  private Texts on(long[] rows) {
+    return parts().isEmpty() ? this : union(partsOn(rows));
+  }
+
+  /** The same, unless that takes several parts. */
+  public StoredTexts partOn(long[] rows) {
+    List<StoredTexts> some = partsOn(rows);
+    return some.size() == 1 ? some.getFirst() : this;
+  }
+
+  private List<StoredTexts> partsOn(long[] rows) {
+    return parts().isEmpty()
+        ? List.of()
+        : parts().stream().filter(it -> scratch.overlap(it.present(), rows)).toList();
+  }
+
+  private Texts union(List<StoredTexts> some) {
+    if (some.size() < 2) {
+      return some.isEmpty() ? new StoredTexts(scratch, null) : some.getFirst();
+    }
+    List<StoredTexts> first = some.subList(0, some.size() / 2);
+    long[] mask = first.stream().map(StoredTexts::present).reduce(scratch::or).orElseThrow();
+    return new ChosenTexts(
+        scratch, mask, union(first), union(some.subList(first.size(), some.size())));
   }
 
   /** The rows that have a value. */
@@ -146,13 +190,18 @@ public final class StoredTexts extends Texts {
 
   @Override
   public Texts forPrefix(int characters) {
-    return TimestampStarts.of(this, characters);
+    return parts().isEmpty()
+        ? TimestampStarts.of(this, characters)
+        : union(parts()).forPrefix(characters);
   }
 
   @Override
   public Numbers numbers(long[] rows) {
     if (column == null) {
       return Numbers.none(scratch);
+    }
+    if (numbers == null && partOn(rows) != this) {
+      return partOn(rows).numbers(rows);
     }
     if (numbers == null) {
       long[] numeric = scratch.mask();
@@ -167,6 +216,9 @@ public final class StoredTexts extends Texts {
 
   @Override
   public int codes(long[] rows, int[] into) {
+    if (!parts().isEmpty()) {
+      return on(rows).codes(rows, into);
+    }
     int bound = column == null ? 0 : column.codes(into);
     if (bound < 0) {
       return -1;
@@ -180,6 +232,9 @@ public final class StoredTexts extends Texts {
 
   @Override
   public @Nullable Coded coded(long[] rows) {
+    if (!parts().isEmpty()) {
+      return on(rows).coded(rows);
+    }
     if (column != null
         && column.dictionary() instanceof ValueColumn.Dictionary dictionary
         && scratch.isWithin(rows, present())) {
@@ -191,8 +246,19 @@ public final class StoredTexts extends Texts {
   }
 
   @Override
+  public void forEachSource(long[] rows, BiConsumer<Texts, long[]> reader) {
+    if (parts().isEmpty()) {
+      super.forEachSource(rows, reader);
+    } else {
+      on(rows).forEachSource(rows, reader);
+    }
+  }
+
+  @Override
   public void list(long[] rows, StringSink into) {
-    if (column != null && scratch.isWithin(rows, present())) {
+    if (!parts().isEmpty()) {
+      on(rows).list(rows, into);
+    } else if (column != null && scratch.isWithin(rows, present())) {
       column.list(rows, scratch.rows(), into);
     } else {
       super.list(rows, into);

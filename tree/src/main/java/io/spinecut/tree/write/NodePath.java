@@ -19,6 +19,9 @@ final class NodePath {
     /** The last of its cells, from which {@link PathSorter#earlierCells} leads to the others. */
     int lastCell = -1;
 
+    /** Whether a {@link PairSplitter} has given some of its values other labels. */
+    boolean isSplit;
+
     long[] rows = NO_ROWS;
     long[] rowsWithValues = NO_ROWS;
 
@@ -27,6 +30,12 @@ final class NodePath {
 
       this.path = path;
       this.label = label;
+    }
+
+    int[] listRowsWithValues() {
+      int[] listed = new int[values + 2 * Long.SIZE];
+      var _ = Bits.list(rowsWithValues, path.rows(), listed);
+      return listed;
     }
   }
 

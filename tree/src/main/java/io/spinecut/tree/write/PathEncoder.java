@@ -98,7 +98,7 @@ final class PathEncoder {
     details.writeShort(byColumn.size());
     byColumn.forEach((column, rows) -> {
       boolean isWhole = Bits.count(rows, path.rows()) == columns.count(column);
-      hashOfColumn[column] = isWhole ? path.hash : 0;
+      hashOfColumn[column] = isWhole ? hashOf(column, path) : 0;
       details.writeShort(column);
       details.writeShort(addSet(rows, path.rows()));
       details.writeShort(isWhole ? -1 : addSources(path.branches, column));
@@ -108,7 +108,7 @@ final class PathEncoder {
   /** Adds the rows of a branch's values to the mask of their column: a lane's, or that of rows. */
   private void sortValues(Branch branch, IntFunction<long[]> masks) {
     int rows = branch.path.rows();
-    if (tile.codeOf(branch.label, tile.codeOf(branch.label, 0) + 1) < 0) {
+    if (!branch.isSplit && tile.codeOf(branch.label, tile.codeOf(branch.label, 0) + 1) < 0) {
       Bits.or(branch.rowsWithValues, masks.apply(columnOf(branch.lastCell)), rows);
       return;
     }
@@ -118,6 +118,20 @@ final class PathEncoder {
         cell = found.earlierCells[cell];
       }
     }
+  }
+
+  /** That of a key's column differs from its path's. */
+  private int hashOf(int column, NodePath path) {
+    if (path.branches.stream().anyMatch(branch -> branch.isSplit)) {
+      for (int code = 0; code < tile.labels; code++) {
+        if (tile.columnOf[code] == column
+            && tile.cellCounts[code] > 0
+            && tile.table.pathOf(tile.ids[code]) != 0) {
+          return tile.table.pathOf(tile.ids[code]);
+        }
+      }
+    }
+    return path.hash;
   }
 
   private int columnOf(int cell) {

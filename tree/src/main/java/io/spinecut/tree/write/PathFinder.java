@@ -1,6 +1,7 @@
 package io.spinecut.tree.write;
 
 import io.spinecut.tree.format.v3.TileHeader;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -43,6 +44,7 @@ final class PathFinder {
 
   final PathSorter sorter = new PathSorter();
   private final PathMarker marker = new PathMarker(sorter);
+  private final PairSplitter pairs = new PairSplitter(sorter);
   private final List<NodePath> paths = sorter.paths;
 
   /** The hashes of the paths that are closed. */
@@ -64,8 +66,10 @@ final class PathFinder {
       return false;
     }
     int[] labels = sorter.branches.stream().mapToInt(branch -> branch.label).toArray();
-    keepApart(Math.max(2, forest.size() / FREQUENT), forest.table());
+    int fewest = Math.max(2, forest.size() / FREQUENT);
+    int[] apart = keepApart(fewest, forest.table());
     marker.mark(forest, labels);
+    splitPairs(forest, fewest, apart);
     return true;
   }
 
@@ -114,8 +118,25 @@ final class PathFinder {
     return balance >= 0;
   }
 
-  /** Gives new labels to the paths with at least so many values whose name others may have too. */
-  private void keepApart(int fewest, LabelTable table) {
+  private void splitPairs(Forest forest, int fewest, int[] apart) {
+    int left = MAX_KEPT_APART - Arrays.stream(apart).sum();
+    for (NodePath path : paths) {
+      int room = Math.min(left, TileHeader.MAX_LANE_COLUMNS - 1 - apart[path.name]);
+      if (room > 0
+          && path.values() > fewest
+          && PairSplitter.keysOf(path, paths, forest.table()) instanceof NodePath keys) {
+        int given = pairs.split(forest, keys, path, fewest, room);
+        apart[path.name] += given;
+        left -= given;
+      }
+    }
+  }
+
+  /**
+   * Gives new labels to the paths with at least so many values whose name others may have too, and
+   * returns how many those are by name.
+   */
+  private int[] keepApart(int fewest, LabelTable table) {
     int[] sharers = new int[paths.size()];
     int[] apart = new int[paths.size()];
     paths.forEach(path -> sharers[path.name] += Math.min(1, path.values()));
@@ -128,5 +149,6 @@ final class PathFinder {
             path.branches.forEach(branch -> branch.label = table.twin(branch.label, path.hash));
           }
         });
+    return apart;
   }
 }

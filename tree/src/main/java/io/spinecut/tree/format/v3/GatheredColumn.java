@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.spinecut.tree.Limb;
 import io.spinecut.tree.Slice;
-import io.spinecut.tree.StringSink;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.TimeSpan;
 import io.spinecut.tree.Timestamps;
@@ -13,6 +12,7 @@ import io.spinecut.tree.ZonedTimes;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
@@ -300,16 +300,16 @@ final class GatheredColumn implements ValueColumn {
     return parts.stream().anyMatch(part -> part.column().mayHave(range));
   }
 
-  /** An array's numbers and strings are in two columns, and a path mostly leads to only one. */
   @Override
-  public void list(long[] chosen, int count, StringSink into) {
+  public List<ValueColumn> storedParts() {
+    List<ValueColumn> stored = new ArrayList<>();
     for (Part part : parts) {
-      if (part instanceof InPlace(StoredColumn column) && column.hasValuesOn(chosen)) {
-        column.list(chosen, count, into);
-        return;
+      if (!(part instanceof InPlace)) {
+        return List.of();
       }
+      stored.add(part.column());
     }
-    ValueColumn.super.list(chosen, count, into);
+    return stored;
   }
 
   @Override
@@ -375,8 +375,10 @@ final class GatheredColumn implements ValueColumn {
       for (Part part : parts) {
         int partMark = temporary.mark();
         long[] source = atSource(part, chosen);
-        part.column().retain(test, source);
-        fromSource(part, source, passing, rows);
+        if (!Bits.isEmpty(source, part.column().rows())) {
+          part.column().retain(test, source);
+          fromSource(part, source, passing, rows);
+        }
         temporary.release(partMark);
       }
     }
