@@ -5,6 +5,7 @@ import io.spinecut.query.analyze.Misreading;
 import io.spinecut.query.analyze.NameSearch;
 import io.spinecut.query.engine.Driver;
 import io.spinecut.query.engine.Explanation;
+import io.spinecut.query.engine.KeptOutputs;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.WantedRows;
 import io.spinecut.query.logical.Expr;
@@ -71,6 +72,7 @@ public final class Query {
   private final Form form;
   private final Planner.Accepted accepted;
   private final SetPlan sets;
+  private final @Nullable KeptOutputs kept;
 
   private Query(Source source, Program written) {
     this.source = source;
@@ -79,15 +81,17 @@ public final class Query {
     this.form = DeepStack.run(isDeep, () -> Form.of(written, source));
     this.accepted = DeepStack.run(isDeep, () -> PLANNER.accept(form));
     this.sets = SetPlan.IN_PLACE;
+    this.kept = null;
   }
 
-  private Query(Query same, SetPlan sets) {
+  private Query(Query same, SetPlan sets, @Nullable KeptOutputs kept) {
     this.source = same.source;
     this.written = same.written;
     this.isDeep = same.isDeep;
     this.form = same.form;
     this.accepted = same.accepted;
     this.sets = sets;
+    this.kept = kept;
   }
 
   /** Throws if the query is malformed, past a limit, or can't run in linear time. */
@@ -109,8 +113,15 @@ public final class Query {
   public @Nullable Query gatheringByKey() {
     return sets == SetPlan.IN_PLACE
             && DeepStack.run(isDeep, () -> Planner.canGatherByKey(accepted.plan(), form))
-        ? new Query(this, SetPlan.BY_KEY)
+        ? new Query(this, SetPlan.BY_KEY, kept)
         : null;
+  }
+
+  /**
+   * The same query for one run, which takes tasks' outputs from an earlier one and leaves its own.
+   */
+  public Query reusing(KeptOutputs outputs) {
+    return new Query(this, sets, outputs);
   }
 
   public String text() {
@@ -171,7 +182,11 @@ public final class Query {
     Prepared prepared = prepare(layout, page, general);
     Driver driver = new Driver(prepared.plan, prepared.recipe, layout, executor, done, settles);
     try (driver) {
-      driver.run();
+      if (kept == null) {
+        driver.run();
+      } else {
+        driver.runReusing(kept);
+      }
       if (driver.hasFailed(code -> prepared.plan.isHopeful() || code.equals(ItemSets.OVERFLOW))
           && gatheringByKey() instanceof Query other) {
         return other.run(layout, page, executor, driver.supersteps(), general, settles);

@@ -218,7 +218,7 @@ public final class Api implements AutoCloseable {
       throws InterruptedException {
     var body = HttpRequest.BodyPublishers.ofString(body(document, version, query).toString());
     return send(
-        url, request(url, "/v1/queries/" + id + "?wait=3000&reuse=false").PUT(body), PATIENCE);
+        url, request(url, "/v1/queries/" + id + "?wait=3000&reuse=" + reuses).PUT(body), PATIENCE);
   }
 
   Reply page(String url, Paging of, int offset) throws InterruptedException {

@@ -24,7 +24,8 @@ import java.util.concurrent.Future;
 
 /**
  * Appends that race on one document, whose older versions are removed meanwhile, and now and then
- * its latest. Each version must be the one before it and one append, also once it is compacted.
+ * its latest. Each version must be the one before it and one append, also once it is compacted, and
+ * to a query that reuses the tasks of one on another version.
  */
 final class Growers {
   private static final int[] NODES = {1, 2, 5, 30, 30, 1_000};
@@ -178,13 +179,16 @@ final class Growers {
             Promise.APPENDS_ADD_UP,
             export.body().asText().strip().equals(expected.text()),
             "the export" + what + export.status());
-    String id = Client.newId();
-    Reply answer = client.persist(url -> api.askText(url, id, document, number, Growth.QUERY));
-    api.history()
-        .observe(
-            Promise.APPENDS_ADD_UP,
-            answer.answer().equals(expected.answer()),
-            "the sum" + what + answer.answer() + answer.code());
+    for (Api through : List.of(api, api.reusing())) {
+      String id = Client.newId();
+      Reply answer =
+          client.persist(url -> through.askText(url, id, document, number, Growth.QUERY));
+      api.history()
+          .observe(
+              Promise.APPENDS_ADD_UP,
+              answer.answer().equals(expected.answer()),
+              "the sum" + what + answer.answer() + answer.code());
+    }
     Reply listing = client.persist(url -> api.call(url, "GET", path(""), Map.of()));
     api.history()
         .observe(

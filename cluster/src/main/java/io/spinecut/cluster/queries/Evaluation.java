@@ -1,5 +1,6 @@
 package io.spinecut.cluster.queries;
 
+import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.exchange.Pin;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
@@ -7,11 +8,13 @@ import io.spinecut.cluster.scheduler.ClusterExecutor;
 import io.spinecut.cluster.scheduler.Failures;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.query.Query;
+import io.spinecut.query.engine.KeptOutputs;
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
+import io.spinecut.tree.spine.Manifest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +27,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Computes one page of one query on its versions. It knows nothing of the ledger. */
@@ -57,10 +59,17 @@ final class Evaluation {
 
   /** May give the outcome without computing it. */
   interface Shortcut {
-    Shortcut NONE = (_, compute, _) -> compute.get();
+    Shortcut NONE = (_, compute, _) -> compute.given(null).outcome();
 
-    QueryOutcome get(
-        QueryVersions versions, Supplier<QueryOutcome> compute, BooleanSupplier stopped);
+    QueryOutcome get(QueryVersions versions, Computation compute, BooleanSupplier stopped);
+  }
+
+  /** An outcome, and the {@link KeptOutputs} that it leaves. */
+  record Computed(QueryOutcome outcome, ByteString outputs) {}
+
+  interface Computation {
+    /** With null in place of an earlier run's outputs, it leaves none either. */
+    Computed given(@Nullable ByteString outputs);
   }
 
   Evaluation(
@@ -157,7 +166,8 @@ final class Evaluation {
 
   private void run(Evaluator evaluator) {
     try {
-      outcome.complete(shortcut.get(versions, () -> compute(evaluator), outcome::isDone));
+      outcome.complete(
+          shortcut.get(versions, outputs -> compute(evaluator, outputs), outcome::isDone));
     } catch (OutOfMemoryError e) {
       outcome.completeExceptionally(
           new SpinecutException(Kind.OVERLOADED, "COORDINATOR_OUT_OF_MEMORY", e.toString()));
@@ -166,7 +176,7 @@ final class Evaluation {
     }
   }
 
-  private QueryOutcome compute(Evaluator evaluator) {
+  private Computed compute(Evaluator evaluator, @Nullable ByteString outputs) {
     Evaluator.Opened opened = evaluator.open(key.label(), versions);
     executor = opened.executor();
     opened.executor().chargeTo(key.user());
@@ -175,10 +185,14 @@ final class Evaluation {
     if (outcome.isDone()) {
       throw stopped();
     }
-    return evaluate(opened);
+    if (outputs == null || !(opened.layout() instanceof Manifest manifest)) {
+      return new Computed(evaluate(query, opened), ByteString.EMPTY);
+    }
+    var kept = new KeptOutputs(manifest, versions.own().getUploadId(), outputs.toByteArray());
+    return new Computed(evaluate(query.reusing(kept), opened), ByteString.copyFrom(kept.toBytes()));
   }
 
-  private QueryOutcome evaluate(Evaluator.Opened opened) {
+  private QueryOutcome evaluate(Query asked, Evaluator.Opened opened) {
     QueryOutcome.Builder built = QueryOutcome.newBuilder().setEngine(Outcomes.ENGINE);
     try {
       // A pattern that is applied to a parameter alone runs here, and not in a task.
@@ -186,7 +200,7 @@ final class Evaluation {
           Cancellation.computing(
               outcome::isDone,
               () ->
-                  method.get(page, each -> opened.run(query, each, new OwnPin()), outcome::isDone));
+                  method.get(page, each -> opened.run(asked, each, new OwnPin()), outcome::isDone));
       built
           .setAnswer(
               key.laterPage() == null

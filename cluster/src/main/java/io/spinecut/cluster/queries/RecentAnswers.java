@@ -7,13 +7,13 @@ import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.queries.proto.AnswerClaim;
 import io.spinecut.cluster.queries.proto.ClaimReply;
-import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.queries.proto.RecentAnswersGrpc;
 import io.spinecut.cluster.queries.proto.Settlement;
 import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.tree.error.Tunings;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,9 @@ public final class RecentAnswers extends RecentAnswersGrpc.RecentAnswersImplBase
 
   private record Run(String claimant, CountDownLatch ended) {}
 
-  private final Cache<ByteString, QueryOutcome> answers;
+  /** An outcome by its key, and the outputs of tasks by their series. */
+  private final Cache<ByteString, ClaimReply> answers;
+
   private final Cache<ByteString, Run> runs;
 
   public RecentAnswers() {
@@ -50,7 +52,7 @@ public final class RecentAnswers extends RecentAnswersGrpc.RecentAnswersImplBase
             // No longer than the ledger has it, so that a removed version leaves no trace.
             .expireAfterWrite(Leases.KEEP_ANSWER)
             .maximumWeight(bytes)
-            .weigher((ByteString _, QueryOutcome answer) ->
+            .weigher((ByteString _, ClaimReply answer) ->
                 answer.getSerializedSize() + BYTES_BESIDE_AN_ANSWER)
             .build();
     runs =
@@ -98,11 +100,17 @@ public final class RecentAnswers extends RecentAnswersGrpc.RecentAnswersImplBase
   }
 
   private ClaimReply reply(AnswerClaim claim, @Nullable Run other) {
-    QueryOutcome known = answers.getIfPresent(claim.getKey());
-    ClaimReply.Builder reply = ClaimReply.newBuilder();
-    return known != null
-        ? reply.setOutcome(known).build()
-        : reply.setRunner(other == null ? claim.getClaimant() : other.claimant).build();
+    if (answers.getIfPresent(claim.getKey()) instanceof ClaimReply known) {
+      return known;
+    }
+    if (other != null) {
+      return ClaimReply.newBuilder().setRunner(other.claimant).build();
+    }
+    return Objects.requireNonNullElse(
+            answers.getIfPresent(claim.getSeries()), ClaimReply.getDefaultInstance())
+        .toBuilder()
+        .setRunner(claim.getClaimant())
+        .build();
   }
 
   @Override
@@ -113,7 +121,13 @@ public final class RecentAnswers extends RecentAnswersGrpc.RecentAnswersImplBase
 
   private synchronized void end(Settlement settlement) {
     if (settlement.hasOutcome()) {
-      answers.put(settlement.getKey(), settlement.getOutcome());
+      answers.put(
+          settlement.getKey(), ClaimReply.newBuilder().setOutcome(settlement.getOutcome()).build());
+    }
+    if (!settlement.getOutputs().isEmpty()) {
+      answers.put(
+          settlement.getSeries(),
+          ClaimReply.newBuilder().setOutputs(settlement.getOutputs()).build());
     }
     Run run = runs.getIfPresent(settlement.getKey());
     if (run != null && (settlement.hasOutcome() || run.claimant.equals(settlement.getClaimant()))) {

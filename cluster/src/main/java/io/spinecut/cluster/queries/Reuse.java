@@ -19,12 +19,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /**
  * Answers a query from an equal one on the same versions, which has ended or is under way on any
  * coordinator. This only replaces the computation. The query is admitted, pinned and recorded like
  * any other, so the catalog alone says which versions it reads, and its ID has one answer.
+ *
+ * <p>Equal queries on all versions of a document have one home, which hands the outputs of the last
+ * run's tasks to the next.
  */
 public final class Reuse implements AutoCloseable {
   /** After so many others have failed to give the answer, a query computes it by itself. */
@@ -42,7 +44,8 @@ public final class Reuse implements AutoCloseable {
   }
 
   private void keepUp() {
-    running.forEach(attempt -> homes.renew(attempt.home, attempt.claim));
+    running.forEach(
+        attempt -> homes.renew(attempt.home, attempt.claim.toBuilder().clearSeries().build()));
     homes.check();
   }
 
@@ -51,11 +54,16 @@ public final class Reuse implements AutoCloseable {
    */
   Evaluation.Shortcut shortcut(QueryEntry asked, String label, boolean needsAllRows) {
     return (versions, compute, stopped) -> {
-      ByteString key = keyOf(asked, versions);
-      AnswerClaim claim = AnswerClaim.newBuilder().setKey(key).setClaimant(label).build();
-      Optional<String> home = homes.of(key);
+      ByteString series = digest(asked, List.of(asked.getDocumentBytes()));
+      AnswerClaim claim =
+          AnswerClaim.newBuilder()
+              .setKey(keyOf(asked, versions))
+              .setClaimant(label)
+              .setSeries(series)
+              .build();
+      Optional<String> home = homes.of(series);
       if (home.isEmpty()) {
-        return compute.get();
+        return Evaluation.Shortcut.NONE.get(versions, compute, stopped);
       }
       Attempt attempt = new Attempt(home.get(), claim);
       return attempt
@@ -74,6 +82,12 @@ public final class Reuse implements AutoCloseable {
    * description has the checksum of its manifest.
    */
   static ByteString keyOf(QueryEntry asked, QueryVersions versions) {
+    List<ByteString> read = new ArrayList<>(List.of(versions.own().getUploadIdBytes()));
+    versions.all().forEach(it -> read.addAll(List.of(it.getUploadIdBytes(), it.getInfo())));
+    return digest(asked, read);
+  }
+
+  private static ByteString digest(QueryEntry asked, List<ByteString> read) {
     MessageDigest digest;
     try {
       digest = MessageDigest.getInstance("SHA-256");
@@ -81,10 +95,8 @@ public final class Reuse implements AutoCloseable {
       throw new IllegalStateException(e);
     }
     digest.update(ByteBuffer.allocate(Integer.BYTES).putInt(0, Outcomes.ENGINE));
-    List<ByteString> parts =
-        new ArrayList<>(
-            List.of(asked.getTextBytes(), asked.getOptions(), versions.own().getUploadIdBytes()));
-    versions.all().forEach(it -> parts.addAll(List.of(it.getUploadIdBytes(), it.getInfo())));
+    List<ByteString> parts = new ArrayList<>(List.of(asked.getTextBytes(), asked.getOptions()));
+    parts.addAll(read);
     for (ByteString part : parts) {
       digest.update(ByteBuffer.allocate(Integer.BYTES).putInt(0, part.size()));
       digest.update(part.asReadOnlyByteBuffer());
@@ -96,6 +108,7 @@ public final class Reuse implements AutoCloseable {
   private final class Attempt {
     final String home;
     final AnswerClaim claim;
+    ByteString outputs = ByteString.EMPTY;
 
     Attempt(String home, AnswerClaim claim) {
       this.home = home;
@@ -111,6 +124,7 @@ public final class Reuse implements AutoCloseable {
         if (reply != null && reply.hasOutcome()) {
           return Optional.of(reply.getOutcome());
         }
+        outputs = reply == null ? outputs : reply.getOutputs();
         if (reply == null || !waits || reply.getRunner().equals(claim.getClaimant())) {
           break;
         }
@@ -122,14 +136,18 @@ public final class Reuse implements AutoCloseable {
     }
 
     /** An error is not passed on: some depend on the heap, and a new ID must get a new try. */
-    QueryOutcome compute(Supplier<QueryOutcome> work) {
+    QueryOutcome compute(Evaluation.Computation work) {
       Settlement.Builder settlement =
           Settlement.newBuilder().setKey(claim.getKey()).setClaimant(claim.getClaimant());
       running.add(this);
       try {
-        QueryOutcome outcome = work.get();
+        Evaluation.Computed computed = work.given(outputs);
+        QueryOutcome outcome = computed.outcome();
         if (!outcome.hasFailure()) {
-          settlement.setOutcome(asReused(outcome));
+          settlement
+              .setOutcome(asReused(outcome))
+              .setSeries(claim.getSeries())
+              .setOutputs(computed.outputs());
         }
         return outcome;
       } finally {

@@ -88,6 +88,22 @@ class ClusterReuseTest {
   }
 
   @Test
+  void afterAnAppendAnotherCoordinatorRunsOnlyTheNewChunks() {
+    first.ingest("growing", "<r>" + "<a w='1'/>".repeat(100_000) + "</r>");
+    ApiUser other = cluster.admin("q1");
+    int[] sum = {100_000};
+    await(() -> {
+      assertThat(ask(first, "growing", SUM).answer()).isEqualTo(Integer.toString(sum[0]));
+      first.send("POST", "/v1/documents/growing/append", "<r><a w='1'/></r>").expect(201);
+      JsonNode spared = ask(other, "growing", SUM).expect(200);
+      JsonNode whole =
+          ask(other, Map.of("document", "growing", "query", SUM), "reuse=false").expect(200);
+      assertThat(spared.path("answer").asInt()).isEqualTo(++sum[0]);
+      return 2 * spared.at("/stats/tasks").asInt() < whole.at("/stats/tasks").asInt();
+    });
+  }
+
+  @Test
   void aReusedTableHasItsLaterPages() {
     first.ingest("rows", "<r><a w='1'/><a w='2'/><a w='3'/></r>");
     var body = Map.of("document", "rows", "query", "//a/string(@w)", "limit", 2);

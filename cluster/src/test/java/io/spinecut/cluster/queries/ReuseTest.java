@@ -4,6 +4,7 @@ import static io.spinecut.cluster.catalog.Samples.bytes;
 import static io.spinecut.cluster.catalog.Samples.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.QueryVersions;
@@ -68,10 +69,10 @@ class ReuseTest {
 
   private CompletableFuture<QueryOutcome> ask(
       Reuse through, String id, boolean needsAllRows, Supplier<QueryOutcome> run) {
-    Supplier<QueryOutcome> counted =
-        () -> {
+    Evaluation.Computation counted =
+        _ -> {
           runs.incrementAndGet();
-          return run.get();
+          return new Evaluation.Computed(run.get(), ByteString.EMPTY);
         };
     return CompletableFuture.supplyAsync(
         () ->

@@ -55,6 +55,7 @@ public final class Driver implements AutoCloseable {
   private final BitSet finished = new BitSet();
 
   private final boolean settles;
+  private @Nullable KeptOutputs kept;
   private int supersteps;
   private final Messages.Readings reading = new Messages.Readings();
 
@@ -91,14 +92,25 @@ public final class Driver implements AutoCloseable {
     return finished.get(sink) && graph.sink(sink).isSmall() ? results.get(sink) : null;
   }
 
+  /** As {@link #run}, but without the tasks whose outputs are kept. It keeps its own. */
+  public void runReusing(KeptOutputs outputs) {
+    kept = outputs.isFor(layout) ? outputs : null;
+    run();
+    if (hasFailed(_ -> true)) {
+      outputs.spoil();
+    }
+  }
+
   public void run() {
     for (int index = 0; index < plan.passes().size(); index++) {
       Pass pass = plan.passes().get(index);
       Errands errands = new Errands(plan, index, layout, this::isNever, ranges::get, pruning);
-      List<Superstep.Task> tasks = tasks(pass, errands);
+      List<Superstep.Task> tasks = tasks(pass, errands, /* withPositions= */ true);
       Solving solving = new Solving(pass, errands::concern, tasks);
       if (tasks.isEmpty()) {
         solving.finish();
+      } else if (kept != null && ReusedPass.suits(graph, pass)) {
+        sendMissing(kept, index, errands, tasks, solving);
       } else {
         send(index, errands, tasks, solving);
       }
@@ -130,6 +142,37 @@ public final class Driver implements AutoCloseable {
     if (groups != null && groups.accept(requireNonNull(claims), repeat)) {
       results.add(groups);
     }
+  }
+
+  private void sendMissing(
+      KeptOutputs outputs,
+      int index,
+      Errands errands,
+      List<Superstep.Task> tasks,
+      Solving solving) {
+    Pass pass = solving.pass;
+    byte[] shared =
+        exchange.shared(out -> {
+          Wire.writeLong(out, index);
+          out.writeBoolean(errands.areAlike());
+          for (int id : pass.results()) {
+            graph.sink(id).write(results.get(id), out);
+          }
+        });
+    ReusedPass reused =
+        new ReusedPass(
+            outputs,
+            shared,
+            tasks,
+            ReusedPass.usesPositions(plan, pass)
+                ? tasks
+                : tasks(pass, errands, /* withPositions= */ false));
+    List<Superstep.Task> missing = reused.replay(solving::acceptKept);
+    if (!missing.isEmpty()) {
+      new SentPass(plan, index, errands, missing, exchange, results, null)
+          .send(executor, /* mergeable= */ false, reused.keeping(solving));
+    }
+    solving.finish();
   }
 
   private void repeat(SentPass sent, Claims claims) {
@@ -190,14 +233,15 @@ public final class Driver implements AutoCloseable {
     return constants.isNever(graph.sink(sink));
   }
 
-  private List<Superstep.Task> tasks(Pass pass, Errands errands) {
+  private List<Superstep.Task> tasks(Pass pass, Errands errands, boolean withPositions) {
     int[] sent = IntStream.of(pass.known()).filter(id -> !plan.shortcuts().covers(id)).toArray();
-    if (sent.length == 0 && errands.areAlike()) {
+    if (sent.length == 0 && errands.areAlike() && withPositions) {
       return places.plainTasks();
     }
     var solved = IntStream.of(sent).mapToObj(id -> requireNonNull(boundaries.get(id))).toList();
     return places.tasks(
         errands::concern,
+        withPositions,
         (piece, out) -> {
           errands.write(piece, out);
           for (int at = 0; at < sent.length; at++) {
@@ -227,6 +271,7 @@ public final class Driver implements AutoCloseable {
     private final int[] chunks;
     private final boolean mergeable;
     private final BitSet received = new BitSet();
+    private final BitSet reused = new BitSet();
     private final SmallOutputs small;
     private final Object[][] summaries;
     private final Object[][][] outcomes;
@@ -268,15 +313,20 @@ public final class Driver implements AutoCloseable {
       }
     }
 
+    void acceptKept(int task, byte[] output) {
+      reused.set(task);
+      accept(task, output);
+    }
+
     private void readOutput(int task, DataInput output) {
       try {
-        read(chunks[task], output);
+        read(chunks[task], output, reused.get(task) ? new Messages.Readings() : reading);
       } catch (IOException e) {
         throw new UncheckedIOException("a task's output is malformed", e);
       }
     }
 
-    private void read(int chunk, DataInput in) throws IOException {
+    private void read(int chunk, DataInput in, Messages.Readings counted) throws IOException {
       for (int place = places.first(chunk); place < places.first(chunk + 1); place++) {
         int piece = places.piece(place);
         if (!wanted.test(piece)) {
@@ -293,7 +343,7 @@ public final class Driver implements AutoCloseable {
       if (claims != null) {
         claims.absorb(in);
       }
-      reading.add(in);
+      counted.add(in);
       if (stage != null) {
         exchange.count(in, stage);
       }

@@ -60,14 +60,9 @@ final class Messages {
     }
   }
 
-  static void writeOrigin(Origin origin, DataOutput out) throws IOException {
-    Wire.writeLong(out, origin.start());
-    Wire.writeLong(out, origin.skipped());
-    Wire.writeLong(out, origin.depth());
-  }
-
   static Origin readOrigin(DataInput in) throws IOException {
-    return new Origin(Wire.readLong(in), Wire.readLong(in), Wire.readLong(in));
+    long depth = Wire.readLong(in);
+    return new Origin(Wire.readLong(in), Wire.readLong(in), depth);
   }
 
   static void writeBoundary(Homomorphism<Object, ?> scan, Boundary<Object> boundary, DataOutput out)

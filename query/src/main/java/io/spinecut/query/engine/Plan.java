@@ -108,7 +108,8 @@ public final class Plan {
     spools.forEach(roots::addAll);
     Listing unranked = parts.size() == 1 && page.offset() == 0 ? parts.getFirst().unranked : null;
     graph = new Graph(roots, unranked, mayOccur);
-    shortcuts = findShortcuts.apply(graph);
+    Shortcuts found = findShortcuts.apply(graph);
+    shortcuts = unranked == null ? found.withoutEarlyPage() : found;
     BitSet needed = graph.neededFor(roots);
     List<Pass> ranked = Schedule.without(graph, id -> shortcuts.covers(id) || !needed.get(id));
     early =
@@ -228,6 +229,11 @@ public final class Plan {
 
   List<Pass> passes() {
     return passes;
+  }
+
+  /** Whether an operator lists the first node that fails a check, which is its first input. */
+  boolean isCheck(int id) {
+    return checks.stream().anyMatch(check -> graph.id(check) == id);
   }
 
   /** Whether an error may be none in a plan that gathers by key. */

@@ -1,0 +1,1 @@
+# Picks without positions

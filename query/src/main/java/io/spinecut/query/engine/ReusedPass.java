@@ -1,0 +1,90 @@
+package io.spinecut.query.engine;
+
+import io.spinecut.query.model.Superstep;
+import io.spinecut.query.model.SuperstepExecutor.Receiver;
+import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.query.operator.sink.Listing;
+import io.spinecut.query.physical.Sink;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Parts the tasks of one pass into those that have {@link KeptOutputs}, and those to send. */
+final class ReusedPass {
+  private final KeptOutputs kept;
+  private final List<Superstep.Task> all;
+  private final List<KeptOutputs.Key> keys;
+
+  /** The numbers of the tasks to send. */
+  private final List<Integer> missing = new ArrayList<>();
+
+  /**
+   * @param shared all that the outputs depend on beside the tasks
+   * @param described the same tasks, with as much of their inputs as the outputs depend on
+   */
+  ReusedPass(
+      KeptOutputs kept, byte[] shared, List<Superstep.Task> all, List<Superstep.Task> described) {
+    this.kept = kept;
+    this.all = all;
+    byte[] pass = kept.digestOf(shared);
+    keys = described.stream().map(task -> kept.keyOf(pass, task.chunk(), task.input())).toList();
+  }
+
+  /** Whether each task of a pass returns all that it makes, by itself, and looks nothing up. */
+  static boolean suits(Graph graph, Pass pass) {
+    return !pass.isMergeable(graph)
+        && IntStream.of(pass.results()).allMatch(id -> graph.sink(id).isSmall())
+        && IntStream.of(pass.collected()).mapToObj(graph::sink).allMatch(ReusedPass::isReturned);
+  }
+
+  private static boolean isReturned(Sink<?> sink) {
+    return !sink.keepsBest() && (sink.isSmall() || sink instanceof Listing);
+  }
+
+  /** Whether an output may depend on where its pieces are, although no check fails. */
+  static boolean usesPositions(Plan plan, Pass pass) {
+    Graph graph = plan.graph();
+    BitSet used = new BitSet();
+    for (int id : pass.targets()) {
+      used.set(plan.isCheck(id) ? graph.inputs(id).getFirst() : id);
+    }
+    return graph.below(used).stream().anyMatch(id -> graph.operator(id).equals(Nodes.POSITION));
+  }
+
+  /** Hands over the outputs that are kept, and returns the tasks of the others. */
+  List<Superstep.Task> replay(Receiver receiver) {
+    for (int task = 0; task < keys.size(); task++) {
+      if (kept.find(keys.get(task)) instanceof byte[] output) {
+        keep(task, output, 0, output.length);
+        receiver.accept(task, output);
+      } else {
+        missing.add(task);
+      }
+    }
+    return missing.size() == all.size() ? all : missing.stream().map(all::get).toList();
+  }
+
+  /** Takes the outputs of those tasks, for a receiver that numbers all of them. */
+  Receiver keeping(Receiver receiver) {
+    return new Receiver() {
+      @Override
+      public void accept(int sent, byte[] output) {
+        accept(sent, output, 0, output.length);
+      }
+
+      @Override
+      public void accept(int sent, byte[] outputs, int offset, int length) {
+        receiver.accept(missing.get(sent), outputs, offset, length);
+        keep(missing.get(sent), outputs, offset, length);
+      }
+    };
+  }
+
+  private void keep(int task, byte[] outputs, int offset, int length) {
+    if (kept.hasRoomFor(length)) {
+      kept.add(keys.get(task), Arrays.copyOfRange(outputs, offset, offset + length));
+    }
+  }
+}
