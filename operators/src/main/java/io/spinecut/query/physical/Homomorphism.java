@@ -18,7 +18,7 @@ import java.util.List;
  *
  * <p>{@link #evaluate} gives the column from the tile and its {@link Frame#boundary}.
  */
-public abstract class Homomorphism<S, C> extends Operator<C> implements Codec<S> {
+public abstract class Homomorphism<S, C> extends Operator<C> implements Codec<S>, FarSighted {
   /** The sides of a boundary that matter. */
   public enum Looks {
     OUTSIDE,

@@ -1,11 +1,8 @@
 package io.spinecut.query.physical;
 
-import io.spinecut.query.kernel.Axis;
-import io.spinecut.tree.LabelTest;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A column of type {@code C} as a pure, total function of the document. Two operators of one class
@@ -28,17 +25,6 @@ public abstract class Operator<C> {
       return this == DOCUMENT || this == PARTS;
     }
   }
-
-  /** Whose inputs a row's value depends on. */
-  public enum Sight {
-    OWN_ROW,
-    /** Only rows that have children, and so no folded node. */
-    ROWS_ABOVE,
-    ANY_ROWS
-  }
-
-  /** See {@link #deepest}. */
-  public static final int ANY_DEPTH = Integer.MAX_VALUE;
 
   private final String name;
   private List<Object> parameters;
@@ -133,14 +119,6 @@ public abstract class Operator<C> {
   public abstract C evaluate(Frame frame);
 
   /**
-   * 1 if adding a constant to every number of this input adds it to every number of the result and
-   * changes nothing else, -1 if it subtracts it, and otherwise 0.
-   */
-  public int shiftsWith(int input) {
-    return 0;
-  }
-
-  /**
    * What takes its place in one query, if it needs something that is attached to the arguments
    * where it has no frame to ask. A plan is shared, so its own operators hold nothing of a query.
    */
@@ -150,57 +128,6 @@ public abstract class Operator<C> {
 
   public Support support() {
     return Support.ANYWHERE;
-  }
-
-  public Sight sight() {
-    return Sight.OWN_ROW;
-  }
-
-  /** For an operator that sees other rows: the axis on which all of those lie, if there is one. */
-  public @Nullable Axis axis() {
-    return null;
-  }
-
-  /**
-   * For an operator that sees other rows: whether it is right on this tile with its fields folded.
-   * If so it may also be evaluated on a {@linkplain Frame#owner field}, where it can give anything
-   * unless it is {@linkplain Frame#isWantedOnFields wanted}. If not, the tile is unfolded.
-   */
-  public boolean evaluatesFolded(Frame frame) {
-    return false;
-  }
-
-  /** The input, if any, that it evaluates on each of the {@link Frame#fieldsWith} that input. */
-  public @Nullable Operator<?> inputOnFields() {
-    return null;
-  }
-
-  /**
-   * For an operator that {@link #evaluatesFolded} here: whether it is still right on the tile's
-   * roots and their fields once all other nodes are left out.
-   */
-  public boolean evaluatesOnRoots(Frame frame) {
-    return sight() != Sight.ANY_ROWS;
-  }
-
-  /**
-   * Whether, on a tile without a hole, it is empty on all rows but the roots whatever its inputs.
-   */
-  public boolean keepsToRoots(Frame frame) {
-    return false;
-  }
-
-  /** Whether it needs nothing but its inputs and the labels of a row and its ancestors. */
-  public boolean goesByLineage() {
-    return false;
-  }
-
-  /**
-   * For an operator that sees other rows: whether it is empty on a tile that has nothing around it
-   * or in it, if its first input is empty on all nodes there.
-   */
-  public boolean needsInputInTile() {
-    return false;
   }
 
   /**
@@ -218,18 +145,6 @@ public abstract class Operator<C> {
    */
   public boolean isNever(Frame frame) {
     return false;
-  }
-
-  /**
-   * The depth below which it is empty, given that of its first input. The document node is at 0.
-   */
-  public int deepest(int ofFirstInput) {
-    return ANY_DEPTH;
-  }
-
-  /** If it is empty unless the document has an element or attribute that passes a test, that. */
-  public @Nullable LabelTest needsNode() {
-    return null;
   }
 
   /** A mask so cheap that it is worth evaluating just to see whether it is empty. */

@@ -64,7 +64,10 @@ public abstract class Sink<R> extends Operator<R> implements Codec<R> {
     return false;
   }
 
-  /** The result had {@code amount} been added to an input that this sink {@link #shiftsWith}. */
+  /**
+   * The result had {@code amount} been added to an input that this sink {@linkplain Shifts shifts
+   * with}.
+   */
   public R shift(R partial, BigDecimal amount) {
     throw new UnsupportedOperationException(name() + " shifts with no input");
   }

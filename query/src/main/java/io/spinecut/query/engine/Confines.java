@@ -1,8 +1,7 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Located;
 import io.spinecut.query.physical.RankRange;
-import io.spinecut.query.physical.Support;
 import java.util.Arrays;
 import java.util.List;
 
@@ -46,34 +45,32 @@ final class Confines {
     if (graph.relevance().present(id) == 0) {
       return NOWHERE;
     }
-    int[] guards = Arrays.stream(graph.relevance().guards(id)).map(this::depthAsInput).toArray();
-    int byGuards =
-        switch (graph.relevance().support(id)) {
-          case Support.Either _ -> Arrays.stream(guards).max().orElse(NOWHERE);
-          case Support.Choice _ -> Math.max(Math.min(guards[0], guards[1]), guards[2]);
-          default -> Arrays.stream(guards).min().orElse(Operator.ANY_DEPTH);
-        };
+    int byInputs =
+        (int) graph.relevance().presence(id).fold(Presence.Lattice.DEPTHS, this::depthAsInput);
     List<Integer> inputs = graph.inputs(id);
-    int ofFirst = inputs.isEmpty() ? Operator.ANY_DEPTH : depthAsInput(inputs.getFirst());
-    return Math.min(byGuards, graph.operator(id).deepest(ofFirst));
+    int ofFirst = inputs.isEmpty() ? Located.ANY_DEPTH : depthAsInput(inputs.getFirst());
+    return graph.operator(id) instanceof Located located
+        ? Math.min(byInputs, located.deepest(ofFirst))
+        : byInputs;
   }
 
   /** A sink's result is a constant, which every row has. */
   private int depthAsInput(int id) {
-    return graph.isSink(id) ? Operator.ANY_DEPTH : deepest[id];
+    return graph.isSink(id) ? Located.ANY_DEPTH : deepest[id];
   }
 
   private int findRange(int id) {
     if (graph.operator(id) instanceof RankRange) {
       return id;
     }
-    return graph.relevance().support(id) instanceof Support.Within
-        ? Arrays.stream(graph.relevance().guards(id))
-            .filter(guard -> !graph.isSink(guard))
-            .map(guard -> range[guard])
-            .max()
-            .orElse(NO_RANGE)
-        : NO_RANGE;
+    return graph
+        .relevance()
+        .presence(id)
+        .within()
+        .filter(guard -> !graph.isSink(guard))
+        .map(guard -> range[guard])
+        .max()
+        .orElse(NO_RANGE);
   }
 
   private void passOnServed(int id) {

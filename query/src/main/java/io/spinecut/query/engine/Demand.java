@@ -1,6 +1,6 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Located;
 import io.spinecut.tree.Skeleton;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
@@ -47,7 +47,7 @@ final class Demand {
   /** The parts that aren't too deep for an operator. */
   BitSet shallowEnoughFor(int id) {
     int deepest = graph.confines().deepest(id);
-    if (deepest == Operator.ANY_DEPTH || deepest >= greatestDepth) {
+    if (deepest == Located.ANY_DEPTH || deepest >= greatestDepth) {
       return all;
     }
     BitSet parts = new BitSet();

@@ -1,6 +1,8 @@
 package io.spinecut.query.engine;
 
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.physical.FarSighted;
+import io.spinecut.query.physical.FarSighted.Sight;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
@@ -61,9 +63,10 @@ final class Edges {
 
   private boolean seesNothing(int level, int id) {
     Operator<?> operator = graph.operator(id);
-    return operator.axis() instanceof Axis axis
+    return operator instanceof FarSighted far
+        && far.axis() instanceof Axis axis
         && !axis.looksInside()
-        && operator.needsInputInTile()
+        && far.needsInputInTile()
         && above(present, level, graph.inputs(id).getFirst()) == 0;
   }
 
@@ -81,10 +84,10 @@ final class Edges {
   /** Whether a node that wants an operator may see another that is at most at a level. */
   private boolean sees(int level, int id) {
     Operator<?> operator = graph.operator(id);
-    if (operator.sight() == Operator.Sight.OWN_ROW) {
+    if (Sight.of(operator) == Sight.OWN_ROW) {
       return false;
     }
-    if (!(operator.axis() instanceof Axis axis)) {
+    if (!(operator instanceof FarSighted far && far.axis() instanceof Axis axis)) {
       boolean looksOnlyDown = operator instanceof Homomorphism<?, ?> scan && !scan.looksOutside();
       return !looksOnlyDown || above(wanted, level, id) != 0;
     }

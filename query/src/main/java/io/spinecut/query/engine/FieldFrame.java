@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.physical.Boundary;
+import io.spinecut.query.physical.FarSighted.Sight;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.Operator;
@@ -64,7 +65,7 @@ final class FieldFrame extends MemoFrame {
   /** Of folded text only the parents are known, so only what lies above it can rule it out. */
   @Override
   boolean rulesItselfOut(Operator<?> operator) {
-    return (classes != Relevance.FOLDED_TEXT || operator.sight() == Operator.Sight.ROWS_ABOVE)
+    return (classes != Relevance.FOLDED_TEXT || Sight.of(operator) == Sight.ROWS_ABOVE)
         && super.rulesItselfOut(operator);
   }
 

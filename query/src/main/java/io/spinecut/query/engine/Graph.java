@@ -2,6 +2,7 @@ package io.spinecut.query.engine;
 
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Boundary;
+import io.spinecut.query.physical.FarSighted.Sight;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.RankRange;
@@ -214,8 +215,7 @@ final class Graph {
     if (found == null) {
       BitSet one = new BitSet();
       one.set(target);
-      found =
-          below(one).stream().filter(id -> byId[id].sight() != Operator.Sight.OWN_ROW).toArray();
+      found = below(one).stream().filter(id -> Sight.of(byId[id]) != Sight.OWN_ROW).toArray();
       farSighted.set(target, found);
     }
     return found;

@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.physical.FarSighted.Sight;
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
@@ -13,12 +14,6 @@ import org.jspecify.annotations.Nullable;
  * walks them with no call to an operator that has nothing to say.
  */
 final class Guards {
-  /** How an operator's emptiness follows from that of its guards. */
-  enum Rule {
-    IF_ANY,
-    IF_ALL,
-    AS_CHOICE
-  }
 
   private static final ClassValue<Boolean> RULES_ITSELF_OUT =
       new ClassValue<>() {
@@ -32,12 +27,8 @@ final class Guards {
         }
       };
 
-  final Rule[] rules;
-
-  /**
-   * In the order of asking. A guard that only passes on its own guards' answer gives way to them.
-   */
-  final int[][] guards;
+  /** An operator that only passes on the answer of those it lies within gives way to them. */
+  final Presence[] presences;
 
   /** Whether the operator overrides {@link Operator#isRuledOut}. */
   final boolean[] asks;
@@ -56,8 +47,7 @@ final class Guards {
 
   Guards(Graph graph) {
     int size = graph.size();
-    rules = new Rule[size];
-    guards = new int[size][];
+    presences = new Presence[size];
     asks = new boolean[size];
     conjuncts = new int[size][];
     alternatives = new int[size][];
@@ -82,20 +72,21 @@ final class Guards {
     farSighted[id] =
         graph.inputs(id).stream()
             .filter(it -> !graph.isSink(it))
-            .filter(it ->
-                farSighted[it].length > 0 || graph.operator(it).sight() != Operator.Sight.OWN_ROW)
+            .filter(
+                it -> farSighted[it].length > 0 || Sight.of(graph.operator(it)) != Sight.OWN_ROW)
             .mapToInt(it -> it)
             .toArray();
-    int[] own = graph.relevance().guards(id);
+    int[] own = graph.inputs(id).stream().mapToInt(it -> it).toArray();
     asks[id] = RULES_ITSELF_OUT.get(graph.operator(id).getClass());
-    rules[id] =
-        switch (graph.relevance().support(id)) {
-          case Support.Either _ -> Rule.IF_ALL;
-          case Support.Choice _ -> Rule.AS_CHOICE;
-          default -> Rule.IF_ANY;
-        };
-    guards[id] = rules[id] == Rule.IF_ANY ? flattened(own) : own;
-    if (isConnective(graph, id) && rules[id] == Rule.IF_ALL) {
+    presences[id] =
+        graph
+            .relevance()
+            .presence(id)
+            .replacing(it ->
+                presences[it].cases().length == 1 && !asks[it]
+                    ? presences[it].within()
+                    : IntStream.of(it));
+    if (isConnective(graph, id) && graph.relevance().support(id) instanceof Support.Either) {
       alternatives[id] = own;
     } else if (isConnective(graph, id)) {
       conjuncts[id] =
@@ -106,15 +97,5 @@ final class Guards {
                       : IntStream.of(it))
               .toArray();
     }
-  }
-
-  /** The later operand of "and" tends to be the more selective, so it comes first. */
-  private int[] flattened(int[] own) {
-    return IntStream.range(0, own.length)
-        .map(at -> own[own.length - 1 - at])
-        .flatMap(it ->
-            rules[it] == Rule.IF_ANY && !asks[it] ? Arrays.stream(guards[it]) : IntStream.of(it))
-        .distinct()
-        .toArray();
   }
 }

@@ -6,6 +6,7 @@ import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.Homomorphism.Shifting;
 import io.spinecut.query.physical.Homomorphism.TwoValued;
 import io.spinecut.query.physical.Parts;
+import io.spinecut.query.physical.Shifts;
 import io.spinecut.query.physical.Sink;
 import io.spinecut.tree.Skeleton;
 import java.io.DataInput;
@@ -115,7 +116,7 @@ final class Guesses {
       if (!graph.isSink(input)) {
         dependence[id] |= dependence[input];
         if (isShifted(input)) {
-          BigDecimal sign = BigDecimal.valueOf(graph.operator(id).shiftsWith(at));
+          BigDecimal sign = BigDecimal.valueOf(Shifts.with(graph.operator(id), at));
           sound &= sign.signum() != 0;
           var own = multiples.computeIfAbsent(id, _ -> new HashMap<>());
           multiplesOf(input)

@@ -28,6 +28,7 @@ abstract class MemoFrame implements Frame {
   private final Guards guards;
   private final Guesses guesses;
   private final boolean hasWorlds;
+  private final IntPredicate rulesOut = this::isRuledOut;
   private Scratch scratch;
   private @Nullable Object[] columns;
   private @Nullable Answered[] answered;
@@ -141,26 +142,11 @@ abstract class MemoFrame implements Frame {
     if (ruledOut[slot] == UNKNOWN) {
       boolean empty =
           isNever(id)
-              || followsFromGuards(id)
+              || guards.presences[id].isEmpty(rulesOut)
               || (guards.asks[id] && rulesItselfOut(graph.operator(id)));
       ruledOut[slot] = empty ? EMPTY : POSSIBLE;
     }
     return ruledOut[slot] == EMPTY;
-  }
-
-  private boolean followsFromGuards(int id) {
-    int[] inputs = guards.guards[id];
-    Guards.Rule rule = guards.rules[id];
-    if (rule == Guards.Rule.AS_CHOICE) {
-      return followsFromInputs(id, this::isRuledOut);
-    }
-    boolean needsAll = rule == Guards.Rule.IF_ALL;
-    for (int input : inputs) {
-      if (isRuledOut(input) != needsAll) {
-        return !needsAll;
-      }
-    }
-    return needsAll;
   }
 
   boolean rulesItselfOut(Operator<?> operator) {
@@ -174,27 +160,11 @@ abstract class MemoFrame implements Frame {
 
   private boolean isNever(int id) {
     if (never[id] == UNKNOWN) {
-      boolean empty = followsFromInputs(id, this::isNever) || graph.operator(id).isNever(this);
+      boolean empty =
+          relevance.presence(id).isEmpty(this::isNever) || graph.operator(id).isNever(this);
       never[id] = empty ? EMPTY : POSSIBLE;
     }
     return never[id] == EMPTY;
-  }
-
-  /** Whether an operator's support shows it to be empty, given which inputs are. */
-  final boolean followsFromInputs(int id, IntPredicate isEmpty) {
-    int[] inputs = relevance.guards(id);
-    Support support = relevance.support(id);
-    if (support instanceof Support.Choice) {
-      return isEmpty.test(inputs[2]) && (isEmpty.test(inputs[0]) || isEmpty.test(inputs[1]));
-    }
-
-    boolean needsAll = support instanceof Support.Either;
-    for (int at = inputs.length - 1; at >= 0; at--) {
-      if (isEmpty.test(inputs[at]) != needsAll) {
-        return !needsAll;
-      }
-    }
-    return needsAll;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.spinecut.query.kernel.Runs;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.physical.Boundary;
+import io.spinecut.query.physical.FarSighted.Sight;
 import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Homomorphism;
 import io.spinecut.query.physical.Operator;
@@ -88,7 +89,7 @@ final class OnePathFrame extends MemoFrame implements PathFrame {
     boolean isLocal =
         isRest()
             ? operator.support() instanceof Support.Labelled
-            : operator.sight() == Operator.Sight.OWN_ROW;
+            : Sight.of(operator) == Sight.OWN_ROW;
     return (isLocal
             || operator.scope() == Operator.Scope.CONSTANT
             || operator instanceof FollowsPaths)

@@ -3,6 +3,7 @@ package io.spinecut.query.engine;
 import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.physical.FarSighted.Sight;
 import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.PathFrame;
@@ -137,7 +138,7 @@ final class Paths {
     }
     cells += frame.visited.isEmpty() ? frame.scratch().rows() : 0;
     frame.visited.set(id);
-    if (operator.sight() != Operator.Sight.OWN_ROW) {
+    if (Sight.of(operator) != Sight.OWN_ROW) {
       return operator instanceof FollowsPaths follower
           && follower.sources(frame) instanceof List<PathFrame> sources
           && serveInputs(sources, id);

@@ -1,6 +1,7 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.FarSighted;
+import io.spinecut.query.physical.FarSighted.Sight;
 import io.spinecut.query.physical.Support;
 import java.util.Comparator;
 import java.util.function.IntPredicate;
@@ -21,7 +22,7 @@ final class Prerequisites {
   private final long[] bits;
 
   /**
-   * By operator: its first input if it {@linkplain Operator#needsInputInTile needs that}, or -1.
+   * By operator: its first input if it {@linkplain FarSighted#needsInputInTile needs that}, or -1.
    */
   private final int[] needed;
 
@@ -33,8 +34,7 @@ final class Prerequisites {
     tests =
         IntStream.range(0, size)
             .map(at -> size - 1 - at)
-            .filter(id ->
-                graph.guards().asks[id] && graph.operator(id).sight() == Operator.Sight.OWN_ROW)
+            .filter(id -> graph.guards().asks[id] && Sight.of(graph.operator(id)) == Sight.OWN_ROW)
             .boxed()
             .sorted(
                 Comparator.comparing(
@@ -49,7 +49,10 @@ final class Prerequisites {
     needed = new int[size];
     isScan = new boolean[size];
     for (int id = 0; id < size; id++) {
-      needed[id] = graph.operator(id).needsInputInTile() ? graph.inputs(id).getFirst() : -1;
+      needed[id] =
+          graph.operator(id) instanceof FarSighted far && far.needsInputInTile()
+              ? graph.inputs(id).getFirst()
+              : -1;
       isScan[id] = graph.isScan(id);
     }
   }
@@ -77,15 +80,12 @@ final class Prerequisites {
     Guards guards = graph.guards();
     long[] needs = new long[bits.length];
     for (int id = 0; id < needs.length; id++) {
-      long any = 0;
-      long all = guards.guards[id].length == 0 ? 0 : -1;
-      for (int guard : guards.guards[id]) {
-        any |= needs[guard];
-        all &= needs[guard];
-      }
+      Presence presence = guards.presences[id];
       needs[id] =
           bits[id]
-              | (guards.rules[id] == Guards.Rule.IF_ANY ? any : all)
+              | (presence.cases().length == 0
+                  ? 0
+                  : presence.fold(Presence.Lattice.NEEDS, input -> needs[input]))
               | (needed[id] >= 0 && (isAlone[id] || !isScan[id]) ? needs[needed[id]] : 0);
     }
     return needs;

@@ -1,6 +1,9 @@
 package io.spinecut.query.engine;
 
 import io.spinecut.query.physical.Crossing;
+import io.spinecut.query.physical.FarSighted;
+import io.spinecut.query.physical.FarSighted.Sight;
+import io.spinecut.query.physical.Located;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Parts;
 import io.spinecut.query.physical.Support;
@@ -46,7 +49,7 @@ final class Relevance {
   private final List<String> names = new ArrayList<>();
   private final List<LabelTest> named = new ArrayList<>();
   private final Support[] supports;
-  private final int[][] guards;
+  private final Presence[] presences;
   private final long[] present;
   private final long[] wanted;
   private final boolean readsOtherFields;
@@ -57,7 +60,7 @@ final class Relevance {
   Relevance(Graph graph, Predicate<LabelTest> mayOccur) {
     this.graph = graph;
     supports = new Support[graph.size()];
-    guards = new int[graph.size()][];
+    presences = new Presence[graph.size()];
     present = new long[graph.size()];
     wanted = new long[graph.size()];
     for (int id = 0; id < graph.size(); id++) {
@@ -73,7 +76,7 @@ final class Relevance {
   private boolean readsOtherFields(int id) {
     Operator<?> operator = graph.operator(id);
     long read =
-        operator.inputOnFields() instanceof Operator<?> input
+        operator instanceof FarSighted far && far.inputOnFields() instanceof Operator<?> input
             ? wanted[graph.id(input)]
             : graph.isSink(id) && operator.scope().isSpread() ? wanted[id] : 0;
     return (read & OTHER_FIELDS) != 0;
@@ -89,41 +92,29 @@ final class Relevance {
     Operator<?> operator = graph.operator(id);
     if (graph.isSink(id) && operator.scope() == Operator.Scope.PARTS) {
       supports[id] = Support.ANYWHERE;
-      guards[id] = new int[] {graph.inputs(graph.id(Parts.under(operator))).getFirst()};
+      presences[id] = Presence.of(Support.within(0), graph.inputs(graph.id(Parts.under(operator))));
       return;
     }
     supports[id] = operator.support();
-    List<Integer> inputs = graph.inputs(id);
-    List<Integer> deciding =
-        switch (supports[id]) {
-          case Support.Within within -> within.inputs().stream().map(inputs::get).toList();
-          case Support.Either _, Support.Choice _ -> inputs;
-          case Support.Labelled _, Support.StoredRows _ -> List.of();
-        };
-    guards[id] = deciding.stream().mapToInt(Integer::intValue).toArray();
+    presences[id] = Presence.of(supports[id], graph.inputs(id));
   }
 
   private boolean isNowhere(int id, Predicate<LabelTest> mayOccur) {
     Operator<?> operator = graph.operator(id);
-    return operator.needsNode() instanceof LabelTest test && !mayOccur.test(test)
-        || operator.needsInputInTile() && present[graph.inputs(id).getFirst()] == 0;
+    return operator instanceof Located located
+            && located.needsNode() instanceof LabelTest test
+            && !mayOccur.test(test)
+        || operator instanceof FarSighted far
+            && far.needsInputInTile()
+            && present[graph.inputs(id).getFirst()] == 0;
   }
 
   /** Where an operator's support lets it be present, given where each of its inputs is. */
   long supported(int id, long[] present) {
-    int[] inputs = guards[id];
-    long all = ALL;
-    long any = 0;
-    for (int input : inputs) {
-      all &= present[input];
-      any |= present[input];
-    }
     return switch (supports[id]) {
-      case Support.Within _ -> all;
-      case Support.Either _ -> any;
-      case Support.Choice _ -> present[inputs[0]] & present[inputs[1]] | present[inputs[2]];
       case Support.StoredRows _ -> ROWS;
       case Support.Labelled(LabelTest test) -> classesOf(test);
+      default -> presences[id].fold(Presence.Lattice.CLASSES, input -> present[input]);
     };
   }
 
@@ -134,7 +125,7 @@ final class Relevance {
       return;
     }
     long needed =
-        switch (operator.sight()) {
+        switch (Sight.of(operator)) {
           case OWN_ROW -> wanted[id];
           case ROWS_ABOVE -> ROWS;
           case ANY_ROWS -> ALL;
@@ -251,9 +242,8 @@ final class Relevance {
     return supports[id];
   }
 
-  /** The inputs that an operator's support speaks of. */
-  int[] guards(int id) {
-    return guards[id];
+  Presence presence(int id) {
+    return presences[id];
   }
 
   long present(int id) {

@@ -12,7 +12,6 @@ import io.spinecut.query.operator.sink.Rankings;
 import io.spinecut.query.operator.sink.Spool;
 import io.spinecut.query.operator.sink.Stretches;
 import io.spinecut.query.physical.Operator;
-import io.spinecut.query.physical.Support;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Skeleton;
 import java.util.Arrays;
@@ -186,11 +185,12 @@ final class SettledGroups {
           && GroupSources.sourceOf(graph, id) == source) {
         return Optional.of((long[]) results.get(graph.id(positions)));
       }
-      if (graph.relevance().support(id) instanceof Support.Within) {
-        IntStream.of(graph.relevance().guards(id))
-            .filter(guard -> !graph.isSink(guard))
-            .forEach(within::set);
-      }
+      graph
+          .relevance()
+          .presence(id)
+          .within()
+          .filter(guard -> !graph.isSink(guard))
+          .forEach(within::set);
     }
     return Optional.empty();
   }

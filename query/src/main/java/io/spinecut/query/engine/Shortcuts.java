@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.physical.Located;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.Layout;
@@ -39,7 +40,10 @@ public record Shortcuts(
     for (int id = 0; id < graph.size(); id++) {
       Operator<?> operator = graph.operator(id);
       byLineage.set(
-          id, operator.goesByLineage() && graph.inputs(id).stream().allMatch(byLineage::get));
+          id,
+          operator instanceof Located located
+              && located.goesByLineage()
+              && graph.inputs(id).stream().allMatch(byLineage::get));
       if (graph.isScan(id) && !graph.relevance().crosses(id, rim)) {
         confined.set(id);
       } else if (graph.isScan(id) && byLineage.get(id) && layout.crown().isComplete()) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.physical.Boundary;
+import io.spinecut.query.physical.FarSighted;
 import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Homomorphism;
@@ -278,7 +279,8 @@ final class TileFrame extends MemoFrame {
       boolean isHere = operator.scope() == Operator.Scope.DOCUMENT;
       if (id == target || !graph.isSink(id) && !(isHere && isAbsent(id))) {
         graph.inputs(id).forEach(needed::set);
-        if (operator.inputOnFields() instanceof Operator<?> input) {
+        if (operator instanceof FarSighted far
+            && far.inputOnFields() instanceof Operator<?> input) {
           most = Math.max(most, fieldsWith(input).size());
         }
       }
@@ -300,7 +302,7 @@ final class TileFrame extends MemoFrame {
         return false;
       }
       for (int id : graph.farSightedBelow(target)) {
-        if (!graph.operator(id).evaluatesOnRoots(this)) {
+        if (!((FarSighted) graph.operator(id)).evaluatesOnRoots(this)) {
           return false;
         }
       }
@@ -333,8 +335,8 @@ final class TileFrame extends MemoFrame {
       keptToRoots.set(
           id,
           isRuledOut(id)
-              || graph.operator(id).keepsToRoots(this)
-              || followsFromInputs(id, this::keepsToRoots));
+              || (graph.operator(id) instanceof FarSighted far && far.keepsToRoots(this))
+              || relevance.presence(id).isEmpty(this::keepsToRoots));
     }
     return keptToRoots.get(id);
   }
@@ -368,7 +370,7 @@ final class TileFrame extends MemoFrame {
       return false;
     }
     for (int id : graph.farSightedBelow(target)) {
-      if (!graph.operator(id).evaluatesFolded(this)) {
+      if (!((FarSighted) graph.operator(id)).evaluatesFolded(this)) {
         return false;
       }
     }

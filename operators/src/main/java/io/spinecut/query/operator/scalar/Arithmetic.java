@@ -11,6 +11,7 @@ import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Shifts;
 import io.spinecut.query.physical.Support;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -118,7 +119,7 @@ public final class Arithmetic {
     return numbers instanceof Where where ? unmasked(where.numbers) : numbers;
   }
 
-  private static final class Where extends SummarizedNumbers {
+  private static final class Where extends SummarizedNumbers implements Shifts {
     private final Operator<long[]> mask;
     private final Operator<Numbers> numbers;
 
@@ -217,7 +218,7 @@ public final class Arithmetic {
     return right == ZERO ? left : new SignedSum(name, left, sign, right);
   }
 
-  private static final class SignedSum extends Operator<Numbers> {
+  private static final class SignedSum extends Operator<Numbers> implements Shifts {
     private final Operator<Numbers> left;
     private final int sign;
     private final Operator<Numbers> right;

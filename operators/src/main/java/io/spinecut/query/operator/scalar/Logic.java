@@ -2,6 +2,7 @@ package io.spinecut.query.operator.scalar;
 
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Located;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
 import io.spinecut.tree.bits.Bits;
@@ -59,7 +60,7 @@ public final class Logic {
     return mask == TRUE || mask == FALSE ? constant(mask == FALSE) : new Not(mask);
   }
 
-  private abstract static class Connective extends Filter {
+  private abstract static class Connective extends Filter implements Located {
     Connective(String name, List<Operator<long[]>> operands) {
       super(Scope.CONSTANT, name, List.of(), operands);
     }

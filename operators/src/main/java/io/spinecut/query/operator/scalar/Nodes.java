@@ -7,8 +7,10 @@ import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Searches;
+import io.spinecut.query.physical.FarSighted;
 import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Located;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Origin;
 import io.spinecut.query.physical.PathFrame;
@@ -49,7 +51,7 @@ public final class Nodes {
     return Logic.and(labelled(test), new Parents(test));
   }
 
-  private static final class Labelled extends Operator<long[]> {
+  private static final class Labelled extends Operator<long[]> implements Located {
     private final LabelTest test;
 
     Labelled(LabelTest test) {
@@ -94,7 +96,7 @@ public final class Nodes {
   }
 
   /** A mask that no folded node is in. */
-  private abstract static class OfStoredRows extends Operator<long[]> {
+  private abstract static class OfStoredRows extends Operator<long[]> implements Located {
     OfStoredRows(String name, List<?> parameters, List<Operator<?>> inputs) {
       super(Scope.DOCUMENT, name, parameters, inputs);
     }
@@ -112,7 +114,7 @@ public final class Nodes {
     }
   }
 
-  private static final class TopLevel extends OfStoredRows implements FollowsPaths {
+  private static final class TopLevel extends OfStoredRows implements FarSighted, FollowsPaths {
     TopLevel() {
       super("child of the document", List.of(), List.of(DOCUMENT));
     }

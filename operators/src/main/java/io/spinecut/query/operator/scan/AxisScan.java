@@ -8,6 +8,7 @@ import io.spinecut.query.physical.Crossing;
 import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Homomorphism;
+import io.spinecut.query.physical.Located;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.PathFrame;
 import io.spinecut.query.physical.Support;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Each row's total over an axis. A forest matters to other nodes in two ways only, so a summary is
  * two totals: what nodes around it see of it, and what nodes at the top of its hole see of it.
  */
-class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> implements FollowsPaths {
+class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> implements FollowsPaths, Located {
   /** Where a forest's hole is. Only the axes that stop at one level tell the last two apart. */
   enum Hole {
     NONE,

@@ -5,6 +5,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Shifts;
 import io.spinecut.query.physical.Sink;
 import java.math.BigDecimal;
 import java.util.Optional;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A maximum or a minimum. It computes no number on a tile that can't beat the best so far. */
 final class ExtremeTotal extends Total<Numbers, Optional<BigDecimal>>
-    implements Sink.Extreme<Optional<BigDecimal>> {
+    implements Shifts, Sink.Extreme<Optional<BigDecimal>> {
   private static final int MAX_ADDITIONS = 4;
 
   private final ExtremeMonoid monoid;
@@ -36,7 +37,7 @@ final class ExtremeTotal extends Total<Numbers, Optional<BigDecimal>>
     return additions > 0
         && IntStream.range(0, operator.inputs().size())
             .anyMatch(at ->
-                operator.shiftsWith(at) != 0
+                Shifts.with(operator, at) != 0
                     && addsUpAnAxis(operator.inputs().get(at), additions - 1));
   }
 

@@ -9,6 +9,7 @@ import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.Crossing;
+import io.spinecut.query.physical.FarSighted;
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Frame;
@@ -51,7 +52,7 @@ public final class NearestAncestor extends Homomorphism<NearestAncestor.Above, l
   }
 
   /** The rows whose nearest candidate is in their own tile, and marked. */
-  private static final class InTile extends Filter implements FollowsPaths {
+  private static final class InTile extends Filter implements FarSighted, FollowsPaths {
     private final Operator<long[]> candidates;
     private final Operator<long[]> marks;
 

@@ -9,6 +9,7 @@ import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Located;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.PathFrame;
 import io.spinecut.tree.Tile;
@@ -37,9 +38,9 @@ public final class Scans {
   /** The depth of the deepest row that can see, on an axis, a row of at most some depth. */
   static int deepestSeeing(Axis axis, int depth) {
     return switch (axis) {
-      case PARENT -> depth == Operator.ANY_DEPTH ? depth : depth + 1;
+      case PARENT -> depth == Located.ANY_DEPTH ? depth : depth + 1;
       case CHILD, DESCENDANT, PRECEDING_SIBLING, FOLLOWING_SIBLING -> depth;
-      case ANCESTOR, BEFORE, AFTER -> Operator.ANY_DEPTH;
+      case ANCESTOR, BEFORE, AFTER -> Located.ANY_DEPTH;
     };
   }
 

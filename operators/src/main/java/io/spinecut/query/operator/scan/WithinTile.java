@@ -2,9 +2,11 @@ package io.spinecut.query.operator.scan;
 
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.physical.FarSighted;
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Located;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.PathFrame;
 import io.spinecut.query.physical.Support;
@@ -13,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that see a mark in their own tile, which is the same whatever the boundary. */
-class WithinTile extends Filter implements FollowsPaths {
+class WithinTile extends Filter implements FarSighted, FollowsPaths, Located {
   private final Axis axis;
   final Operator<long[]> marks;
 

@@ -6,6 +6,7 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.operator.order.ItemSet;
+import io.spinecut.query.physical.FarSighted;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.FollowsPaths;
 import io.spinecut.query.physical.Frame;
@@ -117,7 +118,7 @@ public final class Sharers {
     return runs;
   }
 
-  private static final class Below extends Operator<Runs> implements FollowsPaths {
+  private static final class Below extends Operator<Runs> implements FarSighted, FollowsPaths {
     private final int levels;
     private final Operator<long[]> mask;
 
