@@ -100,6 +100,9 @@ public interface Tile {
     return attribute(Objects.requireNonNull(named.name()));
   }
 
+  /** Visits the names and values of a row's attributes, in the order written. */
+  default void forEachAttribute(int row, BiConsumer<String, Slice> visitor) {}
+
   /**
    * The own values of the rows that pass, and perhaps of others, or null if none has one. A row
    * with children has no own value. A childless row without one has the string value "".

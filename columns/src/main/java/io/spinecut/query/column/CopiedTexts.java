@@ -105,6 +105,33 @@ public final class CopiedTexts {
       }
     }
 
+    /** Strings that lie close together are copied at once, with what lies between them. */
+    @Override
+    public void addAll(byte[] text, int[] from, int[] sizes, int added) {
+      int least = Integer.MAX_VALUE;
+      int end = 0;
+      long total = 0;
+      for (int at = 0; at < added; at++) {
+        least = Math.min(least, from[at]);
+        end = Math.max(end, from[at] + sizes[at]);
+        total += sizes[at];
+      }
+      if (added == 0 || end - least > 4 * total) {
+        StringSink.super.addAll(text, from, sizes, added);
+        return;
+      }
+      int shift = reserve(end - least) - least;
+      if (!isFull) {
+        System.arraycopy(text, least, bytes, least + shift, end - least);
+        count--;
+        for (int at = 0; at < added; at++) {
+          starts[count + at] = from[at] + shift;
+        }
+        System.arraycopy(sizes, 0, lengths, count, added);
+        count += added;
+      }
+    }
+
     @Override
     public void addShort(long key) {
       int start = reserve(Bytes.keyLength(key));

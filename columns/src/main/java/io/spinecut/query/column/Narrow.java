@@ -69,12 +69,22 @@ public final class Narrow extends Numbers {
       long bound,
       Supplier<long[]> values,
       IntToLongFunction single) {
-    Store store =
+    Narrow numbers = deferred(scratch, valid, bound, values);
+    numbers.store.single = single;
+    numbers.store.ascends = true;
+    return numbers;
+  }
+
+  /** Whole numbers that are computed on first use. */
+  public static Narrow deferred(
+      Scratch scratch, long[] valid, long bound, Supplier<long[]> values) {
+    return new Narrow(
+        scratch,
+        valid,
+        0,
+        bound,
         Store.deferred(
-            scratch, scratch::all, _ -> Integers.of(scratch, values.get(), scratch.rows()));
-    store.single = single;
-    store.ascends = true;
-    return new Narrow(scratch, valid, 0, bound, store);
+            scratch, scratch::all, _ -> Integers.of(scratch, values.get(), scratch.rows())));
   }
 
   /** Numbers that are computed row by row from others, on first use. */

@@ -5,10 +5,13 @@ package io.spinecut.query.physical;
  * present, and whether its result may be wanted, on the roots of the parts and above their holes.
  *
  * @param wantedOnEdges whether it may be wanted on a root, or on a child of a node above a hole
+ * @param lastOnAnySpine whether its last input may be present above a hole, even that of a larger
+ *     part
  */
 public record Crossing(
     boolean givenAtRoots,
     boolean givenOnSpines,
     boolean wantedAtRoots,
     boolean wantedOnSpines,
-    boolean wantedOnEdges) {}
+    boolean wantedOnEdges,
+    boolean lastOnAnySpine) {}

@@ -84,10 +84,11 @@ public interface Frame {
   }
 
   /**
-   * Whether they concern only one name, and no field of that name has the hole, or a row of that
-   * name, as a sibling. So it is with arrays of one item among longer ones. It reads the labels.
+   * Whether they concern only one name, and no field of that name has a row of that name as a
+   * sibling, nor the hole if that counts. So it is with arrays of one item among longer ones. It
+   * reads the labels.
    */
-  default boolean fieldsLackSiblings(Operator<?> scan, Operator<?> input) {
+  default boolean fieldsLackSiblings(Operator<?> scan, Operator<?> input, boolean holeCounts) {
     return false;
   }
 

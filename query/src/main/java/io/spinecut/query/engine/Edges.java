@@ -99,6 +99,10 @@ final class Edges {
     };
   }
 
+  boolean isOnSpines(int id) {
+    return above(present, 0, id) != 0;
+  }
+
   long present(int id) {
     return present[0][id];
   }

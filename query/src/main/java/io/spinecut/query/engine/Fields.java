@@ -126,15 +126,16 @@ final class Fields {
     return fieldOfName[name];
   }
 
-  /** Whether no field of one of the plan's names is a sibling of the hole or a row of that name. */
-  boolean lackSiblings(LabelTest test) {
+  /** As {@link Frame#fieldsLackSiblings}, for one of the plan's names. */
+  boolean lackSiblings(LabelTest test, boolean holeCounts) {
     int name = named.indexOf(test);
     if (count == 0 || find(name) < 0) {
       return true;
     }
     long[] rows = owner.scratch().mask();
     owner.tile().select(test, rows);
-    long[] parents = owner.shape().seeing(Axis.CHILD, owner.shape().withHole(rows));
+    long[] parents =
+        owner.shape().seeing(Axis.CHILD, holeCounts ? owner.shape().withHole(rows) : rows);
     return !owner.scratch().overlap(parents, frame(find(name), Relevance.fieldsNamed(name)).real());
   }
 

@@ -201,7 +201,8 @@ final class Relevance {
                     (given & rim.spines) != 0,
                     (onEdges & rim.roots) != 0,
                     (onEdges & rim.spines) != 0,
-                    onEdges != 0));
+                    onEdges != 0,
+                    inputs.isEmpty() || rim.edges.isOnSpines(inputs.getLast())));
   }
 
   /** Tests for the element names that have a class of their own. */

@@ -535,8 +535,8 @@ final class TileFrame extends MemoFrame {
   }
 
   @Override
-  public boolean fieldsLackSiblings(Operator<?> scan, Operator<?> input) {
-    return soleName(scan, input) instanceof LabelTest name && fields.lackSiblings(name);
+  public boolean fieldsLackSiblings(Operator<?> scan, Operator<?> input, boolean holeCounts) {
+    return soleName(scan, input) instanceof LabelTest name && fields.lackSiblings(name, holeCounts);
   }
 
   private @Nullable LabelTest soleName(Operator<?> scan, Operator<?> input) {

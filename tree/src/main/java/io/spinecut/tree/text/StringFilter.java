@@ -9,8 +9,8 @@ import io.spinecut.tree.bits.Scratch;
 public final class StringFilter {
   private static final int PART_BYTES = Bloom.BLOCK_BYTES + PartReader.CHECKSUM_BYTES;
 
-  /** Fewer strings are as quickly read. */
-  private static final int FEWEST = 256;
+  /** Fewer strings tend to be a fixed list, of which every tile has all. */
+  private static final int FEWEST = 16;
 
   /** Strings that are longer on average are seldom looked up whole. */
   private static final int LONGEST_MEAN = 64;

@@ -1,7 +1,6 @@
 package io.spinecut.query.operator.item;
 
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.kernel.Searches;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.physical.Field;
@@ -9,23 +8,23 @@ import io.spinecut.query.physical.Frame;
 import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
-import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
-import io.spinecut.tree.Tile;
 import io.spinecut.tree.TileLimits;
-import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Characters;
 import io.spinecut.tree.error.SpinecutException;
-import io.spinecut.tree.memory.Heap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Makes references to the nodes of a tile. */
 final class NodeReader {
   private static final int MOST_BYTES = TileLimits.DEFAULT.fragmentBytes();
+
+  /** For more rows, the positions of a whole tile cost less than their own. */
+  private static final int MAX_LONE_POSITIONS = 16;
 
   private final Frame frame;
 
@@ -35,50 +34,44 @@ final class NodeReader {
   private final Texts texts;
   private final Field.Whole whole;
   private final @Nullable Label member;
-  private final long[] ranks;
-  private final long[] expandedRanks;
-  private final int expandedRows;
   private final int[] codes;
   private final List<Label> labels;
-  private final @Nullable ValueColumn attributeValues;
+  private int read;
 
   NodeReader(Frame frame, Field.NodeCase shown) {
     this.frame = frame;
     this.texts = frame.get(shown.column());
     this.whole = shown.whole();
     this.member = shown.member();
-    ranks = frame.scratch().longs();
-    frame.tile().ranks(ranks);
+
     rows = frame.owner() instanceof Frame owner ? owner : frame;
-    Tile expanded = rows.tile().expanded();
-    expandedRows = expanded.rows();
-    Heap.expect((long) (Long.BYTES + Integer.BYTES) * expandedRows);
-    expandedRanks = new long[expandedRows + 128];
-    expanded.ranks(expandedRanks);
-    codes = new int[expandedRows + 128];
-    labels = expanded.labels(codes);
-    attributeValues = expanded.value(LabelTest.of(NodeKind.ATTRIBUTE));
+    codes = frame.scratch().ints();
+    labels = frame.tile().labels(codes);
   }
 
   Datum read(int row) {
-    int at = Searches.lastAtMost(expandedRanks, expandedRows, ranks[row]);
-    int own = at;
-    while (member != null && !isMember(labels.get(codes[at]), member)) {
-      at++;
+    long position =
+        read++ < MAX_LONE_POSITIONS ? Nodes.lonePosition(frame, row) : Nodes.positionOf(frame, row);
+    Map<String, Slice> own = new LinkedHashMap<>();
+    frame.tile().forEachAttribute(row, own::put);
+    if (member != null) {
+      // An element's attributes follow it, and then comes its text.
+      position +=
+          1
+              + (member.kind() == NodeKind.ATTRIBUTE
+                  ? List.copyOf(own.keySet()).indexOf(member.name())
+                  : own.size());
+      own.clear();
     }
-    long position = Nodes.positionOf(frame, row) + expandedRanks[at] - expandedRanks[own];
-    Label label = labels.get(codes[at]);
+    Label label = member != null ? member : labels.get(codes[row]);
     var attributes = new LinkedHashMap<String, String>();
-    Slice value = new Slice();
     boolean cut = false;
-    if (label.kind() == NodeKind.ELEMENT && attributeValues != null) {
-      for (at++; at < expandedRows && labels.get(codes[at]).kind() == NodeKind.ATTRIBUTE; at++) {
-        attributeValues.read(at, value);
-        boolean isCut = whole == Field.Whole.NOTHING && shorten(value);
-        attributes.put(labels.get(codes[at]).name(), marked(value, isCut));
-        cut |= isCut;
-      }
+    for (Map.Entry<String, Slice> attribute : own.entrySet()) {
+      boolean isCut = whole == Field.Whole.NOTHING && shorten(attribute.getValue());
+      attributes.put(attribute.getKey(), marked(attribute.getValue(), isCut));
+      cut |= isCut;
     }
+    Slice value = new Slice();
     texts.read(row, value);
     boolean leaf = whole == Field.Whole.EVERYTHING;
     // A check in the plan would write out every array and object, and not only a page's.
@@ -108,10 +101,6 @@ final class NodeReader {
             label.type() == JsonType.NONE ? "" : label.type().name().toLowerCase(Locale.ROOT),
             cut || textIsCut,
             leaf));
-  }
-
-  private static boolean isMember(Label label, Label member) {
-    return label.kind() == member.kind() && label.name().equals(member.name());
   }
 
   /** Narrows a text to the part that is shown, and says whether there was more. */

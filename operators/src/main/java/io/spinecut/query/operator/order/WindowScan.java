@@ -193,10 +193,11 @@ public final class WindowScan<V> extends Homomorphism<WindowScan.Summary<V>, Cel
   @Override
   public boolean crosses(Crossing rim) {
     return switch (window.line()) {
-      case ANCESTORS -> rim.givenOnSpines();
+      case ANCESTORS ->
+          rim.givenOnSpines() && (reversed ? rim.wantedOnSpines() : rim.lastOnAnySpine());
       case DESCENDANTS, LAST_DESCENDANTS -> reversed || rim.wantedOnSpines();
       case PRECEDING_SIBLINGS, FOLLOWING_SIBLINGS ->
-          reversed || rim.givenAtRoots() || rim.wantedAtRoots();
+          rim.wantedOnEdges() && (reversed || rim.givenAtRoots() || rim.wantedAtRoots());
       case FOLLOWING, AFTER -> true;
     };
   }

@@ -260,7 +260,7 @@ public final class Nodes {
     Origin origin = frame.origin();
     long end = origin.start() + origin.skipped() + frame.extent().before() + frame.extent().after();
     if (frame.owner() != null) {
-      return Narrow.of(scratch, frame.real(), positionsOfFields(frame), 0, end);
+      return Narrow.deferred(scratch, frame.real(), end, () -> positionsOfFields(frame));
     }
     Tile tile = frame.tile();
     return Narrow.ascending(

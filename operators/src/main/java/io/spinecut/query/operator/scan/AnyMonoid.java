@@ -131,8 +131,17 @@ enum AnyMonoid implements Monoid.Joining<long[], Boolean> {
         return !outside(path);
       }
       Boundary<Summary<Boolean>> boundary = frame.boundary(this);
-      return frame.owner() != null && axis.isVertical() && axis != Axis.ANCESTOR
-          || !outsideBit(boundary.outside()) && !insideBit(boundary.inside());
+      return frame.owner() != null
+          ? !reachesFields(frame)
+          : !outsideBit(boundary.outside()) && !insideBit(boundary.inside());
+    }
+
+    /** A field's parent is in its tile, and its only siblings beyond that are in the hole. */
+    private boolean reachesFields(Frame frame) {
+      Boundary<Summary<Boolean>> boundary = frame.boundary(this);
+      return (axis == Axis.ANCESTOR || !axis.isVertical())
+          && (insideBit(boundary.inside())
+              || (outsideBit(boundary.outside()) && !axis.isOfSiblings()));
     }
 
     /** Finding a long spine costs as much as the scan down it, which the plan is likely to need. */
@@ -152,7 +161,7 @@ enum AnyMonoid implements Monoid.Joining<long[], Boolean> {
 
     @Override
     public boolean evaluatesFolded(Frame frame) {
-      return axis.isVertical() || isRuledOut(frame) || !frame.isWantedOnFields(this);
+      return axis.isVertical() || !reachesFields(frame) || !frame.isWantedOnFields(this);
     }
 
     @Override

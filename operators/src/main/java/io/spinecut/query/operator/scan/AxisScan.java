@@ -220,7 +220,8 @@ class AxisScan<C, V> extends Homomorphism<AxisScan.Summary<V>, C> implements Fol
           case CHILD, DESCENDANT ->
               !frame.mayBeOnFoldedText(input) && (joins || needsNoJoin(frame));
           case PRECEDING_SIBLING, FOLLOWING_SIBLING ->
-              frame.keepsToRows(this, input) || frame.fieldsLackSiblings(this, input);
+              frame.keepsToRows(this, input)
+                  || frame.fieldsLackSiblings(this, input, /* holeCounts= */ true);
           case BEFORE, AFTER -> frame.keepsToRows(this, input);
         };
   }

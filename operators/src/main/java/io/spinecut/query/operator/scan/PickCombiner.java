@@ -10,6 +10,7 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Ledger;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Support;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -90,6 +91,7 @@ public enum PickCombiner implements Combiner<PickCombiner.Candidate> {
         "result",
         List.of("cells of picks"),
         List.of(input),
+        Support.within(0),
         frame -> PickCells.of(frame.get(input)));
   }
 
@@ -98,6 +100,7 @@ public enum PickCombiner implements Combiner<PickCombiner.Candidate> {
         "result",
         List.of("picks of cells"),
         List.of(input),
+        Support.within(0),
         frame -> {
           Cells<Candidate> cells = frame.get(input);
           if (cells.values() instanceof PickCells(Picks picks)) {

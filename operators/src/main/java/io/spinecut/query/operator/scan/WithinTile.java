@@ -171,7 +171,7 @@ class WithinTile extends Filter implements FarSighted, FollowsPaths, Located {
   }
 
   private boolean fieldsLackSiblings(Frame frame) {
-    return axis.isOfSiblings() && frame.fieldsLackSiblings(this, marks);
+    return axis.isOfSiblings() && frame.fieldsLackSiblings(this, marks, /* holeCounts= */ false);
   }
 
   /** A repeated field would be a row. */

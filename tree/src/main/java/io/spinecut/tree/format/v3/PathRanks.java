@@ -4,6 +4,7 @@ import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the nodes of a path among the rows and fields of their tile, which know their ranks. */
@@ -19,7 +20,11 @@ final class PathRanks {
   private final @Nullable Places[] places;
   private int @Nullable [] parents;
 
-  PathRanks(StoredPaths paths) {
+  private final int limit;
+
+  /** It knows only the nodes on so many of the first rows. */
+  PathRanks(StoredPaths paths, int limit) {
+    this.limit = limit;
     this.paths = paths;
     tile = paths.tile;
     scratch = tile.sections.scratch;
@@ -51,10 +56,27 @@ final class PathRanks {
   /** The rank of a path's nth node, or -1 if that takes listing them all. */
   long alone(int path, int nth) {
     Places found = placesOf(path);
+    if (nth >= found.rowCount + found.fields) {
+      return -1;
+    }
     if (found.fields == 0) {
       return tile.rank(found.rows[nth]);
     }
     return found.rowCount == 0 ? tile.field(found.lane).rank(found.owners[nth]) : -1;
+  }
+
+  /** The stored row of a path's nth node, given its rank, or a negative number for a field. */
+  int storedRow(int path, int nth, LongSupplier rank) {
+    Places found = placesOf(path);
+    if (found.fields == 0) {
+      return found.rows[nth];
+    }
+    long wanted = rank.getAsLong();
+    int[] ofRow = tile.ranks().all().ofRow;
+    return Arrays.stream(found.rows, 0, found.rowCount)
+        .filter(row -> ofRow[row] == wanted)
+        .findFirst()
+        .orElse(-1);
   }
 
   private Places placesOf(int path) {
@@ -82,7 +104,10 @@ final class PathRanks {
     if (lane >= 0) {
       tile.field(lane).select(named, owners);
     }
-    if (Bits.count(mask, rows) + Bits.count(owners, rows) > paths.count(path)) {
+    boolean isShared = Bits.count(mask, rows) + Bits.count(owners, rows) > paths.count(path);
+    Arrays.fill(mask, Bits.words(limit), Bits.words(rows), 0);
+    Arrays.fill(owners, Bits.words(limit), Bits.words(rows), 0);
+    if (isShared) {
       Bits.and(placesOf(parent).mask, owners, rows);
       retainChildren(placesOf(parent).mask, mask);
     }
@@ -113,7 +138,7 @@ final class PathRanks {
       int mark = scratch.temporary.mark();
       int[] openAt = scratch.temporary.ints(tile.rows() + 2);
       openAt[0] = -1;
-      for (int position = 0, depth = 0, row = 0, rows = tile.rows(); row < rows; position++) {
+      for (int position = 0, depth = 0, row = 0; row < limit; position++) {
         int opens = (int) (parentheses[position >>> 6] >>> position) & 1;
         found[row] = openAt[depth];
         openAt[depth + 1] = row;

@@ -15,6 +15,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The {@linkplain TilePaths#nodes nodes of one path}. Only their ranks take the tile's shape. */
@@ -116,6 +117,17 @@ final class PathView extends FlatView {
   }
 
   @Override
+  public void forEachAttribute(int row, BiConsumer<String, Slice> visitor) {
+    int stored =
+        paths.hasAttributes(path)
+            ? paths.ranks().storedRow(path, Bits.rank(real(), row), () -> rank(row))
+            : -1;
+    if (stored >= 0) {
+      whole.forEachAttribute(stored, visitor);
+    }
+  }
+
+  @Override
   public @Nullable ValueColumn value(LabelTest test) {
     if (values == null && mayHave(test)) {
       values = valuesOf(path);
@@ -131,9 +143,7 @@ final class PathView extends FlatView {
   @Override
   public long rank(int row) {
     long alone =
-        ranks == null && Bits.get(real(), row)
-            ? paths.ranks().alone(path, Bits.rank(real(), row))
-            : -1;
+        ranks == null && Bits.get(real(), row) ? paths.rankAlone(path, Bits.rank(real(), row)) : -1;
     return alone >= 0 ? alone : ranks()[row];
   }
 

@@ -1,11 +1,13 @@
 package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.Slice;
 import io.spinecut.tree.Tile;
 import io.spinecut.tree.ValueColumn;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +92,11 @@ final class RootsView extends FlatView {
   @Override
   public long rank(int row) {
     return whole.rank(roots.rows()[row]);
+  }
+
+  @Override
+  public void forEachAttribute(int row, BiConsumer<String, Slice> visitor) {
+    whole.forEachAttribute(roots.rows()[row], visitor);
   }
 
   @Override

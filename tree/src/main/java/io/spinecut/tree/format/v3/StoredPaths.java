@@ -10,6 +10,7 @@ import io.spinecut.tree.TilePaths;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.format.v3.PathTable.Field;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The paths of a stored tile, as its {@link PathTable} has them. */
@@ -24,10 +25,14 @@ final class StoredPaths implements TilePaths {
 
   private static final NodeKind[] KINDS = NodeKind.values();
 
+  /** A node among so many rows is found without a pass over the others. */
+  private static final int FIRST_ROWS = 512;
+
   final StoredTile tile;
   final PathTable table;
   private final Slice name = new Slice();
   private @Nullable PathRanks ranks;
+  private @Nullable PathRanks firstRanks;
 
   StoredPaths(StoredTile tile) {
     this.tile = tile;
@@ -119,9 +124,28 @@ final class StoredPaths implements TilePaths {
         : table.members(table.get(path, Field.HOLDERS));
   }
 
+  boolean hasAttributes(int path) {
+    return IntStream.range(path + 1, size())
+        .anyMatch(it -> parent(it) == path && kind(it) == NodeKind.ATTRIBUTE);
+  }
+
+  /** As {@link PathRanks#alone}. It is often the first node of some kind that is wanted. */
+  long rankAlone(int path, int nth) {
+    if (ranks == null && (long) nth * tile.rows() < (long) FIRST_ROWS * count(path)) {
+      if (firstRanks == null) {
+        firstRanks = new PathRanks(this, Math.min(FIRST_ROWS, tile.rows()));
+      }
+      long rank = firstRanks.alone(path, nth);
+      if (rank >= 0) {
+        return rank;
+      }
+    }
+    return ranks().alone(path, nth);
+  }
+
   PathRanks ranks() {
     if (ranks == null) {
-      ranks = new PathRanks(this);
+      ranks = new PathRanks(this, tile.rows());
     }
     return ranks;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Slice;
 import io.spinecut.tree.Tags;
 import io.spinecut.tree.Tile;
 import io.spinecut.tree.TilePaths;
@@ -187,6 +188,11 @@ final class StoredTile implements Tile {
   @Override
   public @Nullable ValueColumn attribute(LabelTest named) {
     return GatheredColumn.of(rows, attributeParts(named), sections.scratch);
+  }
+
+  @Override
+  public void forEachAttribute(int row, BiConsumer<String, Slice> visitor) {
+    TileAttributes.forEachOf(this, row, visitor);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.spinecut.tree.format.v3;
 
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Scratch;
@@ -9,6 +10,9 @@ import io.spinecut.tree.file.Packing;
 import io.spinecut.tree.format.v3.TileHeader.Count;
 import io.spinecut.tree.format.v3.TileHeader.Section;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * Every attribute of a stored tile, in document order. The order section is their count and,
@@ -48,6 +52,37 @@ final class TileAttributes {
     } else if (count > 0) {
       mergeColumns();
     }
+  }
+
+  /** Visits those of one row. All are listed only if their order isn't that of their columns. */
+  static void forEachOf(StoredTile tile, int row, BiConsumer<String, Slice> visitor) {
+    if (tile.sections.has(Section.ATTRIBUTE_ORDER)) {
+      TileAttributes all = tile.attributes();
+      int at = Arrays.binarySearch(all.rows, 0, all.count, row);
+      while (at > 0 && all.rows[at - 1] == row) {
+        at--;
+      }
+      for (; at >= 0 && at < all.count && all.rows[at] == row; at++) {
+        visit(tile, all.labels[at], all.sources[at], visitor);
+      }
+      return;
+    }
+    Map<Integer, Integer> labelByColumn = new TreeMap<>();
+    for (int label = tile.labels.next(ALL, 0);
+        label >= 0;
+        label = tile.labels.next(ALL, label + 1)) {
+      if (tile.column(tile.labels.column(label)).has(row)) {
+        labelByColumn.put(tile.labels.column(label), label);
+      }
+    }
+    labelByColumn.values().forEach(label -> visit(tile, label, row, visitor));
+  }
+
+  private static void visit(
+      StoredTile tile, int label, int source, BiConsumer<String, Slice> visitor) {
+    Slice value = new Slice();
+    tile.column(tile.labels.column(label)).read(source, value);
+    visitor.accept(tile.labels.get(label).name(), value);
   }
 
   /** The values of one label, on the rows of their elements. */

@@ -165,6 +165,13 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
   }
 
   @Override
+  public final void forEachAttribute(int row, BiConsumer<String, Slice> visitor) {
+    if (Bits.get(storedRows().mask, row)) {
+      stored.forEachAttribute(storedRows().before(row), visitor);
+    }
+  }
+
+  @Override
   public final long bytesRead() {
     return stored.sections.bytesRead;
   }
