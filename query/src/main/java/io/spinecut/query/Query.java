@@ -64,7 +64,7 @@ public final class Query {
   private static final Planner PLANNER = new Planner();
 
   /** The plan of this query on one version, bound to its arguments, and what workers are sent. */
-  private record Prepared(Plan plan, byte[] recipe, List<String> hints) {}
+  private record Prepared(Plan plan, byte[] recipe, byte[] question, List<String> hints) {}
 
   private final Source source;
   private final Program written;
@@ -185,7 +185,7 @@ public final class Query {
       if (kept == null) {
         driver.run();
       } else {
-        driver.runReusing(kept);
+        driver.runReusing(kept, prepared.question);
       }
       if (driver.hasFailed(code -> prepared.plan.isHopeful() || code.equals(ItemSets.OVERFLOW))
           && gatheringByKey() instanceof Query other) {
@@ -252,6 +252,7 @@ public final class Query {
         recipe.plan().bind(shelf == null ? arguments : arguments.with(shelf)),
         recipe.bytes(
             PLANNER.numberOf(layout), arguments, shelf == null ? new byte[0] : shelf.address()),
+        kept == null ? new byte[0] : recipe.question(arguments),
         advice.hints());
   }
 }

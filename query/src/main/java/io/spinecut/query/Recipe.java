@@ -75,6 +75,18 @@ record Recipe(Plan plan, byte[] shared) {
     });
   }
 
+  /**
+   * The same without the shortcuts, which an append may change. It settles the plan's operators.
+   */
+  byte[] question(Arguments arguments) {
+    return Wire.encode(out -> {
+      Wire.writeLong(out, ENGINE_VERSION);
+      Wire.writeBytes(
+          out, Arrays.copyOf(shared, shared.length - Wire.encode(plan.shortcuts()::write).length));
+      writeValues(arguments.values(), out);
+    });
+  }
+
   static Plan follow(DataInput in, KeptPlans<ByteBuffer, Plan> kept, Shelf.Opener shelves)
       throws IOException {
     if (Wire.readLong(in) != ENGINE_VERSION) {

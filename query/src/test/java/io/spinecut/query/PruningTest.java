@@ -96,6 +96,26 @@ class PruningTest {
   }
 
   @Test
+  void aRecordsOwnMemberIsToldFromNestedOnesOfItsName() {
+    LocalDocument json =
+        ingest(
+            Format.JSONL,
+            records(id -> "{\"id\":%d,\"by\":{\"id\":%d}}\n".formatted(id, id * 761 % RECORDS)));
+    check(json, "sum(/json/_[id >= 10 and id < 12]/id)", "21");
+    assertThat(run(json, "count(//*[id >= 10 and id < 12])", new BitSet())).isEqualTo("4");
+    assertThat(run(json, "count(/json/_[id < 50 or by/id = 11])", new BitSet())).isEqualTo("51");
+    LocalDocument xml =
+        ingest(
+            Format.XML,
+            "<t>"
+                + records(
+                    id -> "<r id='%d'><by><u id='%d'/></by></r>".formatted(id, id * 761 % RECORDS))
+                + "</t>");
+    check(xml, "count(/t/r[@id = 3001])", "1");
+    assertThat(run(xml, "count(/t/r/by/u[@id = 3001])", new BitSet())).isEqualTo("1");
+  }
+
+  @Test
   void onAChain() {
     check(CHAIN, "string(//c[@id = 3000]/@at)", time(3000));
   }

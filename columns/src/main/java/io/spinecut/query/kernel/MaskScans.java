@@ -41,7 +41,7 @@ final class MaskScans {
     return scratch.isEmpty(marks) ? scratch.none() : known(axis, marks).result;
   }
 
-  /** As {@link Shape#pairing}. */
+  /** Some rows' parents and those rows, if they pair off in order. Roots are left out. */
   @Nullable Pairing pairing(long[] children) {
     return scratch.isEmpty(children)
         ? null

@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.physical.FarSighted;
 import io.spinecut.query.physical.Located;
 import io.spinecut.query.physical.RankRange;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ final class Confines {
 
   private final Graph graph;
   private final int[] deepest;
+  private final int[] deepestWanted;
   private final int[] range;
   private final int[] served;
   private final boolean[] followsSink;
@@ -26,6 +28,7 @@ final class Confines {
   Confines(Graph graph, int users) {
     this.graph = graph;
     deepest = new int[graph.size()];
+    deepestWanted = new int[graph.size()];
     range = new int[graph.size()];
     served = new int[graph.size()];
     followsSink = new boolean[graph.size()];
@@ -38,6 +41,28 @@ final class Confines {
     Arrays.fill(served, UNUSED);
     for (int id = users - 1; id >= 0; id--) {
       passOnServed(id);
+    }
+    Arrays.fill(deepestWanted, NOWHERE);
+    for (int id = graph.size() - 1; id >= 0; id--) {
+      passOnDepth(id);
+    }
+  }
+
+  private void passOnDepth(int id) {
+    int own = graph.isSink(id) ? deepest[id] : Math.min(deepest[id], deepestWanted[id]);
+    int passed = own;
+    if (own != NOWHERE
+        && own != Located.ANY_DEPTH
+        && graph.operator(id) instanceof FarSighted far) {
+      passed =
+          switch (far.axis()) {
+            case CHILD -> own + 1;
+            case PARENT, ANCESTOR, PRECEDING_SIBLING, FOLLOWING_SIBLING -> own;
+            case null, default -> Located.ANY_DEPTH;
+          };
+    }
+    for (int input : graph.inputs(id)) {
+      deepestWanted[input] = Math.max(deepestWanted[input], passed);
     }
   }
 
@@ -84,6 +109,11 @@ final class Confines {
   /** The depth below which it is empty. It is negative if it is empty everywhere. */
   int deepest(int id) {
     return deepest[id];
+  }
+
+  /** The depth below which its value makes no difference. */
+  int deepestWanted(int id) {
+    return deepestWanted[id];
   }
 
   /** The range outside of which it is empty. */

@@ -56,6 +56,7 @@ public final class Driver implements AutoCloseable {
 
   private final boolean settles;
   private @Nullable KeptOutputs kept;
+  private byte[] question = {};
   private int supersteps;
   private final Messages.Readings reading = new Messages.Readings();
 
@@ -92,8 +93,13 @@ public final class Driver implements AutoCloseable {
     return finished.get(sink) && graph.sink(sink).isSmall() ? results.get(sink) : null;
   }
 
-  /** As {@link #run}, but without the tasks whose outputs are kept. It keeps its own. */
-  public void runReusing(KeptOutputs outputs) {
+  /**
+   * As {@link #run}, but without the tasks whose outputs are kept. It keeps its own.
+   *
+   * @param asked all of the recipe but its shortcuts
+   */
+  public void runReusing(KeptOutputs outputs, byte[] asked) {
+    question = asked;
     kept = outputs.isFor(layout) ? outputs : null;
     run();
     if (hasFailed(_ -> true)) {
@@ -105,7 +111,7 @@ public final class Driver implements AutoCloseable {
     for (int index = 0; index < plan.passes().size(); index++) {
       Pass pass = plan.passes().get(index);
       Errands errands = new Errands(plan, index, layout, this::isNever, ranges::get, pruning);
-      List<Superstep.Task> tasks = tasks(pass, errands, /* withPositions= */ true);
+      List<Superstep.Task> tasks = tasks(pass, errands);
       Solving solving = new Solving(pass, errands::concern, tasks);
       if (tasks.isEmpty()) {
         solving.finish();
@@ -151,22 +157,9 @@ public final class Driver implements AutoCloseable {
       List<Superstep.Task> tasks,
       Solving solving) {
     Pass pass = solving.pass;
-    byte[] shared =
-        exchange.shared(out -> {
-          Wire.writeLong(out, index);
-          out.writeBoolean(errands.areAlike());
-          for (int id : pass.results()) {
-            graph.sink(id).write(results.get(id), out);
-          }
-        });
+    var keys = new TaskKeys(plan, pass, layout, errands, boundaries::get);
     ReusedPass reused =
-        new ReusedPass(
-            outputs,
-            shared,
-            tasks,
-            ReusedPass.usesPositions(plan, pass)
-                ? tasks
-                : tasks(pass, errands, /* withPositions= */ false));
+        new ReusedPass(outputs, tasks, keys.of(tasks, outputs, question, results::get));
     List<Superstep.Task> missing = reused.replay(solving::acceptKept);
     if (!missing.isEmpty()) {
       new SentPass(plan, index, errands, missing, exchange, results, null)
@@ -233,15 +226,14 @@ public final class Driver implements AutoCloseable {
     return constants.isNever(graph.sink(sink));
   }
 
-  private List<Superstep.Task> tasks(Pass pass, Errands errands, boolean withPositions) {
+  private List<Superstep.Task> tasks(Pass pass, Errands errands) {
     int[] sent = IntStream.of(pass.known()).filter(id -> !plan.shortcuts().covers(id)).toArray();
-    if (sent.length == 0 && errands.areAlike() && withPositions) {
+    if (sent.length == 0 && errands.areAlike()) {
       return places.plainTasks();
     }
     var solved = IntStream.of(sent).mapToObj(id -> requireNonNull(boundaries.get(id))).toList();
     return places.tasks(
         errands::concern,
-        withPositions,
         (piece, out) -> {
           errands.write(piece, out);
           for (int at = 0; at < sent.length; at++) {

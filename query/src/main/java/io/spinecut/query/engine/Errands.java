@@ -158,12 +158,19 @@ final class Errands {
   /** Writes a piece's errands, one byte for each target. */
   void write(int piece, DataOutput out) throws IOException {
     for (int at = 0; !areAlike && at < targets.length; at++) {
-      if (seen[targets[at]] instanceof Seen(BitSet outward, BitSet inward)) {
-        out.writeByte((outward.get(piece) ? OUTWARD : 0) | (inward.get(piece) ? INWARD : 0));
-      } else {
-        out.writeByte(demand.wanted(targets[at]).get(piece) ? WHOLE : 0);
-      }
+      out.writeByte(of(piece, at));
     }
+  }
+
+  /** A piece's errand for one of the targets. */
+  int of(int piece, int at) {
+    if (areAlike) {
+      return WHOLE;
+    }
+    if (seen[targets[at]] instanceof Seen(BitSet outward, BitSet inward)) {
+      return (outward.get(piece) ? OUTWARD : 0) | (inward.get(piece) ? INWARD : 0);
+    }
+    return demand.wanted(targets[at]).get(piece) ? WHOLE : 0;
   }
 
   static byte[] read(Pass pass, DataInput in) throws IOException {

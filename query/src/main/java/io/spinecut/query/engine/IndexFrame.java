@@ -6,6 +6,7 @@ import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.Homomorphism;
+import io.spinecut.query.physical.Located;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Origin;
 import io.spinecut.query.physical.Sink;
@@ -25,6 +26,7 @@ final class IndexFrame extends MemoFrame {
   private IntFunction<@Nullable Boundary<Object>> boundaries = _ -> null;
   private @Nullable IndexedTile tile;
   private int document;
+  private long depth;
 
   /** {@code results} gives null for a sink whose result isn't at hand. */
   IndexFrame(Graph graph, IntFunction<@Nullable Object> results, byte[] never) {
@@ -32,10 +34,18 @@ final class IndexFrame extends MemoFrame {
     this.results = results;
   }
 
-  /** {@code boundaries} gives a scan's boundary if all of the pieces are known to have it. */
-  void open(int document, IndexedTile tile, IntFunction<@Nullable Boundary<Object>> boundaries) {
+  /**
+   * {@code boundaries} gives a scan's boundary if all of the pieces are known to have it. None has
+   * its roots above the depth.
+   */
+  void open(
+      int document,
+      IndexedTile tile,
+      long depth,
+      IntFunction<@Nullable Boundary<Object>> boundaries) {
     this.document = document;
     this.tile = tile;
+    this.depth = depth;
     this.boundaries = boundaries;
     scratch().reset(1);
     forget();
@@ -47,6 +57,21 @@ final class IndexFrame extends MemoFrame {
       return isRuledOut(id);
     } catch (NotIndexed _) {
       return false;
+    }
+  }
+
+  /** A column that is wanted only on the records and their members has narrower ranges. */
+  @Override
+  Object evaluate(int id) {
+    IndexedTile whole = tile();
+    if (graph.inputs(id).isEmpty()
+        && graph.confines().deepestWanted(id) <= Math.min(depth + 1, Located.ANY_DEPTH - 1)) {
+      tile = whole.nearTop();
+    }
+    try {
+      return super.evaluate(id);
+    } finally {
+      tile = whole;
     }
   }
 

@@ -108,11 +108,15 @@ abstract class MemoFrame implements Frame {
     int slot = slot(id);
     Object column = columns[slot];
     if (column == null) {
-      column = graph.operator(id).evaluate(this);
+      column = evaluate(id);
       columns[slot] = column;
       evaluated = true;
     }
     return column;
+  }
+
+  Object evaluate(int id) {
+    return graph.operator(id).evaluate(this);
   }
 
   final <C> void remember(Operator<C> operator, C column) {

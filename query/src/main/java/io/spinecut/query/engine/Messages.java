@@ -60,9 +60,14 @@ final class Messages {
     }
   }
 
+  static void writeOrigin(Origin origin, DataOutput out) throws IOException {
+    Wire.writeLong(out, origin.start());
+    Wire.writeLong(out, origin.skipped());
+    Wire.writeLong(out, origin.depth());
+  }
+
   static Origin readOrigin(DataInput in) throws IOException {
-    long depth = Wire.readLong(in);
-    return new Origin(Wire.readLong(in), Wire.readLong(in), depth);
+    return new Origin(Wire.readLong(in), Wire.readLong(in), Wire.readLong(in));
   }
 
   static void writeBoundary(Homomorphism<Object, ?> scan, Boundary<Object> boundary, DataOutput out)

@@ -36,9 +36,10 @@ final class Places {
   private final int[] firstOfChunk;
   private final int[] pieces;
   private final long[] depths;
+  private final long[] starts;
+  private final long[] skipped;
   private final long greatestDepth;
   private final int[] offsets;
-  private final int[] positionOffsets;
   private final byte[] encoded;
   private final List<Superstep.Task> plainTasks;
   private final int[] plainChunks;
@@ -65,23 +66,20 @@ final class Places {
     }
     Origin[] origins = origins(layout);
     depths = Arrays.stream(origins).mapToLong(Origin::depth).toArray();
+    starts = Arrays.stream(origins).mapToLong(Origin::start).toArray();
+    skipped = Arrays.stream(origins).mapToLong(Origin::skipped).toArray();
     greatestDepth = Arrays.stream(depths).max().orElse(0);
     offsets = new int[size + 1];
-    positionOffsets = new int[size];
     encoded =
         Wire.encode(out -> {
           for (int place = 0; place < size; place++) {
             Wire.writeLong(out, layout.slotOf(pieces[place]));
             Wire.writeLong(out, layout.crown().lineageOf(pieces[place]));
-            Origin origin = origins[pieces[place]];
-            Wire.writeLong(out, origin.depth());
-            positionOffsets[place] = out.size();
-            Wire.writeLong(out, origin.start());
-            Wire.writeLong(out, origin.skipped());
+            Messages.writeOrigin(origins[pieces[place]], out);
             offsets[place + 1] = out.size();
           }
         });
-    plainTasks = new Superstep.Recurring(tasks(_ -> true, true, (_, _) -> {}));
+    plainTasks = new Superstep.Recurring(tasks(_ -> true, (_, _) -> {}));
     plainChunks = plainTasks.stream().mapToInt(Superstep.Task::chunk).toArray();
   }
 
@@ -117,6 +115,10 @@ final class Places {
     return depths[piece];
   }
 
+  Origin origin(int piece) {
+    return new Origin(starts[piece], skipped[piece], depths[piece]);
+  }
+
   long greatestDepth() {
     return greatestDepth;
   }
@@ -133,22 +135,18 @@ final class Places {
         : tasks.stream().mapToInt(Superstep.Task::chunk).toArray();
   }
 
-  /**
-   * A task for each chunk that has some of the wanted pieces. Without positions it can't be run,
-   * and stays the same when earlier pieces grow.
-   */
-  List<Superstep.Task> tasks(IntPredicate wanted, boolean withPositions, Known known) {
+  /** A task for each chunk that has some of the wanted pieces. */
+  List<Superstep.Task> tasks(IntPredicate wanted, Known known) {
     IntStream blocks = IntStream.range(0, Math.ceilDiv(chunks(), CHUNKS_A_BLOCK));
     List<Superstep.Task> tasks = new ArrayList<>();
     (pieces.length < MANY_PIECES ? blocks : blocks.parallel())
-        .mapToObj(block -> tasks(block * CHUNKS_A_BLOCK, wanted, withPositions, known))
+        .mapToObj(block -> tasks(block * CHUNKS_A_BLOCK, wanted, known))
         .toList()
         .forEach(tasks::addAll);
     return tasks;
   }
 
-  private List<Superstep.Task> tasks(
-      int firstChunk, IntPredicate wanted, boolean withPositions, Known known) {
+  private List<Superstep.Task> tasks(int firstChunk, IntPredicate wanted, Known known) {
     List<Superstep.Task> tasks = new ArrayList<>();
     GrowingBytes input = new GrowingBytes();
     DataOutput out = new DataOutputStream(input);
@@ -163,8 +161,7 @@ final class Places {
         Wire.writeLong(out, count);
         for (int place = first(chunk); place < first(chunk + 1); place++) {
           if (wanted.test(pieces[place])) {
-            int upTo = withPositions ? offsets[place + 1] : positionOffsets[place];
-            input.write(encoded, offsets[place], upTo - offsets[place]);
+            input.write(encoded, offsets[place], offsets[place + 1] - offsets[place]);
             known.write(pieces[place], out);
           }
         }

@@ -108,8 +108,7 @@ public final class Plan {
     spools.forEach(roots::addAll);
     Listing unranked = parts.size() == 1 && page.offset() == 0 ? parts.getFirst().unranked : null;
     graph = new Graph(roots, unranked, mayOccur);
-    Shortcuts found = findShortcuts.apply(graph);
-    shortcuts = unranked == null ? found.withoutEarlyPage() : found;
+    shortcuts = findShortcuts.apply(graph);
     BitSet needed = graph.neededFor(roots);
     List<Pass> ranked = Schedule.without(graph, id -> shortcuts.covers(id) || !needed.get(id));
     early =

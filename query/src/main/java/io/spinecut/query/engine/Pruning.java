@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,7 +129,12 @@ final class Pruning {
         new IndexedTile(
             index(version), chunkAt(stretch.first) - before, chunkAt(stretch.end - 1) + 1 - before);
     IndexedTile tile = plan.isExpanded() ? stored.expanded() : stored;
-    frame.open(document, tile, scan -> sharedBoundary(scan, stretch));
+    long depth =
+        IntStream.range(stretch.first, stretch.end)
+            .mapToLong(place -> places.depth(places.piece(place)))
+            .min()
+            .orElseThrow();
+    frame.open(document, tile, depth, scan -> sharedBoundary(scan, stretch));
     return tile;
   }
 

@@ -2,12 +2,10 @@ package io.spinecut.query.engine;
 
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor.Receiver;
-import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.sink.Listing;
 import io.spinecut.query.physical.Sink;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -20,16 +18,10 @@ final class ReusedPass {
   /** The numbers of the tasks to send. */
   private final List<Integer> missing = new ArrayList<>();
 
-  /**
-   * @param shared all that the outputs depend on beside the tasks
-   * @param described the same tasks, with as much of their inputs as the outputs depend on
-   */
-  ReusedPass(
-      KeptOutputs kept, byte[] shared, List<Superstep.Task> all, List<Superstep.Task> described) {
+  ReusedPass(KeptOutputs kept, List<Superstep.Task> all, List<KeptOutputs.Key> keys) {
     this.kept = kept;
     this.all = all;
-    byte[] pass = kept.digestOf(shared);
-    keys = described.stream().map(task -> kept.keyOf(pass, task.chunk(), task.input())).toList();
+    this.keys = keys;
   }
 
   /** Whether each task of a pass returns all that it makes, by itself, and looks nothing up. */
@@ -41,16 +33,6 @@ final class ReusedPass {
 
   private static boolean isReturned(Sink<?> sink) {
     return !sink.keepsBest() && (sink.isSmall() || sink instanceof Listing);
-  }
-
-  /** Whether an output may depend on where its pieces are, although no check fails. */
-  static boolean usesPositions(Plan plan, Pass pass) {
-    Graph graph = plan.graph();
-    BitSet used = new BitSet();
-    for (int id : pass.targets()) {
-      used.set(plan.isCheck(id) ? graph.inputs(id).getFirst() : id);
-    }
-    return graph.below(used).stream().anyMatch(id -> graph.operator(id).equals(Nodes.POSITION));
   }
 
   /** Hands over the outputs that are kept, and returns the tasks of the others. */

@@ -58,11 +58,6 @@ public record Shortcuts(
         Math.clamp(Integer.highestOneBit(EARLY_ROWS / Math.max(1, layout.chunkCount())), 2, 64));
   }
 
-  /** They then stay the same while a document gains chunks. */
-  Shortcuts withoutEarlyPage() {
-    return new Shortcuts(confined, crowned, lineages, spines, 0);
-  }
-
   boolean covers(int scan) {
     return confined.get(scan) || crowned.get(scan);
   }

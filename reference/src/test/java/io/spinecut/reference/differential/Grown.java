@@ -85,7 +85,7 @@ record Grown(Manifest manifest, List<Chunk> chunks) {
     return results;
   }
 
-  private String id() {
+  String id() {
     return UUID.nameUUIDFromBytes(manifest.toBytes()).toString();
   }
 

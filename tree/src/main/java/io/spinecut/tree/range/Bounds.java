@@ -10,7 +10,9 @@ import io.spinecut.tree.TextRange;
 import io.spinecut.tree.TimeSpan;
 import io.spinecut.tree.text.TextBounds;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the nodes of one {@link Name} in some tiles may be. They only ever widen. */
@@ -112,7 +114,7 @@ public final class Bounds {
     return false;
   }
 
-  boolean mayHave(Fact fact) {
+  public boolean mayHave(Fact fact) {
     return (words[FACTS.start] >>> fact.ordinal() & 1) != 0;
   }
 
@@ -120,6 +122,14 @@ public final class Bounds {
     int at = TEXTS.start;
     return !TEXTS.precedes(words, words)
         && TextBounds.mayMeet(words[at], words[at + 1], words[at + 2], words[at + 3], range);
+  }
+
+  /** Whether their numbers, times and texts are the same. */
+  public boolean hasRangesOf(Bounds other) {
+    return Stream.of(NUMBERS, TIMES, TEXTS)
+        .allMatch(it ->
+            Arrays.equals(
+                words, it.start, it.start + it.words, other.words, it.start, it.start + it.words));
   }
 
   public boolean hasNumbersOrTimes() {

@@ -1,7 +1,5 @@
 package io.spinecut.tree.range;
 
-import static java.util.Objects.requireNonNull;
-
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
 import java.util.LinkedHashMap;
@@ -47,7 +45,7 @@ public final class ChunkRanges implements Ranges {
 
   @Override
   public Bounds of(Name name) {
-    return byName.get(name) instanceof Bounds own ? own : requireNonNull(byName.get(name.others()));
+    return byName.get(name) instanceof Bounds own ? own : of(name.wider());
   }
 
   /** Each word is written as it differs from that of no nodes, so an empty range takes little. */

@@ -23,17 +23,30 @@ public final class IndexedTile implements Tile {
   private final RangeIndex index;
   private final Ranges ranges;
   private final boolean isExpanded;
-  private final Map<Name, Bounds> asked = new HashMap<>();
+  private final boolean isNearTop;
+  private final Map<Name, Bounds> asked;
 
   /** The chunks from one up to another. */
   public IndexedTile(RangeIndex index, int first, int end) {
-    this(index, index.between(first, end), false);
+    this(index, index.between(first, end), false, false, new HashMap<>());
   }
 
-  private IndexedTile(RangeIndex index, Ranges ranges, boolean isExpanded) {
+  private IndexedTile(
+      RangeIndex index,
+      Ranges ranges,
+      boolean isExpanded,
+      boolean isNearTop,
+      Map<Name, Bounds> asked) {
+    this.isNearTop = isNearTop;
+    this.asked = asked;
     this.index = index;
     this.ranges = ranges;
     this.isExpanded = isExpanded;
+  }
+
+  /** The same with only the values that are {@linkplain Name#isNearTop near the top}. */
+  public IndexedTile nearTop() {
+    return new IndexedTile(index, ranges, isExpanded, true, asked);
   }
 
   /** Whether some of its chunks might have answered otherwise what it has been asked. */
@@ -49,11 +62,15 @@ public final class IndexedTile implements Tile {
   }
 
   private Bounds bounds(LabelTest test) {
+    return bounds(test, /* nearTop= */ false);
+  }
+
+  private Bounds bounds(LabelTest test, boolean nearTop) {
     boolean isAttribute = test.kinds().contains(NodeKind.ATTRIBUTE);
     return test.name() != null
             && test.kinds().size() == 1
             && (isAttribute || test.kinds().contains(NodeKind.ELEMENT))
-        ? asked.computeIfAbsent(new Name(isAttribute, test.name()), ranges::of)
+        ? asked.computeIfAbsent(new Name(isAttribute, test.name(), nearTop), ranges::of)
         : ANYTHING;
   }
 
@@ -80,13 +97,13 @@ public final class IndexedTile implements Tile {
 
   @Override
   public @Nullable ValueColumn value(LabelTest test) {
-    Bounds bounds = bounds(test);
+    Bounds bounds = bounds(test, isNearTop);
     return bounds.mayHave(Fact.ANY_VALUE) ? new BoundedColumn(bounds) : null;
   }
 
   @Override
   public IndexedTile expanded() {
-    return new IndexedTile(index, ranges, true);
+    return new IndexedTile(index, ranges, true, isNearTop, asked);
   }
 
   @Override

@@ -61,7 +61,7 @@ public final class RangeIndex {
 
   /** The same for one name. */
   boolean tellsChunksApart(Name name) {
-    return byName.containsKey(name);
+    return byName.containsKey(name.nearTop()) || byName.containsKey(name.nearTop().wider());
   }
 
   /** How much it keeps for single chunks. */
@@ -84,6 +84,9 @@ public final class RangeIndex {
 
       @Override
       public Bounds of(Name name) {
+        if (name.isNearTop() && !names().contains(name)) {
+          return of(name.wider());
+        }
         Bounds bounds = Bounds.nothing();
         bounds.add(whole.of(name));
         for (Column column : byName.getOrDefault(name, List.of())) {

@@ -139,9 +139,13 @@ enum AnyMonoid implements Monoid.Joining<long[], Boolean> {
     /** A field's parent is in its tile, and its only siblings beyond that are in the hole. */
     private boolean reachesFields(Frame frame) {
       Boundary<Summary<Boolean>> boundary = frame.boundary(this);
+      if (axis.isOfSiblings()) {
+        Frame rows = frame.owner() instanceof Frame owner ? owner : frame;
+        return insideBit(boundary.inside())
+            && !rows.fieldsLackSiblings(this, marks, /* holeCounts= */ true);
+      }
       return (axis == Axis.ANCESTOR || !axis.isVertical())
-          && (insideBit(boundary.inside())
-              || (outsideBit(boundary.outside()) && !axis.isOfSiblings()));
+          && (insideBit(boundary.inside()) || outsideBit(boundary.outside()));
     }
 
     /** Finding a long spine costs as much as the scan down it, which the plan is likely to need. */

@@ -12,7 +12,6 @@ import io.spinecut.tree.ZonedTimes;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.Scratch;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
@@ -302,14 +301,9 @@ final class GatheredColumn implements ValueColumn {
 
   @Override
   public List<ValueColumn> storedParts() {
-    List<ValueColumn> stored = new ArrayList<>();
-    for (Part part : parts) {
-      if (!(part instanceof InPlace)) {
-        return List.of();
-      }
-      stored.add(part.column());
-    }
-    return stored;
+    return parts.stream().allMatch(InPlace.class::isInstance)
+        ? parts.stream().<ValueColumn>map(Part::column).toList()
+        : List.of();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.spinecut.tree.format.v3;
 
+import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.bits.Scratch;
@@ -71,6 +72,7 @@ public final class PathTable {
 
   private static final int PATH_BYTES = OFFSETS[OFFSETS.length - 1];
   private static final int FIRST_PATH = 2 * Integer.BYTES;
+  private static final NodeKind[] KINDS = NodeKind.values();
   private static final int SHARES = Share.values().length;
 
   final int paths;
@@ -98,6 +100,10 @@ public final class PathTable {
       }
     }
     return -1;
+  }
+
+  NodeKind kind(int path) {
+    return KINDS[get(path, Field.KIND)];
   }
 
   int tags(int path) {

@@ -23,8 +23,6 @@ final class StoredPaths implements TilePaths {
           NodeKind.TEXT_FRAGMENT,
           NodeKind.NOTE_FRAGMENT);
 
-  private static final NodeKind[] KINDS = NodeKind.values();
-
   /** A node among so many rows is found without a pass over the others. */
   private static final int FIRST_ROWS = 512;
 
@@ -51,7 +49,7 @@ final class StoredPaths implements TilePaths {
 
   @Override
   public NodeKind kind(int path) {
-    return KINDS[table.get(path, Field.KIND)];
+    return table.kind(path);
   }
 
   @Override
