@@ -191,7 +191,10 @@ class ReuseTest {
     for (Version version : versions) {
       var _ =
           one.shortcut(ASKED, "first", false)
-              .get(QueryVersions.of(version), () -> large, () -> false);
+              .get(
+                  QueryVersions.of(version),
+                  _ -> new Evaluation.Computed(large, ByteString.EMPTY),
+                  () -> false);
     }
 
     // Each waits for its first run to be settled, and adds nothing that could be kept.
@@ -200,7 +203,10 @@ class ReuseTest {
         .map(each ->
             other
                 .shortcut(ASKED, "second", false)
-                .get(QueryVersions.of(each), failed::build, () -> false))
+                .get(
+                    QueryVersions.of(each),
+                    _ -> new Evaluation.Computed(failed.build(), ByteString.EMPTY),
+                    () -> false))
         .filteredOn(QueryOutcome::getReused)
         .hasSizeBetween(1, 4);
   }

@@ -137,7 +137,7 @@ class KeptOutputsTest {
     return IntStream.range(0, count)
         .mapToObj(at ->
             "{\"id\":%d,\"kind\":\"k%d\",\"user\":{\"age\":%d}}\n"
-                .formatted(at * 761 % 2_000, at % 3, at % 70))
+                .formatted(at * 761 % 2_000, at % 3, at * 37 % 70))
         .collect(Collectors.joining());
   }
 
