@@ -47,7 +47,7 @@ public final class Broadcast {
         BucketRun.write(
             new char[1],
             new int[] {message.length},
-            (_, into, at) -> System.arraycopy(message, 0, into, at, message.length));
+            (_, at, _, into) -> System.arraycopy(message, 0, into, at[0], message.length));
     return Wire.encode(out -> {
       Wire.writeLong(out, Spread.NEVER_MERGED);
       Inputs.write(

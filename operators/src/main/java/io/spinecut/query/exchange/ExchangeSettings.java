@@ -10,8 +10,7 @@ import io.spinecut.tree.error.Tunings;
  *     distinct ones than this
  * @param runBytes a task's table is put away once it takes this much heap, or a few times as much
  *     if its keys repeat
- * @param partitionBytes about what one partition's table is to take, or a few times as much if
- *     there are thousands
+ * @param partitionBytes about what one partition's table is to take
  * @param broadcastBytes a larger table is not sent to every worker: tasks ask for their keys
  * @param mostHolders a table on more workers than this is forwarded before it is read, and one on
  *     fewer only if that should save time
@@ -57,8 +56,8 @@ public record ExchangeSettings(
   public static ExchangeSettings fromSystemProperties() {
     return new ExchangeSettings(
         Math.clamp(number("inlineGroups", 10_000), 0, Integer.MAX_VALUE),
-        number("runBytes", 500_000),
-        number("partitionBytes", 700_000),
+        number("runBytes", 800_000),
+        number("partitionBytes", 2_000_000),
         number("broadcastBytes", 8 << 20),
         Math.clamp(number("mostHolders", MOST_HOLDERS), 0, Integer.MAX_VALUE),
         MAX_GROUPS,

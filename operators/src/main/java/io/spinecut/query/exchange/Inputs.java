@@ -106,8 +106,7 @@ public final class Inputs {
     if (fetcher.site.runs().takeMerge(exchange, buckets, this::counts) instanceof Merge left) {
       return left;
     }
-    GroupTable table = kind.start();
-    table.expect(groups);
+    GroupTable table = fetcher.site.runs().startMerging(exchange, kind, groups);
     new GroupRows.Reader(table).add(driversRows, driversRows.length);
     return new Merge(table, buckets);
   }
@@ -128,6 +127,11 @@ public final class Inputs {
     if (!merge.parts.isEmpty()) {
       fetcher.site.runs().putMerge(fetcher.ticket.exchange(), merge);
     }
+  }
+
+  /** Leaves the room of a merge's table, which nothing reads any more, to a later task. */
+  public void recycle(TableKind kind, Merge merge) {
+    fetcher.site.runs().putSpare(fetcher.ticket.exchange(), kind, merge.table());
   }
 
   private Fetcher.Calls calls() {

@@ -32,9 +32,8 @@ final class KeySketch {
   }
 
   private void raise(int register, int rank) {
-    if (rank > ranks[register]) {
-      ranks[register] = (byte) rank;
-    }
+    int more = rank - ranks[register];
+    ranks[register] = (byte) (rank - (more & more >> 31));
   }
 
   /** Forgets what adds nothing to a union that has all of another's hashes. */

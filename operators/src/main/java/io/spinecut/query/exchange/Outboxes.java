@@ -34,6 +34,11 @@ public final class Outboxes {
   /** Groups that take more than this each count as several of those that may go. */
   private static final int USUAL_GROUP_BYTES = 200;
 
+  /** Where a thread writes its runs, which the store copies. */
+  private static final ThreadLocal<byte[]> RUN_ROOM = ThreadLocal.withInitial(() -> new byte[0]);
+
+  private static final int MOST_RUN_ROOM = 1 << 20;
+
   /** What the tasks have made of one sink so far. */
   private static final class Seen {
     final KeySketch sketch = new KeySketch();
@@ -187,8 +192,11 @@ public final class Outboxes {
     private void hold(int id, TableKind kind, GroupTable table, GroupHashes hashes) {
       seen(id).many = true;
       Receipt receipt = receipt(id);
-      receipt.keep(
-          requireNonNull(site), requireNonNull(ticket), kind, GroupRows.write(table, hashes));
+      byte[] run = GroupRows.write(table, hashes, RUN_ROOM.get());
+      receipt.keep(requireNonNull(site), requireNonNull(ticket), kind, run);
+      if (run.length <= MOST_RUN_ROOM) {
+        RUN_ROOM.set(run);
+      }
       receipt.sketch.add(hashes);
       receipt.groups += table.size();
       receipt.footprint += table.footprint();

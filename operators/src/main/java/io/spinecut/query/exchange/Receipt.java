@@ -1,5 +1,6 @@
 package io.spinecut.query.exchange;
 
+import io.spinecut.query.rows.BucketRun;
 import io.spinecut.query.wire.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -47,7 +48,7 @@ public final class Receipt {
   void keep(Site holder, Ticket ticket, @Nullable TableKind kind, byte[] run) {
     holder.runs().put(ticket.exchange(), lot, kind, run);
     runs++;
-    bytes += run.length;
+    bytes += BucketRun.length(run);
   }
 
   /** The number of the sink in its plan. */

@@ -11,6 +11,7 @@ import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -22,13 +23,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The runs that one worker holds, for all exchanges: in the heap up to a budget, and then on disk.
+ * The runs that one worker holds, for all exchanges: in memory up to a budget, and then on disk.
  * They are only a cache, since any that is missing is computed again.
  */
 public final class RunStore implements AutoCloseable {
@@ -39,7 +41,11 @@ public final class RunStore implements AutoCloseable {
 
   private record Spare(TableKind kind, GroupTable table, long bytes) {}
 
-  private static final class Held {
+  /** An exchange's first runs stay in the heap, so that a small one takes no slab. */
+  private static final int FIRST_BYTES = Slabs.BYTES / 2;
+
+  private final class Held {
+    final Slabs.Share share = slabs.new Share();
     final Map<Long, Lot> lots = new ConcurrentHashMap<>();
     final Map<Buckets, List<Merge>> merges = new HashMap<>();
     final List<Spare> spares = new ArrayList<>();
@@ -47,9 +53,16 @@ public final class RunStore implements AutoCloseable {
     long heapBytes;
     long mergedBytes;
     @Nullable SpillFile file;
+
+    /** The store until it drops them, and each thread that reads or writes the runs. */
+    int users = 1;
+
+    boolean isDropped;
   }
 
   private final Path folder;
+  private final Slabs slabs;
+  private long droppedNanos;
   private final long memoryBytes;
   private final LongSupplier freeDiskBytes;
   private final Map<Long, Held> exchanges = new ConcurrentHashMap<>();
@@ -70,44 +83,78 @@ public final class RunStore implements AutoCloseable {
     this.folder = folder;
     this.memoryBytes = memoryBytes;
     this.freeDiskBytes = freeDiskBytes;
+    this.slabs = new Slabs(memoryBytes);
   }
 
   long newLot() {
     return lots.incrementAndGet();
   }
 
-  /** Adds a run to a lot, which only one thread fills. Throws a retryable error if it can't. */
+  /**
+   * Adds a copy of a run to a lot, which only one thread fills. Throws a retryable error if it
+   * can't.
+   */
   void put(long exchange, long lot, @Nullable TableKind kind, byte[] run) {
     Held held;
-    SpillFile file = null;
+    synchronized (this) {
+      held = exchanges.computeIfAbsent(exchange, _ -> new Held());
+      enter(held);
+    }
     try {
-      synchronized (this) {
-        held = exchanges.computeIfAbsent(exchange, _ -> new Held());
-        held.usedNanos = System.nanoTime();
-        if (heapBytes + run.length <= memoryBytes) {
-          heapBytes += run.length;
-          held.heapBytes += run.length;
-        } else {
-          held.file = file = held.file != null ? held.file : new SpillFile(folder);
-        }
-      }
-      MemorySegment inHeap = MemorySegment.ofArray(run);
-      Supplier<MemorySegment> kept = file == null ? () -> inHeap : spill(file, run);
+      Supplier<MemorySegment> kept = copy(run, BucketRun.length(run), held);
       held.lots
           .computeIfAbsent(lot, _ -> new Lot(kind, new CopyOnWriteArrayList<>()))
           .runs
           .add(kept);
     } catch (IOException e) {
       throw noSpace(e.toString());
+    } finally {
+      leave(held);
     }
   }
 
-  private Supplier<MemorySegment> spill(SpillFile file, byte[] run) throws IOException {
-    if (freeDiskBytes.getAsLong() - run.length < usage().diskBytes() + run.length) {
+  private synchronized void enter(Held held) {
+    held.usedNanos = System.nanoTime();
+    held.users++;
+  }
+
+  private synchronized void leave(Held held) {
+    if (--held.users == 0) {
+      held.share.release();
+      droppedNanos = System.nanoTime();
+    }
+  }
+
+  private Supplier<MemorySegment> copy(byte[] run, int length, Held held) throws IOException {
+    SpillFile file = null;
+    MemorySegment room = null;
+    synchronized (this) {
+      if (held.isDropped) {
+        return () -> MemorySegment.NULL;
+      }
+      if (heapBytes + length > memoryBytes) {
+        held.file = file = held.file != null ? held.file : new SpillFile(folder);
+      } else {
+        heapBytes += length;
+        held.heapBytes += length;
+        room =
+            held.heapBytes > FIRST_BYTES && length <= Slabs.BYTES ? held.share.take(length) : null;
+      }
+    }
+    if (file != null) {
+      return spill(file, run, length);
+    }
+    MemorySegment kept = room != null ? room : MemorySegment.ofArray(Heap.bytes(length));
+    MemorySegment.copy(run, 0, kept, ValueLayout.JAVA_BYTE, 0, length);
+    return () -> kept;
+  }
+
+  private Supplier<MemorySegment> spill(SpillFile file, byte[] run, int length) throws IOException {
+    if (freeDiskBytes.getAsLong() - length < usage().diskBytes() + length) {
       throw noSpace("running queries have filled their half of its free space");
     }
-    spilledBytes.add(run.length);
-    return file.add(run);
+    spilledBytes.add(length);
+    return file.add(run, length);
   }
 
   private static SpinecutException noSpace(String cause) {
@@ -121,35 +168,46 @@ public final class RunStore implements AutoCloseable {
    */
   public byte[] serve(byte[] request) {
     Fetch fetch = Wire.decode(request, Fetch::read);
-    return Heap.within(() -> {
-      List<Lot> lots = lots(fetch);
-      return SentRows.of(
-          fetch.mergedGroups() > 0 && lots.getFirst().kind instanceof TableKind kind
-              ? merged(fetch, kind)
-              : reading(() -> RowBytes.join(slices(lots, fetch.buckets()))));
-    });
+    return Heap.within(() ->
+        reading(
+            fetch,
+            lots ->
+                fetch.mergedGroups() > 0 && lots.getFirst().kind instanceof TableKind kind
+                    ? merged(fetch, kind)
+                    : SentRows.of(RowBytes.join(slices(lots, fetch.buckets())))));
   }
 
   private byte[] merged(Fetch fetch, TableKind kind) {
-    GroupTable table = kind.start();
-    table.expect(fetch.mergedGroups());
-    read(fetch, new GroupRows.Reader(table));
-    byte[] run = GroupRows.write(table, kind.hashes(table, fetch.exchange()));
-    return BucketRun.rows(run, Buckets.ALL);
+    GroupTable table = startMerging(fetch.exchange(), kind, fetch.mergedGroups());
+    var combiner = new GroupRows.Combiner(table);
+    read(fetch, combiner);
+    byte[] sent = combiner.sent();
+    putSpare(fetch.exchange(), kind, table);
+    return sent;
+  }
+
+  /**
+   * An empty table for about so many groups. A spare one's arrays are likely to be in the cache.
+   */
+  GroupTable startMerging(long exchange, TableKind kind, int groups) {
+    GroupTable table = takeSpare(exchange, kind) instanceof GroupTable spare ? spare : kind.start();
+    table.findRepeats();
+    table.expect(groups);
+    return table;
   }
 
   /** Hands over the same rows, as they are. */
   void read(Fetch fetch, RowBytes.Receiver receiver) {
-    List<Lot> lots = lots(fetch);
     var _ =
-        reading(() -> {
-          RowBytes.read(slices(lots, fetch.buckets()), receiver);
-          return receiver;
-        });
+        reading(
+            fetch,
+            lots -> {
+              RowBytes.read(slices(lots, fetch.buckets()), receiver);
+              return receiver;
+            });
   }
 
-  private List<Lot> lots(Fetch fetch) {
-    Held held = exchanges.get(fetch.exchange());
+  private static List<Lot> lots(Fetch fetch, @Nullable Held held) {
     List<Lot> wanted = new ArrayList<>();
     for (Fetch.Lot each : fetch.lots()) {
       Lot lot = held == null ? null : held.lots.get(each.number());
@@ -158,7 +216,6 @@ public final class RunStore implements AutoCloseable {
       }
       wanted.add(lot);
     }
-    keep(fetch.exchange());
     return wanted;
   }
 
@@ -170,11 +227,23 @@ public final class RunStore implements AutoCloseable {
     return slices;
   }
 
-  private static <T> T reading(Supplier<T> work) {
+  /** Their slabs go to no other exchange until the work is done, even if this one is dropped. */
+  private <T> T reading(Fetch fetch, Function<List<Lot>, T> work) {
+    Held held;
+    synchronized (this) {
+      held = exchanges.get(fetch.exchange());
+      if (held != null) {
+        enter(held);
+      }
+    }
     try {
-      return work.get();
+      return work.apply(lots(fetch, held));
     } catch (IllegalStateException | InternalError e) {
       throw LostInput.error("runs on disk were dropped or can't be read: " + e);
+    } finally {
+      if (held != null) {
+        leave(held);
+      }
     }
   }
 
@@ -210,10 +279,10 @@ public final class RunStore implements AutoCloseable {
   /** Empties a table that a task has filled, for the next, if the merges' budget has much room. */
   void putSpare(long exchange, TableKind kind, GroupTable table) {
     long bytes = table.room();
-    table.clear();
+    GroupTable empty = table.successor();
     synchronized (this) {
       if (mergedBytes + bytes <= memoryBytes / 2 && exchanges.get(exchange) instanceof Held held) {
-        held.spares.add(new Spare(kind, table, bytes));
+        held.spares.add(new Spare(kind, empty, bytes));
         held.mergedBytes += bytes;
         mergedBytes += bytes;
       }
@@ -245,16 +314,26 @@ public final class RunStore implements AutoCloseable {
     Held held;
     synchronized (this) {
       held = exchanges.remove(exchange);
-      heapBytes -= held == null ? 0 : held.heapBytes;
-      mergedBytes -= held == null ? 0 : held.mergedBytes;
+      if (held == null) {
+        return;
+      }
+      heapBytes -= held.heapBytes;
+      mergedBytes -= held.mergedBytes;
+      held.isDropped = true;
+      leave(held);
     }
-    if (held != null && held.file != null) {
+    if (held.file != null) {
       held.file.close();
     }
   }
 
   /** Drops the exchanges that nobody has used or kept for so long. */
   public void dropIdle(Duration idle) {
+    synchronized (this) {
+      if (System.nanoTime() - droppedNanos >= idle.toNanos()) {
+        slabs.shrink();
+      }
+    }
     exchanges.forEach((exchange, held) -> {
       if (System.nanoTime() - held.usedNanos >= idle.toNanos()) {
         drop(exchange);

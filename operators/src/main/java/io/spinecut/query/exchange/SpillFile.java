@@ -44,13 +44,13 @@ final class SpillFile implements AutoCloseable {
   }
 
   /** Returns the way to read the run back, which checks it the first time. */
-  Supplier<MemorySegment> add(byte[] run) throws IOException {
-    long start = size.getAndAdd(run.length);
-    for (int done = 0; done < run.length; ) {
-      int length = Math.min(WRITTEN_AT_ONCE, run.length - done);
+  Supplier<MemorySegment> add(byte[] run, int size) throws IOException {
+    long start = this.size.getAndAdd(size);
+    for (int done = 0; done < size; ) {
+      int length = Math.min(WRITTEN_AT_ONCE, size - done);
       done += channel.write(ByteBuffer.wrap(run, done, length), start + done);
     }
-    return new Spilled(start, run.length, Bytes.checksum(run, 0, run.length));
+    return new Spilled(start, size, Bytes.checksum(run, 0, size));
   }
 
   private final class Spilled implements Supplier<MemorySegment> {

@@ -21,8 +21,11 @@ public final class Spread {
   /** A partition is worth a task of its own from about this many groups. */
   private static final int GROUPS_WORTH_A_REDUCER = 16_000;
 
-  /** Merging a row costs about as much as sending it, so a holder has to save half of them. */
-  static final int WORTH_MERGING = 2;
+  /**
+   * What a holder merges, no reader has to. It only has to save more in sending than its own rows
+   * cost to write and to merge again.
+   */
+  static final double WORTH_MERGING = 1.4;
 
   /** Writes what {@link Inputs} reads, for the task that wants the rows in some buckets. */
   @FunctionalInterface

@@ -1,7 +1,9 @@
 package io.spinecut.query.group;
 
 import io.spinecut.query.rows.BucketRun;
+import io.spinecut.query.rows.FewBytes;
 import io.spinecut.query.rows.RowBytes;
+import io.spinecut.query.rows.SentRows;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.memory.Heap;
@@ -27,11 +29,19 @@ public final class GroupRows {
 
   /** A {@link BucketRun} of a table's groups. */
   public static byte[] write(GroupTable table, GroupHashes hashes) {
+    return write(table, hashes, new byte[0]);
+  }
+
+  /** The same, at the start of an array if that has room. */
+  public static byte[] write(GroupTable table, GroupHashes hashes, byte[] room) {
+    Writer writer = new Writer(valuesOf(table), hashes.valueIds(), table, table.size());
+    return BucketRun.write(hashes.buckets(), writer.lengths(), writer, room);
+  }
+
+  private static KeyList[] valuesOf(GroupTable table) {
     KeyList[] values = new KeyList[table.keyCount()];
     Arrays.setAll(values, table::values);
-    int[][] ids = new int[values.length][];
-    Arrays.setAll(ids, table::valueIds);
-    return write(values, ids, table, hashes.buckets());
+    return values;
   }
 
   /** The n-th row has the n-th of each key's ids, and the totals of a table's n-th group. */
@@ -44,10 +54,20 @@ public final class GroupRows {
     return Long.BYTES - (Long.numberOfLeadingZeros(number | 1) >>> 3);
   }
 
+  /** It spoils what follows the number, and returns where that starts. */
   private static int put(int tag, long number, byte[] run, int at) {
     int width = width(number);
     run[at] = (byte) (tag << TAG_SHIFT | width - 1);
     Bytes.setLong(run, at + 1, number);
+    return at + 1 + width;
+  }
+
+  /** The same, but it leaves what follows. */
+  private static int insert(int tag, long number, byte[] run, int at) {
+    int width = width(number);
+    long following = Bytes.getLong(run, at + 1) & -2L << Byte.SIZE * width - 1;
+    run[at] = (byte) (tag << TAG_SHIFT | width - 1);
+    Bytes.setLong(run, at + 1, following | number);
     return at + 1 + width;
   }
 
@@ -63,7 +83,8 @@ public final class GroupRows {
     return Bytes.word(rows, at + 1) & -1L >>> Long.SIZE - Byte.SIZE * widthAt(rows, at);
   }
 
-  private static final class Writer implements BucketRun.Contents {
+  /** Writes one field of a block of rows after another. */
+  private static final class Writer implements RowBytes.Contents {
     private final int size;
     private final KeyList[] values;
     private final int[][] ids;
@@ -99,15 +120,7 @@ public final class GroupRows {
       Heap.expect((long) Integer.BYTES * size);
       int[] lengths = new int[size];
       for (int key = 0; key < values.length; key++) {
-        KeyList list = values[key];
-        for (int group = 0; group < size; group++) {
-          int id = ids[key][group];
-          lengths[group] +=
-              1
-                  + (list.isLong(id)
-                      ? width(list.length(id)) + list.length(id)
-                      : width(list.payload(id)));
-        }
+        addLengths(values[key], ids[key], lengths);
       }
       for (long[] column : totals) {
         for (int group = 0; group < size; group++) {
@@ -120,23 +133,85 @@ public final class GroupRows {
       return lengths;
     }
 
+    private static void addLengths(KeyList list, int[] ids, int[] lengths) {
+      long[] words = list.words();
+      long[] spans = spansOf(list);
+      for (int group = 0; group < lengths.length; group++) {
+        long word = words[ids[group]];
+        int length = KeyList.lengthOf(spans[ids[group]] & word >> 63);
+        lengths[group] += 1 + width(KeyList.payloadOf(word) | length) + length;
+      }
+    }
+
+    /** Short values' spans are masked, so any array will do for a list of only those. */
+    private static long[] spansOf(KeyList list) {
+      return list.spans().length == 0 ? list.words() : list.spans();
+    }
+
     @Override
-    public void write(int group, byte[] run, int start) {
-      int at = start;
+    public void write(int[] groups, int[] places, int count, byte[] run) {
       for (int key = 0; key < values.length; key++) {
-        KeyList list = values[key];
-        int id = ids[key][group];
-        if (list.isLong(id)) {
-          at = list.copy(id, run, put(list.form(id), list.length(id), run, at));
+        if (values[key].spans().length == 0) {
+          writeShortKey(values[key].words(), ids[key], groups, places, count, run);
+        } else if (key == 0) {
+          writeFirstKey(groups, places, count, run);
         } else {
-          at = put(list.form(id), list.payload(id), run, at);
+          writeKey(key, groups, places, count, run);
         }
       }
       for (int total = 0; total < totals.length; total++) {
-        at = put(scales[total], totals[total][group], run, at);
+        writeTotal(totals[total], scales[total], groups, places, count, run);
       }
-      if (extrasAt != null) {
-        System.arraycopy(extras, extrasAt[group], run, at, extrasAt[group + 1] - extrasAt[group]);
+      for (int row = 0; extrasAt != null && row < count; row++) {
+        int start = extrasAt[groups[row]];
+        FewBytes.insert(extras, start, run, places[row], extrasAt[groups[row] + 1] - start);
+      }
+    }
+
+    private static void writeShortKey(
+        long[] words, int[] ids, int[] groups, int[] places, int count, byte[] run) {
+      for (int row = 0; row < count; row++) {
+        long word = words[ids[groups[row]]];
+        places[row] = insert(KeyList.formOf(word), KeyList.payloadOf(word), run, places[row]);
+      }
+    }
+
+    private void writeFirstKey(int[] groups, int[] places, int count, byte[] run) {
+      long[] words = values[0].words();
+      long[] spans = values[0].spans();
+      byte[] bytes = values[0].bytes();
+      int[] own = ids[0];
+      for (int row = 0; row < count; row++) {
+        int id = own[groups[row]];
+        long word = words[id];
+        long span = spans[id] & word >> 63;
+        int length = KeyList.lengthOf(span);
+        int at = put(KeyList.formOf(word), KeyList.payloadOf(word) | length, run, places[row]);
+        FewBytes.copy(bytes, KeyList.startOf(span), run, at, length);
+        places[row] = at + length;
+      }
+    }
+
+    private void writeKey(int key, int[] groups, int[] places, int count, byte[] run) {
+      long[] words = values[key].words();
+      long[] spans = values[key].spans();
+      byte[] bytes = values[key].bytes();
+      int[] own = ids[key];
+      for (int row = 0; row < count; row++) {
+        int id = own[groups[row]];
+        long word = words[id];
+        long span = spans[id] & word >> 63;
+        int length = KeyList.lengthOf(span);
+        int at = insert(KeyList.formOf(word), KeyList.payloadOf(word) | length, run, places[row]);
+        FewBytes.insert(bytes, KeyList.startOf(span), run, at, length);
+        places[row] = at + length;
+      }
+    }
+
+    private static void writeTotal(
+        long[] total, int scale, int[] groups, int[] places, int count, byte[] run) {
+      for (int row = 0; row < count; row++) {
+        places[row] = insert(scale, total[groups[row]], run, places[row]);
       }
     }
   }
@@ -149,15 +224,19 @@ public final class GroupRows {
     private final int[] places;
 
     private final int[] ends;
+    private final long[] numbers;
+    private final int[] tags;
     private byte[] rows = {};
 
     /** It takes up to so many rows. */
     Block(int keyCount, int capacity) {
-      Heap.expect((8 + 16L * keyCount) * capacity);
+      Heap.expect((20 + 16L * keyCount) * capacity);
       keys = new KeyList[keyCount];
       Arrays.setAll(keys, _ -> new KeyList());
       places = new int[capacity];
       ends = new int[capacity];
+      numbers = new long[capacity];
+      tags = new int[capacity];
     }
 
     /** Takes the rows from a place on, reads their keys, and returns where they end. */
@@ -178,31 +257,50 @@ public final class GroupRows {
 
     private void readKey(int count, KeyList into) {
       into.view(rows, count);
+      byte[] bytes = rows;
+      long[] words = into.words();
+      long[] spans = into.spans();
+      long signs = 0;
       for (int row = 0; row < count; row++) {
         int at = places[row];
-        int form = tagAt(rows, at);
-        long number = numberAt(rows, at);
-        at += 1 + widthAt(rows, at);
-        if (form >= KeyList.LONG_NUMBER) {
-          into.set(row, form, at, (int) number);
-          at += (int) number;
-        } else {
-          into.set(row, form, number);
-        }
-        places[row] = at;
+        long word = KeyList.word(tagAt(bytes, at), numberAt(bytes, at));
+        int length = (int) (word & word >> 63);
+        at += 1 + widthAt(bytes, at);
+        signs |= word;
+        words[row] = word;
+        spans[row] = KeyList.span(at, length);
+        places[row] = at + length;
+      }
+      if (signs < 0) {
+        into.hashLongValues();
       }
     }
 
     /** Adds the n-th row's next total to that of the n-th of the groups. */
     void addTotal(int[] groups, GroupTotals into) {
+      byte[] bytes = rows;
+      int scales = 0;
       for (int row = 0; row < groups.length; row++) {
         int at = places[row];
-        into.addWritten(groups[row], numberAt(rows, at), tagAt(rows, at));
-        places[row] = at + 1 + widthAt(rows, at);
+        int scale = tagAt(bytes, at);
+        scales |= 1 << scale;
+        tags[row] = scale;
+        numbers[row] = numberAt(bytes, at);
+        places[row] = at + 1 + widthAt(bytes, at);
+      }
+      if (Integer.bitCount(scales) == 1) {
+        into.addWritten(groups, numbers, tags[0]);
+        return;
+      }
+      for (int row = 0; row < groups.length; row++) {
+        into.addWritten(groups[row], numbers[row], tags[row]);
       }
     }
 
     private void addExtras(int[] groups, GroupTable into) {
+      if (Arrays.equals(places, 0, groups.length, ends, 0, groups.length)) {
+        return;
+      }
       Wire.Cursor extras = new Wire.Cursor(rows);
       for (int row = 0; row < groups.length; row++) {
         if (places[row] < ends[row]) {
@@ -213,7 +311,7 @@ public final class GroupRows {
   }
 
   /** Adds groups to a table, from the rows of tables like it. */
-  public static final class Reader implements RowBytes.Receiver {
+  public static class Reader implements RowBytes.Receiver {
     private static final int BLOCK = 256;
 
     private final GroupTable table;
@@ -227,13 +325,50 @@ public final class GroupRows {
     @Override
     public void add(byte[] rows, int length) {
       for (int at = 0; at < length; ) {
+        int first = at;
         at = block.load(rows, at, length);
         int[] groups = table.add(block.keys);
         for (int total = 0; total < table.totalCount(); total++) {
           block.addTotal(groups, table.totals(total));
         }
         block.addExtras(groups, table);
+        note(rows, first, block.ends, groups);
       }
+    }
+
+    /** Is told where a block of rows starts, where each ends, and their groups. */
+    void note(byte[] rows, int first, int[] ends, int[] groups) {}
+  }
+
+  /**
+   * Makes one row of all that have the same keys. They keep their buckets, and so aren't hashed.
+   */
+  public static final class Combiner extends Reader {
+    private final GroupTable table;
+    private char[] buckets = {};
+
+    /** The table is empty. */
+    public Combiner(GroupTable table) {
+      super(table);
+      this.table = table;
+    }
+
+    @Override
+    void note(byte[] rows, int first, int[] ends, int[] groups) {
+      if (buckets.length < table.size()) {
+        Heap.expect(2L * Character.BYTES * table.size());
+        buckets = Arrays.copyOf(buckets, 2 * table.size());
+      }
+      char[] own = buckets;
+      for (int row = 0, at = first; row < groups.length; at = ends[row++]) {
+        own[groups[row]] = (char) RowBytes.bucket(rows, at);
+      }
+    }
+
+    /** Those rows in any order, as {@link SentRows}. */
+    public byte[] sent() {
+      Writer writer = new Writer(valuesOf(table), table.valueIds(), table, table.size());
+      return SentRows.of(table.unsorted(), buckets, writer.lengths(), writer);
     }
   }
 }

@@ -152,10 +152,7 @@ public class GroupTable {
   /** Numbers the pairs of so many groups of the keys before one, and its values, in their place. */
   private int[] pair(int key, int[] groups, int[] values, int count, boolean adds) {
     Numbering numbering = numbering(pairs[key - 1], adds);
-    KeyList list = numbering.start(count);
-    for (int at = 0; at < count; at++) {
-      list.addPair(groups[at], values[at]);
-    }
+    numbering.start(count).addPairs(groups, values, count);
     System.arraycopy(numbering.finish(), 0, values, 0, count);
     return values;
   }
@@ -178,6 +175,21 @@ public class GroupTable {
       objects.clear();
     }
     sorted = null;
+  }
+
+  /** {@linkplain #clear Clears} it, and leaves its room to a new table. This one is then spent. */
+  public GroupTable successor() {
+    clear();
+    GroupTable next = new GroupTable(keys, pairs, totals);
+    next.objects = objects;
+    next.adding.putAll(adding);
+    return next;
+  }
+
+  /** Lets a table that has just been cleared have each group only once again. */
+  public void findRepeats() {
+    Arrays.stream(keys).forEach(KeyIndex::findRepeats);
+    Arrays.stream(pairs).forEach(KeyIndex::findRepeats);
   }
 
   /** A part of the document never has more than all of it, so this doesn't depend on the cut. */
@@ -363,11 +375,15 @@ public class GroupTable {
     for (int key = 1; key < keys.length; key++) {
       int[] values = keys[key].merge(KeyList.read(in));
       KeyList written = KeyList.read(in);
-      KeyList arriving = new KeyList();
-      arriving.expect(written.size());
-      for (int id = 0; id < written.size(); id++) {
-        arriving.addPair(groups[written.left(id)], values[written.right(id)]);
+      Heap.expect(2L * Integer.BYTES * written.size());
+      int[] lefts = new int[written.size()];
+      int[] rights = new int[written.size()];
+      for (int id = 0; id < lefts.length; id++) {
+        lefts[id] = groups[written.left(id)];
+        rights[id] = values[written.right(id)];
       }
+      KeyList arriving = new KeyList();
+      arriving.addPairs(lefts, rights, lefts.length);
       groups = pairs[key - 1].merge(arriving);
     }
     admitNewGroups();
@@ -441,12 +457,15 @@ public class GroupTable {
 
   /** The bytes of each group's long values, all added up. */
   public long keyBytes() {
+    if (keys.length == 1) {
+      return values(0).longBytes();
+    }
     long bytes = 0;
     for (int key = 0; key < keys.length; key++) {
-      KeyList values = values(key);
-      for (int group = 0; values.longBytes() > 0 && group < size(); group++) {
-        int id = value(key, group);
-        bytes += values.words()[id] < 0 ? values.length(id) : 0;
+      long[] words = values(key).words();
+      long[] spans = values(key).spans();
+      for (int id : values(key).longBytes() > 0 ? valueIds(key) : new int[0]) {
+        bytes += KeyList.lengthOf(spans[id] & words[id] >> 63);
       }
     }
     return bytes;
@@ -458,6 +477,24 @@ public class GroupTable {
     int[] ids = new int[size()];
     for (int group = 0; group < ids.length; group++) {
       ids[group] = value(key, group);
+    }
+    return ids;
+  }
+
+  /** The same for each key, if no subclass stands in for its indexes. */
+  int[][] valueIds() {
+    int[][] ids = new int[keys.length][];
+    ids[0] = unsorted();
+    int[] lefts = ids[0];
+    for (int key = keys.length - 1; key > 0; key--) {
+      KeyList paired = pairs[key - 1].values();
+      Heap.expect((long) Integer.BYTES * lefts.length);
+      int[] rights = new int[lefts.length];
+      for (int group = 0; group < lefts.length; group++) {
+        rights[group] = paired.right(lefts[group]);
+        lefts[group] = paired.left(lefts[group]);
+      }
+      ids[key] = rights;
     }
     return ids;
   }

@@ -68,8 +68,15 @@ public final class GroupTotals {
 
   /** Adds the n-th count to the sum of the n-th of the groups. */
   public void addCounts(int[] counts, int[] groups) {
+    long[] totals = unscaled;
+    long limit = scale == 0 ? Narrow.LIMIT : Long.MIN_VALUE;
     for (int at = 0; at < groups.length; at++) {
-      add(groups[at], counts[at], 0);
+      long sum = orZero(totals[groups[at]]) + counts[at];
+      if (sum < limit) {
+        totals[groups[at]] = sum;
+      } else {
+        add(groups[at], counts[at], 0);
+      }
     }
   }
 
@@ -82,11 +89,40 @@ public final class GroupTotals {
     if (!(own.atScale(scale) instanceof Narrow narrow) || narrow.bound() > LARGEST_ADDED) {
       return false;
     }
-    long[] values = narrow.values(rows).longs();
-    for (int at = 0, count = rows.count(); at < count; at++) {
-      add(groups[at], values[at]);
-    }
+    addAll(groups, narrow.values(rows).longs(), rows.count());
     return true;
+  }
+
+  /** Adds the n-th of so many numbers at this scale to the n-th of the groups. */
+  private void addAll(int[] groups, long[] values, int count) {
+    long[] totals = unscaled;
+    if (sign != 0) {
+      long negated = sign >> 1;
+      for (int at = 0; at < count; at++) {
+        totals[groups[at]] = greater(totals[groups[at]], (values[at] ^ negated) - negated);
+      }
+      return;
+    }
+    for (int at = 0; at < count; at++) {
+      long sum = orZero(totals[groups[at]]) + values[at];
+      if (Math.abs(sum) < Narrow.LIMIT) {
+        totals[groups[at]] = sum;
+      } else {
+        add(groups[at], values[at]);
+      }
+    }
+  }
+
+  /** Without the branch that the compiler may choose, which small groups mispredict. */
+  private static long greater(long total, long value) {
+    long difference = total - value;
+    long isLess = (difference ^ (total ^ value) & (difference ^ total)) >> 63;
+    return total - (difference & isLess);
+  }
+
+  /** Dropping the top bit turns NONE into 0, and leaves any total as it is. */
+  private static long orZero(long total) {
+    return total << 1 >> 1;
   }
 
   /** Adds the valid numbers, all on the listed rows, the n-th row's to the n-th of the groups. */
@@ -140,8 +176,7 @@ public final class GroupTotals {
       unscaled[group] = Math.max(total, sign * value);
       return;
     }
-    // Dropping the top bit turns NONE into 0, and leaves any total as it is.
-    long sum = (total << 1 >> 1) + value;
+    long sum = orZero(total) + value;
     if (Math.abs(sum) >= Narrow.LIMIT) {
       addWide(group, BigDecimal.valueOf(sum, scale));
       sum = 0;
@@ -216,15 +251,29 @@ public final class GroupTotals {
           scratch.all(),
           row -> groups[row] == GroupTable.ABSENT ? null : get(groups[row]));
     }
+    if (unscaled.length == 0) {
+      return Numbers.none(scratch);
+    }
     long[] valid = scratch.emptyMask();
     long[] values = scratch.longs();
-    long bound = 0;
-    for (int row = 0; row < scratch.rows(); row++) {
-      if (groups[row] != GroupTable.ABSENT && unscaled[groups[row]] != NONE) {
-        Bits.set(valid, row);
-        values[row] = narrow(groups[row]);
-        bound = Math.max(bound, Math.abs(values[row]));
+    long[] totals = unscaled;
+    long negated = sign >> 1;
+    int rows = scratch.rows();
+    for (int first = 0; first < rows; first += Long.SIZE) {
+      long bits = 0;
+      for (int row = first, end = Math.min(rows, first + Long.SIZE); row < end; row++) {
+        int isPresent = ~groups[row] >> 31;
+        long total = totals[groups[row] & isPresent];
+        // Only NONE is negative, and stays so when it is negated.
+        long isValid = ~(total & -total) >> 63 & isPresent;
+        values[row] = (total ^ negated) - negated & isValid;
+        bits |= -isValid << row;
       }
+      valid[first >>> 6] = bits;
+    }
+    long bound = 0;
+    for (int row = 0; row < rows; row++) {
+      bound = Math.max(bound, Math.abs(values[row]));
     }
     return Narrow.of(scratch, valid, values, scale, bound);
   }
@@ -280,19 +329,43 @@ public final class GroupTotals {
     int writtenScale = Wire.readInt(in);
     boolean hasWide = in.readBoolean();
     long[] written = PackedLongs.read(in);
-    for (int at = 0; at < groups.length; at++) {
-      addWritten(groups[at], written[at], writtenScale);
-    }
+    addWritten(groups, written, writtenScale);
     for (int at = 0; hasWide && at < groups.length; at++) {
       addWide(groups[at], in);
     }
   }
 
-  /** Adds one of the totals that {@link #written} gave. */
+  /** Adds the n-th of some totals that {@link #written} gave to the n-th group, and spoils them. */
+  void addWritten(int[] groups, long[] written, int writtenScale) {
+    if (groups.length == 0) {
+      return;
+    }
+    raiseScale(writtenScale);
+    long all = 0;
+    for (int at = 0; at < groups.length; at++) {
+      all |= written[at];
+    }
+    if ((all & 1) == 0 && writtenScale == scale) {
+      for (int at = 0; at < groups.length; at++) {
+        written[at] = numberOf(written[at]);
+      }
+      addAll(groups, written, groups.length);
+    } else {
+      for (int at = 0; at < groups.length; at++) {
+        addWritten(groups[at], written[at], writtenScale);
+      }
+    }
+  }
+
+  private static long numberOf(long written) {
+    return written >>> 2 ^ -(written >>> 1 & 1);
+  }
+
+  /** The same for one. */
   void addWritten(int group, long written, int writtenScale) {
     raiseScale(writtenScale);
     if (written != 1) {
-      add(group, written >>> 2 ^ -(written >>> 1 & 1), writtenScale);
+      add(group, numberOf(written), writtenScale);
     }
   }
 

@@ -29,6 +29,8 @@ public final class KeyFilter {
   /** Keys that collide only pass, so they need no secret seed. */
   private static final long SEED = 0x9E3779B97F4A7C15L;
 
+  private static final KeyHasher HASHER = new KeyHasher(SEED);
+
   /** Either is empty if it passes all. */
   private final long[] ofKeys;
 
@@ -100,8 +102,9 @@ public final class KeyFilter {
     for (int key = 0; key < width; key++) {
       values.clear();
       int[] places = keys.read(key, values);
+      long[] ofValues = values.hashes(HASHER);
       for (int at = 0; at < count; at++) {
-        hashes[at] = hashes[at] * SEED + values.hash(places[at], SEED);
+        hashes[at] = hashes[at] * SEED + ofValues[places[at]];
       }
       if (key == 0) {
         firsts.accept(values, places);

@@ -1,20 +1,22 @@
 package io.spinecut.query.group;
 
-import io.spinecut.tree.bits.ByteTable;
 import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 
 /**
- * Numbers distinct values in the order first seen. It takes them by the block, and first looks at
- * each one's own slot in a loop without a branch, so that their cache misses overlap.
+ * Numbers distinct values in the order first seen. It takes them by the block, with one loop for
+ * each step: hashing, finding the words, and then keeping or comparing the bytes of the long ones.
  */
 final class KeyIndex {
   static final int BLOCK = 512;
 
   private static final int FIRST_SLOTS = 64;
 
-  /** A table that fits the cache is kept emptier, since each collision is a mispredicted branch. */
-  private static final int CACHED_VALUES = 1 << 15;
+  /** With more values, other work is likely to have pushed some slots out of the cache. */
+  private static final int CACHED_VALUES = 1 << 12;
+
+  /** Up to so many, slots are added in large steps, which saves moving the values. */
+  private static final int CHEAP_SLOTS = 1 << 16;
 
   private static final int LEAST_STREAMED = 1 << 14;
   private static final int LEAST_UNCACHED = 1 << 18;
@@ -24,6 +26,13 @@ final class KeyIndex {
   private static final int WORTH_FINDING = 8;
 
   private static final int UNCHECKED_FILLS = 7;
+
+  /** Room for one block: its hashes, and the places of its values that are new and that aren't. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Room(long[] hashes, int[] added, int[] found) {}
+
+  private static final ThreadLocal<Room> ROOM =
+      ThreadLocal.withInitial(() -> new Room(new long[BLOCK], new int[BLOCK], new int[BLOCK]));
 
   private final KeyList values = new KeyList();
 
@@ -58,52 +67,69 @@ final class KeyIndex {
   int[] number(KeyList list, boolean adds) {
     Heap.expect((long) Integer.BYTES * list.size());
     int[] ids = new int[list.size()];
-    int[] missed = new int[Math.min(BLOCK, ids.length)];
+
     for (int from = 0; from < ids.length; from += BLOCK) {
-      number(list, from, Math.min(ids.length, from + BLOCK), adds, ids, missed);
+      number(list, from, Math.min(ids.length, from + BLOCK), adds, ids);
     }
     return ids;
   }
 
-  /** The same for one block of the values, with room to list that many. */
-  void number(KeyList list, int from, int to, boolean adds, int[] ids, int[] missed) {
-    if (adds) {
-      offered += to - from;
-      if (uncheckedFills > 0) {
-        append(list, from, to, ids, missed);
-        return;
+  /** The same for one block of the values. */
+  void number(KeyList list, int from, int to, boolean adds, int[] ids) {
+    Room room = ROOM.get();
+    long[] words = list.words();
+    boolean hasLong = hasLong(words, from, to);
+    int before = size();
+    int found = 0;
+    if (adds && uncheckedFills > 0) {
+      append(words, from, to, ids, room.added);
+    } else {
+      if (adds) {
+        expect(before + to - from);
+      }
+      System.arraycopy(words, from, room.hashes, 0, to - from);
+      KeyList.HASHER.ofWords(room.hashes, to - from);
+      if (before >= CACHED_VALUES) {
+        touch(room.hashes, to - from, room.found);
+      }
+      if (adds) {
+        values.extendTo(insert(words, from, to, ids, room.hashes));
+        found = hasLong ? tellApart(ids, from, to, before, room) : 0;
+      } else {
+        found = find(words, from, to, ids, room);
       }
     }
-    if (adds && size() < CACHED_VALUES) {
-      expect(size() + to - from);
-      insert(list, from, to, ids, missed);
-      return;
-    }
-    int misses = guess(list.words(), from, to, adds, ids, missed);
     if (adds) {
-      expect(size() + misses);
+      offered += to - from;
     }
-    for (int miss = 0; miss < misses; miss++) {
-      int at = missed[miss];
-      if (ids[at] < 0 || !holds(ids[at], list, at)) {
-        ids[at] = probe(list, at, adds);
+    if (hasLong) {
+      if (adds) {
+        values.keepLast(before, list, room.added);
+      }
+      for (int next = values.firstUnlike(list, room.found, 0, found, ids);
+          next < found;
+          next = values.firstUnlike(list, room.found, next + 1, found, ids)) {
+        ids[room.found[next]] = probe(list, room.found[next], adds);
       }
     }
   }
 
-  private void append(KeyList list, int from, int to, int[] ids, int[] places) {
-    int before = size();
-    values.expect(before + to - from);
-    System.arraycopy(list.words(), from, values.words(), before, to - from);
-    values.extendTo(before + to - from);
+  private static boolean hasLong(long[] words, int from, int to) {
     long signs = 0;
     for (int at = from; at < to; at++) {
-      signs |= list.words()[at];
-      ids[at] = before + at - from;
-      places[at - from] = at;
+      signs |= words[at];
     }
-    if (signs < 0) {
-      values.keepLast(before, list, places);
+    return signs < 0;
+  }
+
+  private void append(long[] words, int from, int to, int[] ids, int[] added) {
+    int before = size();
+    values.expect(before + to - from);
+    System.arraycopy(words, from, values.words(), before, to - from);
+    values.extendTo(before + to - from);
+    for (int at = from; at < to; at++) {
+      ids[at] = before + at - from;
+      added[at - from] = at;
     }
   }
 
@@ -121,6 +147,11 @@ final class KeyIndex {
     }
     values.clear();
     offered = 0;
+  }
+
+  /** Has an index that is empty look for repeats again. */
+  void findRepeats() {
+    uncheckedFills = 0;
   }
 
   /**
@@ -151,7 +182,7 @@ final class KeyIndex {
     int[] places = new int[list.size()];
     int[] starts = new int[(1 << STREAM_BITS) + 1];
     for (int at = 0; at < places.length; at++) {
-      places[at] = (int) (ByteTable.hash(words[at]) >>> Long.SIZE - STREAM_BITS);
+      places[at] = (int) (KeyList.HASHER.ofWord(words[at]) >>> Long.SIZE - STREAM_BITS);
       starts[places[at] + 1]++;
     }
     for (int region = 1; region < starts.length; region++) {
@@ -163,76 +194,81 @@ final class KeyIndex {
     return places;
   }
 
-  /**
-   * For a table in the cache that has room. Whether a value is new is a toss-up, so nothing
-   * branches on it: long values are first numbered by their words alone, and their bytes are kept
-   * and compared afterwards.
-   */
-  private void insert(KeyList list, int from, int to, int[] ids, int[] added) {
-    int before = size();
-    if (insertWords(list.words(), from, to, ids, added) >= 0) {
-      return;
+  /** Brings what some hashes lead to into the cache. With no branch, the misses overlap. */
+  private void touch(long[] hashes, int count, int[] spoiled) {
+    long[] known = values.words();
+    for (int at = 0; at < count; at++) {
+      spoiled[at] = slots[(int) (hashes[at] >>> shift)];
     }
-    values.keepLast(before, list, added);
-    long[] words = list.words();
-    int repeats = 0;
-    for (int at = from, next = before; at < to; at++) {
-      int isRepeat = ids[at] - next >>> 31;
-      added[repeats] = at;
-      repeats += isRepeat & (int) (words[at] >>> 63);
-      next += 1 - isRepeat;
-    }
-    for (int repeat = 0; repeat < repeats; repeat++) {
-      int at = added[repeat];
-      if (!values.sameBytes(ids[at], list, at)) {
-        ids[at] = probe(list, at, true);
-      }
+    for (int at = 0; at < count; at++) {
+      spoiled[at] = (int) known[Math.max(0, spoiled[at] - 1)];
     }
   }
 
-  /** Lists the places of the words that it adds. The result is negative if any word is. */
-  private long insertWords(long[] words, int from, int to, int[] ids, int[] added) {
+  /** Lists the places of new numbers, which start with one, and of the rest, which it counts. */
+  private static int tellApart(int[] ids, int from, int to, int before, Room room) {
+    int found = 0;
+    int[] added = room.added;
+    int[] repeats = room.found;
+    for (int at = from, next = before; at < to; at++) {
+      int isRepeat = ids[at] - next >>> 31;
+      added[next - before] = at;
+      repeats[found] = at;
+      found += isRepeat;
+      next += 1 - isRepeat;
+    }
+    return found;
+  }
+
+  /**
+   * Numbers values by their words alone, and returns the new size. Whether one is new is a toss-up,
+   * so nothing branches on it.
+   */
+  private int insert(long[] words, int from, int to, int[] ids, long[] hashes) {
     long[] known = values.words();
     int[] slots = this.slots;
-    int before = size();
-    int size = before;
-    long signs = 0;
+    int shift = this.shift;
+    int size = size();
     for (int at = from; at < to; at++) {
       long word = words[at];
-      signs |= word;
-      known[size] = word;
-      int slot = firstSlot(word);
+      int slot = (int) (hashes[at - from] >>> shift);
       int found = slots[slot] - 1;
-      while (known[found + (found >> 31 & size + 1)] != word) {
-        slot = (slot + 1) & (slots.length - 1);
+      while (isAnother(known, found, word)) {
+        slot = slot + 1 & slots.length - 1;
         found = slots[slot] - 1;
       }
       int id = found + (found >> 31 & size + 1);
+      known[size] = word;
       slots[slot] = id + 1;
       ids[at] = id;
-      added[size - before] = at;
       size += found >>> 31;
     }
-    values.extendTo(size);
-    return signs;
+    return size;
   }
 
-  /** Writes the number in each word's own slot, and lists those that may not be its value's. */
-  private int guess(long[] words, int from, int to, boolean adds, int[] ids, int[] missed) {
-    for (int at = from; at < to; at++) {
-      ids[at] = slots[firstSlot(words[at])] - 1;
-    }
+  private static boolean isAnother(long[] known, int found, long word) {
+    int isTaken = ~found >> 31;
+    return ((known[found & isTaken] ^ word) & isTaken) != 0;
+  }
+
+  private int find(long[] words, int from, int to, int[] ids, Room room) {
     long[] known = values.words();
-    int misses = 0;
-    int seeksEmpty = adds ? 1 : 0;
+    int[] slots = this.slots;
+    long[] hashes = room.hashes;
+    int[] places = room.found;
+    int count = 0;
     for (int at = from; at < to; at++) {
-      long differs = known[ids[at] & ~(ids[at] >> 31)] ^ words[at];
-      missed[misses] = at;
-      int isEmpty = ids[at] >>> 31;
-      int isInDoubt = (int) ((differs | -differs | words[at]) >>> 63);
-      misses += (isEmpty & seeksEmpty) | (isInDoubt & ~isEmpty);
+      int slot = (int) (hashes[at - from] >>> shift);
+      int found = slots[slot] - 1;
+      while (isAnother(known, found, words[at])) {
+        slot = slot + 1 & slots.length - 1;
+        found = slots[slot] - 1;
+      }
+      ids[at] = found;
+      places[count] = at;
+      count += ~found >>> 31;
     }
-    return misses;
+    return count;
   }
 
   private boolean holds(int id, KeyList list, int at) {
@@ -256,7 +292,7 @@ final class KeyIndex {
   }
 
   private int firstSlot(long word) {
-    return (int) (ByteTable.hash(word) >>> shift);
+    return (int) (KeyList.HASHER.ofWord(word) >>> shift);
   }
 
   /** Makes room for so many values in all. */
@@ -266,15 +302,15 @@ final class KeyIndex {
   }
 
   private void makeRoom(int count) {
-    boolean cached = count <= CACHED_VALUES;
-    if ((cached ? 3L * count : 3L * count / 2) <= slots.length) {
+    long needed =
+        count <= CHEAP_SLOTS / 3
+            ? 3L * count
+            : count <= LEAST_UNCACHED ? 2L * count : 3L * count / 2;
+    if (needed <= slots.length) {
       return;
     }
-    int length = Integer.highestOneBit(count) << (cached ? 3 : 2);
-    length =
-        cached && size() >= BLOCK
-            ? Math.max(length, Math.min(4 * slots.length, 4 * CACHED_VALUES))
-            : length;
+    int length = (int) Long.highestOneBit(needed - 1) << 1;
+    length = Math.max(length, (int) Math.min(CHEAP_SLOTS, (size() >= BLOCK ? 4L : 2L) * length));
     Heap.expect((long) Integer.BYTES * length);
     slots = new int[length];
     shift = Long.numberOfLeadingZeros(length - 1L);

@@ -8,7 +8,6 @@ import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
-import io.spinecut.tree.bits.ByteTable;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
@@ -17,7 +16,6 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -80,9 +78,7 @@ public final class KeyList implements StringSink {
   private static final int MOST_GUESSED_BYTES = 1 << 20;
 
   /** So that no document can choose values with equal words. */
-  private static final long SEED = ThreadLocalRandom.current().nextLong();
-
-  private static final long SECOND_SEED = ThreadLocalRandom.current().nextLong();
+  static final KeyHasher HASHER = KeyHasher.secret();
 
   private static final Slice[] SPECIAL_TEXTS = {
     Slice.of(""), Slice.of("NaN"), Slice.of("false"), Slice.of("true")
@@ -94,7 +90,10 @@ public final class KeyList implements StringSink {
   private long[] words = new long[16];
   private int size;
 
-  /** Each long value's length, and below that where its bytes start. Others hold anything. */
+  /**
+   * Each long value's length, and below that where its bytes start. Others hold anything, and it
+   * may be empty if there are only others.
+   */
   private long[] spans = {};
 
   private byte[] bytes = {};
@@ -182,12 +181,48 @@ public final class KeyList implements StringSink {
 
   @Override
   public void addIntegers(long[] numbers, int count) {
+    if (areWithin(numbers, count, 0, PAST_DIGITS)) {
+      addWords(
+          count,
+          (from, to, into, shift) -> {
+            for (int at = from; at < to; at++) {
+              into[at + shift] = digitsWord(numbers[at]);
+            }
+          });
+      return;
+    }
     for (int at = 0; at < count; at++) {
-      long number = numbers[at];
-      if (number < 0 || number >= PAST_DIGITS) {
-        addString(Numeral.formatWhole(number, room, spelled));
-      } else {
-        add(number < DIGITS ? word(SHORT_STRING, Numeral.keyOf(number)) : number);
+      addString(Numeral.formatWhole(numbers[at], room, spelled));
+    }
+  }
+
+  private static long digitsWord(long number) {
+    return number < DIGITS ? word(SHORT_STRING, Numeral.keyOf(number)) : number;
+  }
+
+  private static boolean areWithin(long[] numbers, int count, long least, long past) {
+    long signs = 0;
+    for (int at = 0; at < count; at++) {
+      signs |= numbers[at] - least | past - 1 - numbers[at];
+    }
+    return signs >= 0;
+  }
+
+  /** Writes the words of a range of some short values, each so much further on. */
+  @FunctionalInterface
+  private interface Words {
+    void write(int from, int to, long[] into, int shift);
+  }
+
+  private void addWords(int count, Words source) {
+    for (int from = 0; from < count; ) {
+      int taken = drain == null ? count : Math.min(count - from, KeyIndex.BLOCK - size);
+      expect(size + taken);
+      source.write(from, from + taken, words, size - from);
+      size += taken;
+      from += taken;
+      if (size == KeyIndex.BLOCK && drain != null) {
+        drain();
       }
     }
   }
@@ -203,13 +238,37 @@ public final class KeyList implements StringSink {
     byte[] own = bytes;
     for (int from = 0; from < count; from += KeyIndex.BLOCK) {
       view(text, Math.min(KeyIndex.BLOCK, count - from));
-      for (int at = 0; at < size; at++) {
-        words[at] = stringWord(text, starts[from + at], lengths[from + at]);
-        spans[at] = span(starts[from + at], lengths[from + at]);
+      if (point(text, starts, lengths, from) < 0) {
+        hashLongValues();
       }
       drain();
     }
     bytes = own;
+  }
+
+  /** Sets a view's strings, but for their hashes. The result is negative if any is long. */
+  private long point(byte[] text, int[] starts, int[] lengths, int first) {
+    long[] words = this.words;
+    long[] spans = this.spans;
+    long signs = 0;
+    for (int at = 0, count = size; at < count; at++) {
+      int start = starts[first + at];
+      int length = lengths[first + at];
+      long head = Bytes.word(text, start);
+      long stop = 1L << Byte.SIZE * length;
+      long isShort = (long) length - Long.BYTES >> 63;
+      long word =
+          word(SHORT_STRING, stop | head & stop - 1) & isShort | word(LONG_STRING, 0) & ~isShort;
+      if ((Numeral.nonDigits(head ^ LongValues.ZEROS) | isShort) == 0
+          && length <= Numeral.MAX_DIGITS) {
+        long integer = LongValues.integer(text, start, length);
+        word = integer > 0 ? integer : word;
+      }
+      signs |= word;
+      words[at] = word;
+      spans[at] = span(start, length);
+    }
+    return signs;
   }
 
   private static long stringWord(byte[] text, int start, int length) {
@@ -242,11 +301,26 @@ public final class KeyList implements StringSink {
 
       @Override
       public void addIntegers(long[] numbers, int count) {
-        for (int at = 0; at < count; at++) {
-          addNumber(numbers[at], 0);
-        }
+        addNumbers(numbers, count, 0);
       }
     };
+  }
+
+  /** As the next, for so many numbers. */
+  public void addNumbers(long[] unscaled, int count, int scale) {
+    if (scale == 0 && areWithin(unscaled, count, 1 - SHORT_DIGITS, SHORT_DIGITS)) {
+      addWords(
+          count,
+          (from, to, into, shift) -> {
+            for (int at = from; at < to; at++) {
+              into[at + shift] = word(SHORT_NUMBER, unscaled[at] << 1 ^ unscaled[at] >> 63);
+            }
+          });
+      return;
+    }
+    for (int at = 0; at < count; at++) {
+      addNumber(unscaled[at], scale);
+    }
   }
 
   /** The scale is zero or more. */
@@ -278,8 +352,14 @@ public final class KeyList implements StringSink {
   }
 
   /** A pair with an absent number is a value that no list has. */
-  void addPair(int left, int right) {
-    add(word(PAIR, ((long) left << PAIR_SHIFT | right) & PAYLOAD));
+  void addPairs(int[] lefts, int[] rights, int count) {
+    addWords(
+        count,
+        (from, to, into, shift) -> {
+          for (int at = from; at < to; at++) {
+            into[at + shift] = word(PAIR, ((long) lefts[at] << PAIR_SHIFT | rights[at]) & PAYLOAD);
+          }
+        });
   }
 
   void add(KeyList other, int at) {
@@ -296,6 +376,7 @@ public final class KeyList implements StringSink {
     KeyList list = new KeyList();
     list.size = size;
     list.bytes = bytes;
+    list.used = used;
     list.words = new long[size];
     list.spans = new long[used > 0 ? size : 0];
     for (int at = 0; at < size; at++) {
@@ -307,7 +388,7 @@ public final class KeyList implements StringSink {
     return list;
   }
 
-  private static long word(int form, long payload) {
+  static long word(int form, long payload) {
     return (long) form << FORM_SHIFT | payload;
   }
 
@@ -336,6 +417,10 @@ public final class KeyList implements StringSink {
   private void reserve(int values) {
     Heap.expect((long) Long.BYTES * values);
     words = Arrays.copyOf(words, values);
+    if (spans.length > 0 && spans.length < values) {
+      Heap.expect((long) Long.BYTES * values);
+      spans = Arrays.copyOf(spans, values);
+    }
   }
 
   private void addLong(int form, Slice text) {
@@ -355,11 +440,11 @@ public final class KeyList implements StringSink {
     if (integer > 0) {
       return form == LONG_NUMBER ? NUMERIC | integer : integer;
     }
-    return word(form, payload(text, start, length));
+    return word(form, payload(HASHER, text, span(start, length)));
   }
 
-  private static long payload(byte[] bytes, int start, int length) {
-    return LongValues.hash(bytes, start, length, SEED, SECOND_SEED) & PAYLOAD;
+  private static long payload(KeyHasher hasher, byte[] bytes, long span) {
+    return hasher.ofBytes(bytes, startOf(span), lengthOf(span)) >>> Long.SIZE - FORM_SHIFT;
   }
 
   /** Keeps the bytes of the value that is added next. */
@@ -376,22 +461,31 @@ public final class KeyList implements StringSink {
    * @param places where another list has each, from the first that has no bytes yet
    */
   void keepLast(int first, KeyList other, int[] places) {
-    if (size > spans.length || other.used == 0 || other.used > bytes.length - used) {
-      long more = 0;
-      for (int at = first; at < size; at++) {
-        more += words[at] < 0 ? other.length(places[at - first]) : 0;
-      }
-      reserveBytes(size, more);
+    reserveBytes(size, 0);
+    long[] words = this.words;
+    long[] spans = this.spans;
+    long[] theirs = other.spans;
+    int count = size;
+    long more = 0;
+    for (int at = first; at < count; at++) {
+      long span = theirs[places[at - first]] & words[at] >> 63;
+      spans[at] = span;
+      more += lengthOf(span);
     }
-    int end = used;
-    for (int at = first; at < size; at++) {
-      if (words[at] < 0) {
-        int start = end;
-        end = other.copy(places[at - first], bytes, start);
-        spans[at] = span(start, end - start);
-      }
+    reserveBytes(count, more);
+    used = copy(other.bytes, spans, first, count, bytes, used);
+  }
+
+  /** Copies a range of spans to a place, moves them along, and returns where they end. */
+  private static int copy(byte[] text, long[] spans, int from, int to, byte[] into, int start) {
+    int end = start;
+    for (int at = from; at < to; at++) {
+      int length = lengthOf(spans[at]);
+      FewBytes.copy(text, startOf(spans[at]), into, end, length);
+      spans[at] = span(end, length);
+      end += length;
     }
-    used = end;
+    return end;
   }
 
   /** Makes room for so many values in all, of which the new ones take so many bytes. */
@@ -422,27 +516,78 @@ public final class KeyList implements StringSink {
     used += length;
   }
 
-  private static long span(int start, int length) {
+  static long span(int start, int length) {
     return (long) length << Integer.SIZE | start;
   }
 
+  static int startOf(long span) {
+    return (int) span;
+  }
+
+  static int lengthOf(long span) {
+    return (int) (span >>> Integer.SIZE);
+  }
+
+  static int formOf(long word) {
+    return (int) (word >>> FORM_SHIFT);
+  }
+
+  /** Of a short value's word, all but its form. Of a long one's, 0. */
+  static long payloadOf(long word) {
+    return word & PAYLOAD & ~(word >> 63);
+  }
+
+  long[] spans() {
+    return spans;
+  }
+
+  byte[] bytes() {
+    return bytes;
+  }
+
   private int start(int at) {
-    return (int) spans[at];
+    return startOf(spans[at]);
   }
 
   int length(int at) {
-    return (int) (spans[at] >>> Integer.SIZE);
+    return lengthOf(spans[at]);
   }
 
   /** Whether two long values have the same bytes. It is asked of equal hashes, so they will. */
   boolean sameBytes(int at, KeyList other, int otherAt) {
-    int length = length(at);
-    return length == other.length(otherAt)
-        && FewBytes.equal(bytes, start(at), other.bytes, other.start(otherAt), length);
+    return same(bytes, spans[at], other.bytes, other.spans[otherAt]);
+  }
+
+  private static boolean same(byte[] one, long span, byte[] other, long otherSpan) {
+    return lengthOf(span) == lengthOf(otherSpan)
+        && FewBytes.equal(one, startOf(span), other, startOf(otherSpan), lengthOf(span));
+  }
+
+  /**
+   * Goes through a range of some places in another list, whose words this one has at their ids.
+   * Returns the first whose bytes differ, or the range's end.
+   */
+  int firstUnlike(KeyList other, int[] places, int from, int to, int[] ids) {
+    if (used == 0) {
+      return to;
+    }
+    long[] theirWords = other.words;
+    long[] theirs = other.spans;
+    long[] ours = spans;
+    byte[] theirBytes = other.bytes;
+    byte[] ourBytes = bytes;
+    for (int next = from; next < to; next++) {
+      int at = places[next];
+      long isLong = theirWords[at] >> 63;
+      if (!same(ourBytes, ours[ids[at]] & isLong, theirBytes, theirs[at] & isLong)) {
+        return next;
+      }
+    }
+    return to;
   }
 
   int form(int at) {
-    return (int) (words[at] >>> FORM_SHIFT);
+    return formOf(words[at]);
   }
 
   /** As {@link #form}, but for {@link #DIGITS} that of the long values among which they sort. */
@@ -453,11 +598,6 @@ public final class KeyList implements StringSink {
 
   boolean isLong(int at) {
     return words[at] < 0;
-  }
-
-  /** Of a short value: its word without its form. */
-  long payload(int at) {
-    return words[at] & PAYLOAD;
   }
 
   int left(int at) {
@@ -533,14 +673,31 @@ public final class KeyList implements StringSink {
     };
   }
 
-  /** A value's hash, which is the same in every process. All of its bits are good. */
-  long hash(int at, long seed) {
-    long word = words[at];
-    if (word < 0) {
-      word = LongValues.hash(bytes, start(at), length(at), seed, ByteTable.hash(form(at), seed));
+  /** Each value's hash, which is the same in every process. All of its bits are good. */
+  long[] hashes(KeyHasher hasher) {
+    Heap.expect((long) Long.BYTES * size);
+    long[] hashes = Arrays.copyOf(words, size);
+    if (used > 0) {
+      hashLongValues(hasher, hashes);
     }
-    long hash = ByteTable.hash(word, seed);
-    return ByteTable.hash(hash, hash >>> Integer.SIZE);
+    hasher.ofWords(hashes, size);
+    return hashes;
+  }
+
+  /** Finishes the words of a {@link #view}'s long values, which so far have only their forms. */
+  void hashLongValues() {
+    hashLongValues(HASHER, words);
+  }
+
+  /** Which values are long can't be predicted, so all are hashed. */
+  private void hashLongValues(KeyHasher hasher, long[] words) {
+    long[] spans = this.spans;
+    byte[] bytes = this.bytes;
+    for (int at = 0, count = size; at < count; at++) {
+      long isLong = words[at] >> 63;
+      long payload = payload(hasher, bytes, spans[at] & isLong);
+      words[at] ^= (words[at] ^ payload) & PAYLOAD & isLong;
+    }
   }
 
   /** A word's hash is good only in this process, so a long value's is then its form and length. */
@@ -556,16 +713,9 @@ public final class KeyList implements StringSink {
     return portable;
   }
 
-  /** Copies a long value's bytes, and returns where they end. It spoils what follows. */
-  int copy(int at, byte[] into, int start) {
-    int length = length(at);
-    FewBytes.copy(bytes, start(at), into, start, length);
-    return start + length;
-  }
-
   /**
-   * Makes this a list of so many values that are yet to be set, and whose bytes are in an array.
-   * Nothing may be added to it.
+   * Makes this a list of so many values that are yet to be set in its {@link #words} and {@link
+   * #spans}, and whose bytes are in an array. Nothing may be added to it.
    */
   void view(byte[] content, int count) {
     if (Math.min(words.length, spans.length) < count) {
@@ -574,17 +724,6 @@ public final class KeyList implements StringSink {
     }
     bytes = content;
     size = count;
-  }
-
-  /** Sets a short value of a {@link #view}. */
-  void set(int at, int form, long payload) {
-    words[at] = word(form, payload);
-  }
-
-  /** Sets a long one. */
-  void set(int at, int form, int start, int length) {
-    spans[at] = span(start, length);
-    words[at] = word(form, payload(bytes, start, length));
   }
 
   void write(DataOutput out) throws IOException {
@@ -599,18 +738,19 @@ public final class KeyList implements StringSink {
     list.size = list.words.length;
     list.bytes = Wire.readBytes(in);
     if (list.bytes.length > 0) {
+      list.findSpans();
       list.hashLongValues();
     }
     return list;
   }
 
-  private void hashLongValues() {
+  private void findSpans() {
     Heap.expect((long) Long.BYTES * size);
     spans = new long[size];
     for (int at = 0; at < size; at++) {
       if (words[at] < 0) {
         int length = (int) words[at];
-        set(at, form(at), used, length);
+        spans[at] = span(used, length);
         used += length;
       }
     }

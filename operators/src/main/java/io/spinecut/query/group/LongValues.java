@@ -3,34 +3,15 @@ package io.spinecut.query.group;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.bits.Bytes;
 
-/**
- * The bytes of values that are longer than a word. Most have up to four words, and are hashed as
- * four words that overlap: a loop or a call would cost more than they do, and its end would be
- * mispredicted.
- */
+/** Reads the values that are longer than a word, but spell an integer that fits in one. */
 final class LongValues {
   private static final int WORD = Long.BYTES;
   private static final int PAIR = 2 * WORD;
-  private static final int FOUR = 4 * WORD;
-  private static final long ZEROS = 0x3030303030303030L;
+
+  static final long ZEROS = 0x3030303030303030L;
   private static final long EIGHT_DIGITS = 100_000_000;
 
   private LongValues() {}
-
-  /** All of its bits are good, and it is the same in every process that has these seeds. */
-  static long hash(byte[] bytes, int start, int length, long seed, long secondSeed) {
-    long hash = secondSeed + length;
-    int end = start + length;
-    int at = start;
-    for (; end - at > FOUR; at += PAIR) {
-      hash = mix(Bytes.getLong(bytes, at) ^ seed, Bytes.getLong(bytes, at + WORD) ^ hash);
-    }
-    int inner = Math.min(WORD, end - at - WORD);
-    hash = mix(Bytes.getLong(bytes, at) ^ seed, Bytes.getLong(bytes, at + inner) ^ hash);
-    return mix(
-        Bytes.getLong(bytes, end - WORD - inner) ^ secondSeed,
-        Bytes.getLong(bytes, end - WORD) ^ hash);
-  }
 
   /** The integer that up to 18 digits spell, or -1 if they aren't digits or start with a zero. */
   static long integer(byte[] bytes, int start, int length) {
@@ -50,9 +31,5 @@ final class LongValues {
   private static long leading(long digits, int count) {
     int half = Byte.SIZE / 2 * (WORD - count);
     return Numeral.eightDigits(digits << half << half);
-  }
-
-  private static long mix(long first, long second) {
-    return Math.multiplyHigh(first, second) ^ (first * second);
   }
 }

@@ -13,7 +13,7 @@ final class Numbering {
   private final KeyList list = new KeyList(this::number);
   private int[] ids = {};
   private int[] ofBlock = {};
-  private int[] missed = {};
+
   private int expected;
 
   /** Unless it {@code adds} the values that are new, they are {@link GroupTable#ABSENT}. */
@@ -39,14 +39,13 @@ final class Numbering {
     int count = block.held();
     if (count > ofBlock.length) {
       ofBlock = new int[count];
-      missed = new int[count];
     }
     if (block.size() > ids.length) {
       int room = count < KeyIndex.BLOCK ? block.size() : Math.max(expected, 2 * block.size());
       Heap.expect((long) Integer.BYTES * room);
       ids = Arrays.copyOf(ids, room);
     }
-    index.number(block, 0, count, adds, ofBlock, missed);
+    index.number(block, 0, count, adds, ofBlock);
     System.arraycopy(ofBlock, 0, ids, block.size() - count, count);
   }
 }

@@ -27,44 +27,44 @@ public final class BucketRun {
   private static final int ROWS_A_BIN = 4;
   private static final int DIGITS = 1 << Byte.SIZE;
 
-  /** Writes the content of rows. */
-  @FunctionalInterface
-  public interface Contents {
-    /** It may spoil what follows that content, which is at least eight bytes. */
-    void write(int row, byte[] run, int at);
-  }
-
   private BucketRun() {}
 
   /** The run of rows with these buckets, whose contents have these lengths. */
-  public static byte[] write(char[] buckets, int[] lengths, Contents contents) {
+  public static byte[] write(char[] buckets, int[] lengths, RowBytes.Contents contents) {
+    return write(buckets, lengths, contents, new byte[0]);
+  }
+
+  /** The same, at the start of an array if that has room. */
+  public static byte[] write(
+      char[] buckets, int[] lengths, RowBytes.Contents contents, byte[] room) {
     int[] order = inOrder(buckets);
     int first = order.length == 0 ? 0 : buckets[order[0]];
     int span = order.length == 0 ? 0 : buckets[order[order.length - 1]] - first;
     int shift = Integer.SIZE - Integer.numberOfLeadingZeros(span / (order.length / ROWS_A_BIN + 1));
     int bins = (span >>> shift) + 1;
-    int at = INDEX + Integer.BYTES * (bins + 1);
-    long size = (long) at + Long.BYTES;
-    for (int length : lengths) {
-      size += RowBytes.size(length);
+    int start = INDEX + Integer.BYTES * (bins + 1);
+    long size = (long) start + Long.BYTES;
+    Heap.expect((long) Integer.BYTES * bins);
+    int[] binBytes = new int[bins + 1];
+    for (int row = 0; row < lengths.length; row++) {
+      size += RowBytes.size(lengths[row]);
+      binBytes[buckets[row] - first >>> shift] += RowBytes.size(lengths[row]);
     }
-    byte[] run = RowBytes.allocate(size);
+    byte[] run = size <= room.length ? room : RowBytes.allocate(size);
     Bytes.setInt(run, 0, first);
     Bytes.setInt(run, Integer.BYTES, shift);
     Bytes.setInt(run, 2 * Integer.BYTES, bins);
-    Bytes.setInt(run, INDEX, at);
-    for (int row : order) {
-      at = RowBytes.begin(run, at, buckets[row], lengths[row]);
-      contents.write(row, run, at);
-      at += lengths[row];
-      Bytes.setInt(run, INDEX + Integer.BYTES * ((buckets[row] - first >>> shift) + 1), at);
+    for (int bin = 0, at = start; bin <= bins; at += binBytes[bin++]) {
+      Bytes.setInt(run, INDEX + Integer.BYTES * bin, at);
     }
-    // An empty bin ends where the one before it does.
-    for (int end = INDEX + Integer.BYTES, left = bins; left > 0; left--, end += Integer.BYTES) {
-      Bytes.setInt(
-          run, end, Math.max(Bytes.getInt(run, end), Bytes.getInt(run, end - Integer.BYTES)));
-    }
+    RowBytes.write(order, buckets, lengths, contents, run, start);
     return run;
+  }
+
+  /** How much of its array a run takes. */
+  public static int length(byte[] run) {
+    int bins = Bytes.getInt(run, 2 * Integer.BYTES);
+    return Bytes.getInt(run, INDEX + Integer.BYTES * bins) + Long.BYTES;
   }
 
   /** The run of some rows that are in any order. */
@@ -83,7 +83,11 @@ public final class BucketRun {
     return write(
         buckets,
         lengths,
-        (row, run, at) -> System.arraycopy(rows, starts[row], run, at, lengths[row]));
+        (some, places, taken, run) -> {
+          for (int at = 0; at < taken; at++) {
+            FewBytes.insert(rows, starts[some[at]], run, places[at], lengths[some[at]]);
+          }
+        });
   }
 
   /** Sorts by one byte of the buckets, and then by the other. */

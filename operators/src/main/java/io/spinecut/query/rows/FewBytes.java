@@ -3,6 +3,7 @@ package io.spinecut.query.rows;
 import io.spinecut.tree.bits.PlaneKernels;
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -17,6 +18,17 @@ public final class FewBytes {
   public static void copy(byte[] from, int start, byte[] into, int at, int length) {
     if (PlaneKernels.HAS_VECTORS && Vectors.fits(from, start, into, at, length)) {
       Vectors.copy(from, start, into, at);
+    } else {
+      System.arraycopy(from, start, into, at, length);
+    }
+  }
+
+  /** The same, but it leaves them. */
+  public static void insert(byte[] from, int start, byte[] into, int at, int length) {
+    if (PlaneKernels.HAS_VECTORS
+        && Vectors.HAS_MASKS
+        && Vectors.fits(from, start, into, at, length)) {
+      Vectors.insert(from, start, into, at, length);
     } else {
       System.arraycopy(from, start, into, at, length);
     }
@@ -41,12 +53,21 @@ public final class FewBytes {
     private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
     private static final int LENGTH = BYTES.length();
 
+    /** Narrower vectors have no instruction that stores some of their bytes. */
+    static final boolean HAS_MASKS = LENGTH == Long.SIZE;
+
     static boolean fits(byte[] one, int start, byte[] other, int at, int length) {
       return (LENGTH - length | one.length - LENGTH - start | other.length - LENGTH - at) >= 0;
     }
 
     static void copy(byte[] from, int start, byte[] into, int at) {
       ByteVector.fromArray(BYTES, from, start).intoArray(into, at);
+    }
+
+    static void insert(byte[] from, int start, byte[] into, int at, int length) {
+      long first = -1L >>> -length & -length >> 31;
+      ByteVector.fromArray(BYTES, from, start)
+          .intoArray(into, at, VectorMask.fromLong(BYTES, first));
     }
 
     static int shared(byte[] one, int start, byte[] other, int at) {

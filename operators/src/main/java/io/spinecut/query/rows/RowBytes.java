@@ -21,27 +21,60 @@ public final class RowBytes {
   /** So many bytes are handed over at a time, which stay in the cache. */
   static final int BLOCK_BYTES = 32 << 10;
 
+  private static final int BLOCK_ROWS = 256;
+
   /** Takes whole rows. It must not keep or change the array. */
   @FunctionalInterface
   public interface Receiver {
     void add(byte[] rows, int length);
   }
 
+  /** Writes the content of rows. */
+  @FunctionalInterface
+  public interface Contents {
+    /**
+     * Writes so many, at some ascending places. It may spoil those places, and the bytes after each
+     * content, which are at least eight after the last.
+     */
+    void write(int[] rows, int[] places, int count, byte[] into);
+  }
+
   private RowBytes() {}
+
+  /** Writes rows in an order from a place on, given their buckets and their contents' lengths. */
+  static void write(
+      int[] order, char[] buckets, int[] lengths, Contents contents, byte[] into, int start) {
+    int[] rows = new int[Math.min(BLOCK_ROWS, order.length)];
+    int[] places = new int[rows.length];
+    int[] heads = new int[rows.length];
+    for (int first = 0, at = start; first < order.length; first += rows.length) {
+      int count = Math.min(rows.length, order.length - first);
+      System.arraycopy(order, first, rows, 0, count);
+      for (int row = 0, end = at; row < count; row++) {
+        int length = lengths[rows[row]];
+        heads[row] = Math.min(length, LONG) << Short.SIZE | buckets[rows[row]];
+        end += size(length);
+        places[row] = end - length;
+      }
+      contents.write(rows, places, count, into);
+      for (int row = 0; row < count; row++) {
+        Bytes.setInt(into, at, heads[row]);
+        int length = heads[row] >>> Short.SIZE;
+        if (length == LONG) {
+          length = lengths[rows[row]];
+          Bytes.setInt(into, at + Integer.BYTES, length);
+        }
+        at += size(length);
+      }
+    }
+  }
 
   /** The bytes of a row whose content has this length. */
   static int size(int length) {
     return (length < LONG ? Integer.BYTES : 2 * Integer.BYTES) + length;
   }
 
-  /** Starts a row, and returns where its content goes. It may spoil the four bytes there. */
-  static int begin(byte[] rows, int at, int bucket, int length) {
-    Bytes.setInt(rows, at, Math.min(length, LONG) << Short.SIZE | bucket);
-    Bytes.setInt(rows, at + Integer.BYTES, length);
-    return at + size(length) - length;
-  }
-
-  static int bucket(byte[] rows, int at) {
+  public static int bucket(byte[] rows, int at) {
     return Bytes.getInt(rows, at) & LONG;
   }
 

@@ -1,8 +1,13 @@
 package io.spinecut.query.rows;
 
 import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.bits.PlaneKernels;
 import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@linkplain RowBytes Rows} as they cross the network. Many start alike, with an id's prefix or
@@ -14,7 +19,7 @@ import java.util.Arrays;
  * for each row:
  *   short  its bucket
  *   byte   its content's length
- *   byte   how many of the first bytes are those of the row before it
+ *   byte   how many of the first bytes are those of the row before it, up to 32
  *   byte[] the rest
  * </pre>
  */
@@ -23,6 +28,7 @@ public final class SentRows {
   private static final int HEAD = Integer.BYTES;
   private static final int LONGEST = 0xFF;
   private static final int SHARED_SHIFT = 24;
+  private static final int MOST_SHARED = 32;
   private static final int SAMPLE = 16;
 
   /** To shorten and restore a row costs about as much as to send so many bytes. */
@@ -32,32 +38,52 @@ public final class SentRows {
 
   /** What to send for some rows. It may return their array. */
   public static byte[] of(byte[] rows) {
-    if (!areWorthShortening(rows)) {
-      return rows;
+    return shortened(rows, rows.length) instanceof byte[] sent ? sent : rows;
+  }
+
+  /** The same for rows that are yet to be written, in some order. */
+  public static byte[] of(int[] order, char[] buckets, int[] lengths, RowBytes.Contents contents) {
+    long size = 0;
+    for (int length : lengths) {
+      size += RowBytes.size(length);
     }
-    byte[] sent = RowBytes.allocate((long) Long.BYTES + rows.length);
+    byte[] rows = RowBytes.allocate(size + Long.BYTES);
+    RowBytes.write(order, buckets, lengths, contents, rows, 0);
+    return shortened(rows, (int) size) instanceof byte[] sent ? sent : first(rows, (int) size);
+  }
+
+  private static byte @Nullable [] shortened(byte[] rows, int length) {
+    if (!areWorthShortening(rows, length)) {
+      return null;
+    }
+    byte[] sent = RowBytes.allocate((long) Long.BYTES + length);
     Bytes.setLong(sent, 0, SHORTENED);
     int end = Long.BYTES;
-    for (int last = 0, at = 0; at < rows.length; ) {
-      int next = RowBytes.next(rows, at);
+    for (int last = 0, at = 0; at < length; ) {
+      int head = Bytes.getInt(rows, at);
+      if (head >>> Short.SIZE > LONGEST) {
+        return null;
+      }
+      int next = at + HEAD + (head >>> Short.SIZE);
       int shared = shared(rows, last, at, next);
       int rest = next - at - HEAD - shared;
-      Bytes.setInt(sent, end, shared << SHARED_SHIFT | Bytes.getInt(rows, at));
+      Bytes.setInt(sent, end, shared << SHARED_SHIFT | head);
       FewBytes.copy(rows, next - rest, sent, end + HEAD, rest);
-      if (shared + rest > LONGEST) {
-        return rows;
-      }
       end += HEAD + rest;
       last = at;
       at = next;
     }
-    Heap.expect(end);
-    return Arrays.copyOf(sent, end);
+    return first(sent, end);
   }
 
-  private static boolean areWorthShortening(byte[] rows) {
+  private static byte[] first(byte[] bytes, int length) {
+    Heap.expect(length);
+    return Arrays.copyOf(bytes, length);
+  }
+
+  private static boolean areWorthShortening(byte[] rows, int length) {
     long saved = 0;
-    for (int row = 0, last = 0, at = 0; row <= SAMPLE && at < rows.length; row++) {
+    for (int row = 0, last = 0, at = 0; row <= SAMPLE && at < length; row++) {
       int next = RowBytes.next(rows, at);
       if (next - at - HEAD > LONGEST) {
         return false;
@@ -71,7 +97,7 @@ public final class SentRows {
 
   /** Given where the row before starts, where this one does, and where it ends. */
   private static int shared(byte[] rows, int last, int at, int next) {
-    int length = Math.max(0, Math.min(at - last, next - at) - HEAD);
+    int length = Math.max(0, Math.min(MOST_SHARED, Math.min(at - last, next - at) - HEAD));
     return FewBytes.shared(rows, last + HEAD, rows, at + HEAD, length);
   }
 
@@ -82,22 +108,71 @@ public final class SentRows {
       return;
     }
     byte[] block = new byte[RowBytes.BLOCK_BYTES];
+    byte[] start = new byte[MOST_SHARED];
+    for (int at = Long.BYTES; at < sent.length; ) {
+      long ends = PlaneKernels.HAS_VECTORS ? Vectors.restore(sent, at, start, block) : at;
+      ends = ends == at ? restore(sent, at, start, block) : ends;
+      at = (int) ends;
+      receiver.add(block, (int) (ends >>> Integer.SIZE));
+    }
+  }
+
+  /**
+   * Restores some rows from a place on, given the start of the one before, which it updates.
+   * Returns where they end in the block, and below that in what was sent. Where there are vectors,
+   * it takes only the rows that are too near an end of the array for those.
+   */
+  private static long restore(byte[] sent, int from, byte[] start, byte[] block) {
+    int stop = PlaneKernels.HAS_VECTORS && from < MOST_SHARED ? MOST_SHARED : sent.length;
+    int at = from;
     int end = 0;
-    for (int last = 0, at = Long.BYTES; at < sent.length; ) {
-      if (end + HEAD + LONGEST > block.length) {
-        receiver.add(block, end);
-        end = 0;
-      }
+    while (at < Math.min(stop, sent.length) && end + HEAD + LONGEST <= block.length) {
       int head = Bytes.getInt(sent, at);
       int shared = head >>> SHARED_SHIFT;
-      int rest = (head >>> Short.SIZE & LONGEST) - shared;
+      int length = head >>> Short.SIZE & LONGEST;
       Bytes.setInt(block, end, head & (1 << SHARED_SHIFT) - 1);
-      FewBytes.copy(block, last + HEAD, block, end + HEAD, shared);
-      FewBytes.copy(sent, at + HEAD, block, end + HEAD + shared, rest);
-      last = end;
-      end += HEAD + shared + rest;
-      at += HEAD + rest;
+      System.arraycopy(start, 0, block, end + HEAD, MOST_SHARED);
+      System.arraycopy(sent, at + HEAD, block, end + HEAD + shared, length - shared);
+      System.arraycopy(block, end + HEAD, start, 0, MOST_SHARED);
+      end += HEAD + length;
+      at += HEAD + length - shared;
     }
-    receiver.add(block, end);
+    return (long) end << Integer.SIZE | at;
+  }
+
+  private static final class Vectors {
+    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_256;
+
+    /**
+     * The last row's start stays in a register: reading what two stores have just written stalls.
+     */
+    static long restore(byte[] sent, int from, byte[] start, byte[] block) {
+      ByteVector last = ByteVector.fromArray(BYTES, start, 0);
+      int stop = from < MOST_SHARED ? 0 : sent.length - 2 * LONGEST;
+      int at = from;
+      int end = 0;
+      while (at < stop && end < block.length - 2 * LONGEST) {
+        int head = Bytes.getInt(sent, at);
+        int shared = head >>> SHARED_SHIFT;
+        int length = head >>> Short.SIZE & LONGEST;
+        int content = at + HEAD - shared;
+        Bytes.setInt(block, end, head & (1 << SHARED_SHIFT) - 1);
+        end += HEAD;
+        last =
+            last.blend(
+                ByteVector.fromArray(BYTES, sent, content),
+                VectorMask.fromLong(BYTES, -1L << shared));
+        last.intoArray(block, end);
+        int done = MOST_SHARED;
+        do {
+          ByteVector.fromArray(BYTES, sent, content + done).intoArray(block, end + done);
+          done += MOST_SHARED;
+        } while (done < length);
+        end += length;
+        at = content + length;
+      }
+      last.intoArray(start, 0);
+      return (long) end << Integer.SIZE | at;
+    }
   }
 }

@@ -38,7 +38,11 @@ class BucketRunTest {
         BucketRun.write(
             buckets,
             lengths,
-            (row, into, at) -> System.arraycopy(contents[row], 0, into, at, lengths[row]));
+            (some, places, taken, into) -> {
+              for (int at = 0; at < taken; at++) {
+                System.arraycopy(contents[some[at]], 0, into, places[at], lengths[some[at]]);
+              }
+            });
     List<MemorySegment> backwards =
         IntStream.range(0, 5).mapToObj(at -> slice(run, Buckets.partition(4 - at, 5))).toList();
     byte[] joined = RowBytes.join(backwards);

@@ -29,11 +29,13 @@ class SentRowsTest {
         BucketRun.write(
             buckets,
             lengths,
-            (row, into, at) -> {
-              byte[] content = new byte[lengths[row]];
-              random.nextBytes(content);
-              Arrays.fill(content, 0, Math.min(alike, content.length), (byte) -1);
-              System.arraycopy(content, 0, into, at, content.length);
+            (some, places, taken, into) -> {
+              for (int at = 0; at < taken; at++) {
+                byte[] content = new byte[lengths[some[at]]];
+                random.nextBytes(content);
+                Arrays.fill(content, 0, Math.min(alike, content.length), (byte) -1);
+                System.arraycopy(content, 0, into, places[at], content.length);
+              }
             });
     byte[] rows = BucketRun.rows(run, Buckets.ALL);
     byte[] sent = SentRows.of(rows);

@@ -60,9 +60,6 @@ final class Exchange implements AutoCloseable {
   /** How often the same tasks are sent before the query fails, to be retried. */
   private static final int MAX_ATTEMPTS = 12;
 
-  /** Each reads from every run and every holder, so from here on they grow for a while instead. */
-  private static final int MANY_PARTITIONS = 4_096;
-
   /** About the most groups that come to the driver, from all workers together. */
   private static final int MOST_INLINE = 640_000;
 
@@ -338,8 +335,7 @@ final class Exchange implements AutoCloseable {
   private int partitions(List<Spread> parted) {
     long footprint = parted.stream().mapToLong(Spread::footprint).sum();
     long useful = parted.stream().mapToLong(Spread::usefulReducers).sum();
-    long bytes = executor().settings().partitionBytes();
-    long small = Math.ceilDiv(footprint, Math.clamp(footprint / MANY_PARTITIONS, bytes, 3 * bytes));
+    long small = Math.ceilDiv(footprint, executor().settings().partitionBytes());
     // A few large sets can't be cut up any further.
     small = Math.min(small, 4 * parted.stream().mapToLong(Spread::estimate).sum());
     int reducers = executor().reducers();

@@ -179,6 +179,10 @@ public final class Reduction {
           outbox.write(out);
           if (work.leavesTables()) {
             putAside(inputs, merges);
+          } else {
+            for (int at = 0; at < merges.size(); at++) {
+              inputs.get(at).recycle(work.kinds().get(at), merges.get(at));
+            }
           }
         };
     return asking == null

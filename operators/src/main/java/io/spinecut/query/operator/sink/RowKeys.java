@@ -173,9 +173,7 @@ final class RowKeys implements GroupTable.KeyReader {
       long[] unscaled = packed.longs();
       if (span >= chosen.count()) {
         noteEach(chosen.mask(), chosen.count());
-        for (int at = 0; at < chosen.count(); at++) {
-          values.addNumber(unscaled[at], scale);
-        }
+        values.addNumbers(unscaled, chosen.count(), scale);
         return;
       }
       int bound = (int) span + 1;
