@@ -73,7 +73,8 @@ public final class Trial {
     timings.add(new Timing(waitMillis, stats.number("supersteps"), taskMillis));
   }
 
-  private static List<String> rows(Answer answer) {
+  /** As {@link Answers#row} writes them. */
+  public static List<String> rows(Answer answer) {
     if (answer instanceof Answer.Table table) {
       return table.rows().stream()
           .map(cells -> Answers.row(cells.stream().map(Trial::text).toArray()))

@@ -9,7 +9,9 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.StringJoiner;
 
 /** A DuckDB database in a folder, which runs in this process on every core. */
 final class DuckDb implements AutoCloseable {
@@ -45,6 +47,24 @@ final class DuckDb implements AutoCloseable {
       if (message.contains("INTERRUPT") || message.contains("Out of Memory")) {
         return Optional.empty();
       }
+      throw new IllegalStateException(query, e);
+    }
+  }
+
+  /** A line for each row, with tabs between its cells. */
+  String rows(String query) {
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(query)) {
+      StringJoiner rows = new StringJoiner("\n");
+      for (int columns = result.getMetaData().getColumnCount(); result.next(); ) {
+        StringJoiner cells = new StringJoiner("\t");
+        for (int column = 1; column <= columns; column++) {
+          cells.add(Objects.toString(result.getString(column), ""));
+        }
+        rows.add(cells.toString());
+      }
+      return rows.toString();
+    } catch (SQLException e) {
       throw new IllegalStateException(query, e);
     }
   }

@@ -39,14 +39,17 @@ record Formulation(String form, String name, String template) {
   static List<Formulation> load(String resource) {
     try (InputStream in = requireNonNull(Formulation.class.getResourceAsStream(resource))) {
       String text = new String(in.readAllBytes(), UTF_8).replaceAll("(?m)^--.*\n", "");
-      return Arrays.stream(text.split("(?m)^== "))
-          .skip(1)
-          .map(block -> block.split("\n", 2))
-          .map(parts -> new Formulation(parts[0].substring(0, 2), parts[0].substring(3), parts[1]))
-          .toList();
+      return Arrays.stream(text.split("(?m)^== ")).skip(1).map(Formulation::parse).toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static Formulation parse(String block) {
+    int space = block.indexOf(' ');
+    int end = block.indexOf('\n');
+    return new Formulation(
+        block.substring(0, space), block.substring(space + 1, end), block.substring(end + 1));
   }
 
   /** The peer's text for one of Spinecut's queries, other than variant 0 of Q3. */

@@ -1,5 +1,6 @@
 package io.spinecut.bench.peers;
 
+import io.spinecut.bench.analysts.Firehose;
 import io.spinecut.bench.engine.RunsOption;
 import io.spinecut.bench.load.DepthOption;
 import io.spinecut.bench.load.Testbed;
@@ -45,6 +46,7 @@ public final class PeersCommand extends BaseCommand {
   /** Saxon and BaseX recurse on a document's depth. */
   private static final long STACK_BYTES = 1L << 30;
 
+  private static final long LEAST_EVENTS = 100_000;
   private static final long SAXON_HEAP_PER_ITEM = 150;
   private static final long BASEX_HEAP_PER_ITEM = 900;
 
@@ -66,6 +68,18 @@ public final class PeersCommand extends BaseCommand {
       converter = ByteSize.class,
       description = "In place of the shapes: C1 to E5 on flat records of this size, beside DuckDB.")
   @Nullable Long recordBytes;
+
+  @Option(
+      names = "--events",
+      paramLabel = "N",
+      description = "In place of the shapes: 14 queries on so many JSON events, beside DuckDB.")
+  @Nullable Long events;
+
+  @Option(
+      names = "--chdb",
+      paramLabel = "FILE",
+      description = "With --events: libchdb.so, to time ClickHouse too.")
+  @Nullable Path libchdb;
 
   @Mixin DepthOption depth = new DepthOption();
 
@@ -118,6 +132,10 @@ public final class PeersCommand extends BaseCommand {
     if (limitSeconds < 1 || shapes.stream().anyMatch(Shape::isRealistic)) {
       throw new UsageException("--limit is at least 1, and shapes are of the first six");
     }
+    if (events != null) {
+      compareOnEvents(events);
+      return;
+    }
     if (recordBytes != null) {
       try (Testbed testbed = new Testbed(terminal, cluster)) {
         new RecordsComparison(testbed, terminal, runs.count(), limitSeconds, duckDbBytes)
@@ -136,6 +154,20 @@ public final class PeersCommand extends BaseCommand {
       }
     }
     terminal.println("\nEvery answer of every engine equals the sequential evaluator's.");
+  }
+
+  private void compareOnEvents(long count) throws IOException, InterruptedException {
+    if (count < LEAST_EVENTS) {
+      throw new UsageException("--events is at least " + LEAST_EVENTS);
+    }
+    EventsComparison comparison;
+    try (Testbed testbed = new Testbed(terminal, cluster)) {
+      comparison = new EventsComparison(new Firehose(count, testbed.seed()), runs.count());
+      comparison.timeSpinecut(testbed.client());
+    }
+    terminal.err().println("Loading the peers...");
+    comparison.timePeers(duckDbBytes, libchdb);
+    comparison.print(terminal);
   }
 
   private void compare(Testbed testbed, Specimen specimen, double bandwidth) throws IOException {
