@@ -46,7 +46,7 @@ public final class Receipt {
 
   /** Adds a run to the lot. Without a kind, its rows can't be merged there. */
   void keep(Site holder, Ticket ticket, @Nullable TableKind kind, byte[] run) {
-    holder.runs().put(ticket.exchange(), lot, kind, run);
+    holder.runs().put(ticket.exchange(), lot, kind, run, BucketRun.length(run));
     runs++;
     bytes += BucketRun.length(run);
   }

@@ -94,14 +94,14 @@ public final class RunStore implements AutoCloseable {
    * Adds a copy of a run to a lot, which only one thread fills. Throws a retryable error if it
    * can't.
    */
-  void put(long exchange, long lot, @Nullable TableKind kind, byte[] run) {
+  void put(long exchange, long lot, @Nullable TableKind kind, byte[] run, int length) {
     Held held;
     synchronized (this) {
       held = exchanges.computeIfAbsent(exchange, _ -> new Held());
       enter(held);
     }
     try {
-      Supplier<MemorySegment> kept = copy(run, BucketRun.length(run), held);
+      Supplier<MemorySegment> kept = copy(run, length, held);
       held.lots
           .computeIfAbsent(lot, _ -> new Lot(kind, new CopyOnWriteArrayList<>()))
           .runs

@@ -42,7 +42,7 @@ class RunStoreTest {
             new int[] {RUN_BYTES},
             (_, at, _, into) -> Arrays.fill(into, at[0], at[0] + RUN_BYTES, (byte) exchange));
     for (int left = RUNS; left > 0; left--) {
-      store.put(exchange, lot, null, run);
+      store.put(exchange, lot, null, run, run.length);
     }
     return new Fetch(exchange, Buckets.ALL, 0, List.of(new Fetch.Lot(lot, RUNS)));
   }

@@ -110,13 +110,13 @@ class ExchangeLimitsTest {
     AtomicLong free = new AtomicLong(100);
     Grouping kind = new Grouping(Logic.TRUE, List.of(Field.EMPTY), List.of());
     try (RunStore runs = new RunStore(dir, 0, free::get)) {
-      runs.put(1, runs.newLot(), kind, new byte[30]);
+      runs.put(1, runs.newLot(), kind, new byte[30], 30);
       free.addAndGet(-30);
       var refusal =
           catchThrowableOfType(
-              SpinecutException.class, () -> runs.put(2, runs.newLot(), kind, new byte[21]));
+              SpinecutException.class, () -> runs.put(2, runs.newLot(), kind, new byte[21], 21));
       assertThat(refusal.code()).isEqualTo("DISK_FULL");
-      runs.put(2, runs.newLot(), kind, new byte[20]);
+      runs.put(2, runs.newLot(), kind, new byte[20], 20);
       assertThat(runs.usage().diskBytes()).isEqualTo(50);
     }
   }
