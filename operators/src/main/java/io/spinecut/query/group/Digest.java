@@ -1,5 +1,6 @@
 package io.spinecut.query.group;
 
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.physical.Codec;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.memory.Heap;
@@ -29,6 +30,9 @@ public final class Digest {
 
   /** Each batch makes a histogram, so a few groups share this much room for larger ones. */
   private static final int ALL_BATCHES = 1 << 15;
+
+  /** With so many numbers for each group, they are sorted by group, and then copied. */
+  private static final int WORTH_SORTING = 32;
 
   /** More are counted before they are sent. */
   private static final int MOST_SENT = 1 << 10;
@@ -65,29 +69,77 @@ public final class Digest {
 
   /** Adds the n-th of so many magnitudes to the n-th of the groups of such a table. */
   public static void addAll(
-      GroupTable table, int[] groups, long[] magnitudes, int count, int places) {
+      GroupTable table, int[] groups, long[] magnitudes, int count, int places, Scratch scratch) {
     GroupObjects<Digest> digests = table.objects();
-    boolean hasSeveral = table.size() > 1;
     int batch = Math.max(BATCH, ALL_BATCHES / table.size());
-    for (int at = 0; at < count; ) {
-      Digest digest = digests.get(groups[at]);
-      if (digest == null) {
-        digest = new Digest(0);
-        digests.add(groups[at], digest);
-      } else if (digest.size == digest.kept.length) {
-        long before = digest.bytes();
-        digest.makeRoom(batch);
-        digests.noteGrowth(digest.bytes() - before);
+    if (table.size() == 1) {
+      append(digests, 0, magnitudes, 0, count, batch, places);
+    } else if (table.size() > count / WORTH_SORTING) {
+      for (int at = 0; at < count; at++) {
+        if (digests.get(groups[at]) instanceof Digest digest && digest.size < digest.kept.length) {
+          digest.places = Math.max(digest.places, places);
+          digest.kept[digest.size++] = magnitudes[at];
+        } else {
+          append(digests, groups[at], magnitudes, at, at + 1, batch, places);
+        }
       }
-      digest.places = Math.max(digest.places, places);
-      if (hasSeveral) {
-        digest.kept[digest.size++] = magnitudes[at++];
-      } else {
-        int taken = Math.min(count - at, digest.kept.length - digest.size);
-        System.arraycopy(magnitudes, at, digest.kept, digest.size, taken);
-        digest.size += taken;
-        at += taken;
+    } else {
+      long[] sorted = scratch.longs();
+      int[] ends = sortByGroup(groups, table.size(), magnitudes, count, sorted);
+      for (int group = 0, start = 0; group < ends.length; start = ends[group++]) {
+        if (start < ends[group]) {
+          int share = (int) ((long) ALL_BATCHES * (ends[group] - start) / count);
+          append(digests, group, sorted, start, ends[group], Math.max(BATCH, share), places);
+        }
       }
+    }
+  }
+
+  /** Returns where each group's magnitudes end. */
+  private static int[] sortByGroup(
+      int[] groups, int groupCount, long[] magnitudes, int count, long[] into) {
+    int[] places = new int[groupCount];
+    for (int at = 0; at < count; at++) {
+      places[groups[at]]++;
+    }
+    for (int group = 0, end = 0; group < groupCount; group++) {
+      end += places[group];
+      places[group] = end - places[group];
+    }
+    for (int at = 0; at < count; at++) {
+      into[places[groups[at]]++] = magnitudes[at];
+    }
+    return places;
+  }
+
+  private static void append(
+      GroupObjects<Digest> digests,
+      int group,
+      long[] magnitudes,
+      int from,
+      int to,
+      int batch,
+      int places) {
+    Digest digest = digests.get(group);
+    if (digest == null) {
+      digest = new Digest(0);
+      digests.add(group, digest);
+    }
+    long before = digest.bytes();
+    digest.places = Math.max(digest.places, places);
+    digest.keep(magnitudes, from, to, batch);
+    digests.noteGrowth(digest.bytes() - before);
+  }
+
+  private void keep(long[] magnitudes, int from, int to, int batch) {
+    for (int at = from; at < to; ) {
+      if (size == kept.length) {
+        makeRoom(to - at, batch);
+      }
+      int taken = Math.min(to - at, kept.length - size);
+      System.arraycopy(magnitudes, at, kept, size, taken);
+      size += taken;
+      at += taken;
     }
   }
 
@@ -95,12 +147,12 @@ public final class Digest {
     return (long) Long.BYTES * kept.length + (counted == null ? 0 : counted.bytes());
   }
 
-  private void makeRoom(int batch) {
+  private void makeRoom(int wanted, int batch) {
     if (size >= batch) {
       counted = withKept(kept);
       size = 0;
     } else {
-      int room = Math.min(batch, 4 * size);
+      int room = (int) Math.min(batch, 4L * (size + wanted - 1));
       Heap.expect((long) Long.BYTES * room);
       kept = Arrays.copyOf(kept, room);
     }
@@ -122,12 +174,7 @@ public final class Digest {
     if (other.counted != null) {
       counted = counted == null ? other.counted : counted.plus(other.counted);
     }
-    for (int at = 0; at < other.size; at++) {
-      if (size == kept.length) {
-        makeRoom(BATCH);
-      }
-      kept[size++] = other.kept[at];
-    }
+    keep(other.kept, 0, other.size, BATCH);
     return this;
   }
 

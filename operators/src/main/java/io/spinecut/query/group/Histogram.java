@@ -50,11 +50,11 @@ final class Histogram {
       return counted.trimmed();
     }
     Arrays.sort(magnitudes, 0, count);
-    Histogram sorted = new Histogram(count, leastShift);
-    for (int at = 0; at < count; at++) {
-      sorted.append(magnitudes[at] >> leastShift, 1);
-    }
-    return sorted.trimmed();
+    Histogram sorted = new Histogram(count, 0);
+    System.arraycopy(magnitudes, 0, sorted.buckets, 0, count);
+    Arrays.fill(sorted.counts, 1);
+    sorted.size = count;
+    return sorted.coarsen(leastShift, sorted).trimmed();
   }
 
   /**
@@ -79,21 +79,47 @@ final class Histogram {
     long first = least >> shift;
     int span = (int) ((greatest >> shift) - first) + 1;
     int[] cells = new int[1 + (signs < 0 ? 2 : 1) * span];
+    if (signs < 0) {
+      countSigned(magnitudes, count, shift, first, cells);
+    } else {
+      countPositive(magnitudes, count, shift, first, cells);
+    }
+    Histogram counted = new Histogram(Math.min(count, cells.length) + 1, shift);
+    long[] buckets = counted.buckets;
+    long[] counts = counted.counts;
+    if (first == 0) {
+      cells[1] += cells[0];
+      cells[0] = 0;
+    }
+    int size = 0;
+    for (int cell = cells.length - 1; cell > span; cell--) {
+      size = append(~(first + cell - span - 1), cells[cell], buckets, counts, size);
+    }
+    size = append(0, cells[0], buckets, counts, size);
+    for (int cell = 1; cell <= span; cell++) {
+      size = append(first + cell - 1, cells[cell], buckets, counts, size);
+    }
+    counted.size = size;
+    return counted;
+  }
+
+  private static void countSigned(
+      long[] magnitudes, int count, int shift, long first, int[] cells) {
+    int span = cells.length / 2;
     for (int at = 0; at < count; at++) {
       long magnitude = magnitudes[at];
       long sign = magnitude >> 63;
       int cell = 1 + (int) (((magnitude ^ sign) >> shift) - first) + ((int) sign & span);
       cells[cell & (int) ((magnitude | -magnitude) >> 63)]++;
     }
-    Histogram counted = new Histogram(Math.min(count, cells.length) + 1, shift);
-    for (int cell = cells.length - 1; cell > span; cell--) {
-      counted.append(~(first + cell - span - 1), cells[cell]);
+  }
+
+  private static void countPositive(
+      long[] magnitudes, int count, int shift, long first, int[] cells) {
+    long before = first - 1;
+    for (int at = 0; at < count; at++) {
+      cells[(int) ((magnitudes[at] >> shift) - before & -magnitudes[at] >> 63)]++;
     }
-    counted.append(0, cells[0]);
-    for (int cell = 1; cell <= span; cell++) {
-      counted.append(first + cell - 1, cells[cell]);
-    }
-    return counted;
   }
 
   /** Whether a bucket has more than so many numbers, which may differ. */
@@ -108,60 +134,90 @@ final class Histogram {
     return false;
   }
 
-  /**
-   * Takes buckets in order. Neither a repeat nor a count of 0 can be predicted, so neither
-   * branches.
-   */
-  private void append(long bucket, long count) {
-    int last = Math.max(size - 1, 0);
-    int repeats = (size > 0 ? 1 : 0) & (buckets[last] == bucket ? 1 : 0);
-    int at = size - repeats;
-    counts[at] = (counts[at] & -repeats) + count;
-    buckets[at] = bucket;
-    size = at + Long.signum(counts[at]);
+  /** Returns the new size. A count of 0 can't be predicted, so nothing branches on it. */
+  private static int append(long bucket, int count, long[] buckets, long[] counts, int size) {
+    buckets[size] = bucket;
+    counts[size] = count;
+    return size + (-count >>> 31);
+  }
+
+  /** Writes the same with so many more bits dropped into one that has room, which may be this. */
+  private Histogram coarsen(int bits, Histogram into) {
+    long[] fewerBuckets = into.buckets;
+    long[] fewerCounts = into.counts;
+    int last = 0;
+    long sum = 0;
+    long before = buckets[0] >> bits;
+    for (int at = 0, end = size; at < end; at++) {
+      long bucket = buckets[at] >> bits;
+      long isNext = before - bucket >> 63;
+      sum = (sum & ~isNext) + counts[at];
+      last -= (int) isNext;
+      fewerBuckets[last] = bucket;
+      fewerCounts[last] = sum;
+      before = bucket;
+    }
+    into.size = last + 1;
+    into.shift = shift + bits;
+    return into;
+  }
+
+  private Histogram atShift(int wanted) {
+    return wanted <= shift ? this : coarsen(wanted - shift, new Histogram(size, wanted));
   }
 
   /** The same with as few more bits dropped as leave no more than the most buckets. */
   private Histogram trimmed() {
+    if (size <= MAX_BUCKETS) {
+      return this;
+    }
+    int[] mergedBy = new int[Long.SIZE + 1];
+    for (int at = 1; at < size; at++) {
+      mergedBy[Long.SIZE - Long.numberOfLeadingZeros(buckets[at] ^ buckets[at - 1])]++;
+    }
     int bits = 0;
-    if (size > MAX_BUCKETS) {
-      int[] mergedBy = new int[Long.SIZE + 1];
-      for (int at = 1; at < size; at++) {
-        mergedBy[Long.SIZE - Long.numberOfLeadingZeros(buckets[at] ^ buckets[at - 1])]++;
-      }
-      for (int left = size; left > MAX_BUCKETS; left -= mergedBy[bits]) {
-        bits++;
-      }
+    for (int left = size; left > MAX_BUCKETS; left -= mergedBy[bits]) {
+      bits++;
     }
-    int before = size;
-    size = 0;
-    shift += bits;
-    if (bits == 0) {
-      size = before;
-    } else {
-      for (int at = 0; at < before; at++) {
-        append(buckets[at] >> bits, counts[at]);
-      }
-    }
-    return this;
+    return coarsen(bits, this);
   }
 
   Histogram plus(Histogram other) {
-    Histogram sum = new Histogram(size + other.size, Math.max(shift, other.shift));
-    int ours = sum.shift - shift;
-    int theirs = sum.shift - other.shift;
-    int mine = 0;
-    for (int at = 0; at < other.size; at++) {
-      long bucket = other.buckets[at] >> theirs;
-      for (; mine < size && buckets[mine] >> ours <= bucket; mine++) {
-        sum.append(buckets[mine] >> ours, counts[mine]);
-      }
-      sum.append(bucket, other.counts[at]);
+    return atShift(other.shift).mergedWith(other.atShift(shift)).trimmed();
+  }
+
+  /** Numbers that follow the document's order give ranges that hardly overlap, and are copied. */
+  private Histogram mergedWith(Histogram other) {
+    Histogram sum = new Histogram(size + other.size, shift);
+    int ours = sum.copy(this, 0, countBelow(other.buckets[0]));
+    int theirs = sum.copy(other, 0, other.countBelow(buckets[0]));
+    int merged = sum.size;
+    for (; ours < size && theirs < other.size; merged++) {
+      long difference = buckets[ours] - other.buckets[theirs];
+      long takesOurs = difference - 1 >> 63;
+      long takesTheirs = ~difference >> 63;
+      sum.buckets[merged] = other.buckets[theirs] + (difference & takesOurs);
+      sum.counts[merged] = (counts[ours] & takesOurs) + (other.counts[theirs] & takesTheirs);
+      ours -= (int) takesOurs;
+      theirs -= (int) takesTheirs;
     }
-    for (; mine < size; mine++) {
-      sum.append(buckets[mine] >> ours, counts[mine]);
-    }
-    return sum.trimmed();
+    sum.size = merged;
+    var _ = sum.copy(this, ours, size);
+    var _ = sum.copy(other, theirs, other.size);
+    return sum;
+  }
+
+  private int countBelow(long bucket) {
+    int found = Arrays.binarySearch(buckets, 0, size, bucket);
+    return found < 0 ? ~found : found;
+  }
+
+  /** Appends a range of another's buckets, and returns its end. */
+  private int copy(Histogram other, int from, int to) {
+    System.arraycopy(other.buckets, from, buckets, size, to - from);
+    System.arraycopy(other.counts, from, counts, size, to - from);
+    size += to - from;
+    return to;
   }
 
   int shift() {

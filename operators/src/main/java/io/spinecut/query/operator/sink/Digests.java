@@ -69,7 +69,8 @@ final class Digests extends Partitioned {
           digests.add(count, source.keys().isEmpty() ? Brackets.noKeys(count) : members),
           Magnitudes.packed(narrow == null ? numbers : narrow, scratch),
           count,
-          narrow == null ? Digest.ANY_PLACES : narrow.scale());
+          narrow == null ? Digest.ANY_PLACES : narrow.scale(),
+          scratch);
     }
     return digests;
   }

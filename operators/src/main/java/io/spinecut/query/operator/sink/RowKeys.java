@@ -89,6 +89,9 @@ final class RowKeys implements GroupTable.KeyReader {
     /** The n-th row has the n-th of the next values. */
     abstract void noteEach(long[] chosen, int chosenCount);
 
+    /** Makes positive the counts of the codes that occur. */
+    abstract void tally(int[] codes, int chosenCount, int[] counts);
+
     /** The next values are those of the codes that occur. It may change both arrays. */
     abstract void noteCoded(long[] chosen, int chosenCount, int[] codes, int[] counts, int bound);
 
@@ -194,7 +197,8 @@ final class RowKeys implements GroupTable.KeyReader {
       boolean fits = bound <= scratch.rows();
       int[] counts = fits ? scratch.ints() : new int[bound];
       long[] used = fits ? scratch.mask() : new long[Bits.words(bound) + 2];
-      histogram(codes, chosenCount, counts, bound);
+      Arrays.fill(counts, 0, bound, 0);
+      tally(codes, chosenCount, counts);
       markPositive(counts, bound, used);
       noteCoded(chosen, chosenCount, codes, counts, bound);
       return used;
@@ -206,13 +210,6 @@ final class RowKeys implements GroupTable.KeyReader {
         noteAlike(chosen, scratch.count(chosen));
         add.run();
       }
-    }
-  }
-
-  private static void histogram(int[] codes, int count, int[] counts, int bound) {
-    Arrays.fill(counts, 0, bound, 0);
-    for (int at = 0; at < count; at++) {
-      counts[codes[at]]++;
     }
   }
 
@@ -234,6 +231,13 @@ final class RowKeys implements GroupTable.KeyReader {
     Counting(KeyList values, int[] weights) {
       super(values);
       this.weights = weights;
+    }
+
+    @Override
+    void tally(int[] codes, int chosenCount, int[] counts) {
+      for (int at = 0; at < chosenCount; at++) {
+        counts[codes[at]]++;
+      }
     }
 
     @Override
@@ -261,6 +265,13 @@ final class RowKeys implements GroupTable.KeyReader {
 
     Placing(KeyList values) {
       super(values);
+    }
+
+    @Override
+    void tally(int[] codes, int chosenCount, int[] counts) {
+      for (int at = 0; at < chosenCount; at++) {
+        counts[codes[at]] = 1;
+      }
     }
 
     @Override
