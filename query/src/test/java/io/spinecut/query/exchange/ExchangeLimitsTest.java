@@ -242,7 +242,11 @@ class ExchangeLimitsTest {
   void runsThatNobodyKeepsAreDropped() {
     RunStore runs = new RunStore(dir, 0, () -> Long.MAX_VALUE);
     runs.put(
-        1, runs.newLot(), new Grouping(Logic.TRUE, List.of(Field.EMPTY), List.of()), new byte[9]);
+        1,
+        runs.newLot(),
+        new Grouping(Logic.TRUE, List.of(Field.EMPTY), List.of()),
+        new byte[9],
+        9);
     runs.dropIdle(Duration.ofHours(1));
     assertThat(runs.usage().diskBytes()).isEqualTo(9);
     runs.dropIdle(Duration.ZERO);
