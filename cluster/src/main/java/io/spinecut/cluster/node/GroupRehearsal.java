@@ -28,7 +28,7 @@ final class GroupRehearsal implements AutoCloseable {
 
   private static final List<String> QUERIES =
       List.of(
-          "for $a in /r/a group by $p := $a/@w > 0 return count(distinct-values($a/@id))",
+          "for $a in /r/a group by $p := $a/@p return [count(distinct-values($a/@id)), median($a/@w)]",
           "for $a in /r/a group by $k := $a/@k order by count($a) descending return [$k, count($a)]",
           "for $a in /r/a group by $k := $a/@k where count($a) > 1 order by sum($a/@w)"
               + " return [$k, max($a/@w)]");
@@ -46,7 +46,9 @@ final class GroupRehearsal implements AutoCloseable {
     exchange = new LoopbackExchange(document.chunks(), identity, scratch, onCoordinator);
   }
 
-  /** Skewed keys, of which some are longer than a word, and ids that follow a pattern. */
+  /**
+   * Skewed keys, of which some are longer than a word or a vector, and ids that follow a pattern.
+   */
   private static String source() {
     SplittableRandom random = new SplittableRandom(3);
     StringBuilder xml = new StringBuilder("<r>");
@@ -54,6 +56,7 @@ final class GroupRehearsal implements AutoCloseable {
       int key = (int) (8 * ROWS * Math.pow(random.nextDouble(), 3));
       xml.append(key % 50 == 0 ? "<a k='guest no " : "<a k='u").append(key);
       xml.append("' id='urn:id:").append(HexFormat.of().toHexDigits(key / 4 * 0x9E3779B9));
+      xml.append("' p='").append("a kind ".repeat(row % 100 == 0 ? 12 : 2 + row % 3));
       xml.append("' w='").append(random.nextInt(-9, 100)).append("'/>");
     }
     return xml.append("</r>").toString();

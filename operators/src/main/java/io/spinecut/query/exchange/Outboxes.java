@@ -54,6 +54,7 @@ public final class Outboxes {
 
   private final @Nullable Ticket ticket;
   private final @Nullable Site site;
+  private final Map<Partitioned, Integer> lastSizes = new ConcurrentHashMap<>();
   private final Map<Integer, Seen> seen = new ConcurrentHashMap<>();
 
   /** A process that is no site returns all of its groups. */
@@ -89,14 +90,19 @@ public final class Outboxes {
       this.task = task;
     }
 
-    /** In place of a task's empty partial result, one that has grown in an earlier task. */
+    /**
+     * In place of a task's empty partial result, one that has grown in an earlier task, or that has
+     * room for as many groups as the last task returned.
+     */
     public Object start(Sink<?> sink, Object partial) {
-      return ticket != null
-              && site != null
-              && sink instanceof Partitioned kind
-              && site.runs().takeSpare(ticket.exchange(), kind) instanceof GroupTable spare
-          ? spare
-          : partial;
+      if (ticket == null || site == null || !(sink instanceof Partitioned kind)) {
+        return partial;
+      }
+      if (site.runs().takeSpare(ticket.exchange(), kind) instanceof GroupTable spare) {
+        return spare;
+      }
+      ((GroupTable) partial).expect(lastSizes.getOrDefault(kind, 0));
+      return partial;
     }
 
     /** As {@link #finish}, for one that began with {@link #start}. */
@@ -163,6 +169,7 @@ public final class Outboxes {
       if (table.size() == 0) {
         return seen(id).many ? groups.start() : partial;
       }
+      lastSizes.put(groups, Math.min(table.size() + table.size() / 4, ticket.inlineGroups()));
       Seen all = seen(id);
       boolean stays = ticket.again() || all.many || table.footprint() > 2 * ticket.runBytes();
       long made = all.groups.addAndGet(table.size());

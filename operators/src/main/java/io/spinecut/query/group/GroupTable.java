@@ -151,9 +151,38 @@ public class GroupTable {
 
   /** Numbers the pairs of so many groups of the keys before one, and its values, in their place. */
   private int[] pair(int key, int[] groups, int[] values, int count, boolean adds) {
+    long lefts = key == 1 ? keys[0].size() : pairs[key - 2].size();
+    if (adds && lefts * keys[key].size() < count / 2) {
+      return pairFew(key, groups, values, count, (int) lefts);
+    }
     Numbering numbering = numbering(pairs[key - 1], adds);
     numbering.start(count).addPairs(groups, values, count);
     System.arraycopy(numbering.finish(), 0, values, 0, count);
+    return values;
+  }
+
+  /** The same where few pairs can occur, each of which is looked up once. */
+  private int[] pairFew(int key, int[] groups, int[] values, int count, int lefts) {
+    int rights = keys[key].size();
+    int[] places = new int[lefts * rights];
+    int[] firsts = new int[places.length];
+    int[] seconds = new int[places.length];
+    int listed = 0;
+    for (int at = 0; at < count; at++) {
+      int cell = groups[at] * rights + values[at];
+      if (places[cell] == 0) {
+        firsts[listed] = groups[at];
+        seconds[listed] = values[at];
+        places[cell] = ++listed;
+      }
+      values[at] = places[cell] - 1;
+    }
+    Numbering numbering = numbering(pairs[key - 1], true);
+    numbering.start(listed).addPairs(firsts, seconds, listed);
+    int[] ids = numbering.finish();
+    for (int at = 0; at < count; at++) {
+      values[at] = ids[values[at]];
+    }
     return values;
   }
 

@@ -3,6 +3,7 @@ package io.spinecut.query.rows;
 import io.spinecut.tree.bits.PlaneKernels;
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.Vector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -56,24 +57,28 @@ public final class FewBytes {
     /** Narrower vectors have no instruction that stores some of their bytes. */
     static final boolean HAS_MASKS = LENGTH == Long.SIZE;
 
+    private static final Class<? extends Vector<Byte>> TYPE = BYTES.vectorType();
+
+    /** Without the cast, the compiler learns the class too late, and allocates each vector. */
+    private static ByteVector load(byte[] from, int start) {
+      return (ByteVector) TYPE.cast(ByteVector.fromArray(BYTES, from, start));
+    }
+
     static boolean fits(byte[] one, int start, byte[] other, int at, int length) {
       return (LENGTH - length | one.length - LENGTH - start | other.length - LENGTH - at) >= 0;
     }
 
     static void copy(byte[] from, int start, byte[] into, int at) {
-      ByteVector.fromArray(BYTES, from, start).intoArray(into, at);
+      load(from, start).intoArray(into, at);
     }
 
     static void insert(byte[] from, int start, byte[] into, int at, int length) {
       long first = -1L >>> -length & -length >> 31;
-      ByteVector.fromArray(BYTES, from, start)
-          .intoArray(into, at, VectorMask.fromLong(BYTES, first));
+      load(from, start).intoArray(into, at, VectorMask.fromLong(BYTES, first));
     }
 
     static int shared(byte[] one, int start, byte[] other, int at) {
-      return ByteVector.fromArray(BYTES, one, start)
-          .compare(VectorOperators.NE, ByteVector.fromArray(BYTES, other, at))
-          .firstTrue();
+      return load(one, start).compare(VectorOperators.NE, load(other, at)).firstTrue();
     }
   }
 }

@@ -108,7 +108,7 @@ public final class SentRows {
       return;
     }
     byte[] block = new byte[RowBytes.BLOCK_BYTES];
-    byte[] start = new byte[MOST_SHARED];
+    byte[] start = new byte[LONGEST];
     for (int at = Long.BYTES; at < sent.length; ) {
       long ends = PlaneKernels.HAS_VECTORS ? Vectors.restore(sent, at, start, block) : at;
       ends = ends == at ? restore(sent, at, start, block) : ends;
@@ -141,7 +141,7 @@ public final class SentRows {
   }
 
   private static final class Vectors {
-    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_256;
+    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
 
     /**
      * The last row's start stays in a register: reading what two stores have just written stalls.
@@ -163,11 +163,10 @@ public final class SentRows {
                 ByteVector.fromArray(BYTES, sent, content),
                 VectorMask.fromLong(BYTES, -1L << shared));
         last.intoArray(block, end);
-        int done = MOST_SHARED;
-        do {
-          ByteVector.fromArray(BYTES, sent, content + done).intoArray(block, end + done);
-          done += MOST_SHARED;
-        } while (done < length);
+        if (length > BYTES.length()) {
+          int done = BYTES.length();
+          FewBytes.copy(sent, content + done, block, end + done, length - done);
+        }
         end += length;
         at = content + length;
       }
