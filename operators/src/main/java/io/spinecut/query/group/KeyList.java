@@ -689,14 +689,13 @@ public final class KeyList implements StringSink {
     hashLongValues(HASHER, words);
   }
 
-  /** Which values are long can't be predicted, so all are hashed. */
   private void hashLongValues(KeyHasher hasher, long[] words) {
     long[] spans = this.spans;
     byte[] bytes = this.bytes;
     for (int at = 0, count = size; at < count; at++) {
-      long isLong = words[at] >> 63;
-      long payload = payload(hasher, bytes, spans[at] & isLong);
-      words[at] ^= (words[at] ^ payload) & PAYLOAD & isLong;
+      if (words[at] < 0) {
+        words[at] = words[at] & ~PAYLOAD | payload(hasher, bytes, spans[at]);
+      }
     }
   }
 
