@@ -138,7 +138,7 @@ final class EventsComparison {
     }
   }
 
-  void print(Terminal terminal) {
+  void print(Terminal terminal) throws IOException {
     var table = new TextTable("query", "Spinecut ms", "the best peer ÷ Spinecut", "peers' ms");
     List<Double> ratios = new ArrayList<>();
     waits.forEach((query, engines) -> {
