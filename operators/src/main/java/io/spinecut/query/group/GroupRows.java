@@ -7,7 +7,6 @@ import io.spinecut.query.rows.SentRows;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.memory.Heap;
-import java.io.DataOutputStream;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -110,7 +109,7 @@ public final class GroupRows {
             Wire.encode(out -> {
               for (int group = 0; group < size; group++) {
                 table.writeExtras(group, out);
-                starts[group + 1] = ((DataOutputStream) out).size();
+                starts[group + 1] = out.size();
               }
             });
       }
