@@ -75,8 +75,15 @@ public final class BusyHour {
     Reingest reingest =
         options.noReingest ? null : new Reingest(testbed.client(), specimens.getFirst());
     terminal.err().println("Warming up...");
-    askInTurn(schedule.oneOfEach());
-    List<Outcome> idle = askInTurn(schedule.oneOfEach());
+    List<Outcome> idle = List.of();
+    for (int round = 0; round < options.warmups; round++) {
+      idle = askInTurn(schedule.oneOfEach());
+    }
+    if (options.alone > 0) {
+      new BusyHourReport(options, idle, playAlone(schedule), List.of()).print(terminal);
+      trace.write(options.trace);
+      return;
+    }
     List<Arrival> arrivals = schedule.draw();
 
     terminal.err().println(arrivals.size() + " queries in " + options.endTime() + " s...");
@@ -135,6 +142,17 @@ public final class BusyHour {
     } catch (ApiException e) {
       return Outcome.refused(arrival, e.code());
     }
+  }
+
+  private List<Outcome> playAlone(Schedule schedule) {
+    List<Outcome> outcomes = new ArrayList<>();
+    startNanos = System.nanoTime();
+    for (int round = 0; round < options.alone; round++) {
+      for (Arrival next : schedule.oneOfEach()) {
+        outcomes.add(ask(testbed.client(), new Arrival(now(), next.specimen(), next.query())));
+      }
+    }
+    return outcomes;
   }
 
   private List<Injected> play(List<Arrival> arrivals, List<Outcome> outcomes)

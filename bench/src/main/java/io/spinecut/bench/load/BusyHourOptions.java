@@ -78,12 +78,25 @@ final class BusyHourOptions {
   @Option(names = "--no-reingest", description = "Run no ingest beside the queries.")
   boolean noReingest;
 
+  @Option(
+      names = "--alone",
+      paramLabel = "N",
+      description = "In place of the load, ask each form N times, one query at a time.")
+  int alone;
+
+  @Option(names = "--warmups", paramLabel = "N", description = "Of each form. Default: 2.")
+  int warmups = 2;
+
   @Option(names = "--trace", paramLabel = "FILE", description = Trace.DESCRIPTION)
   @Nullable Path trace;
 
   void check() {
     if (seconds < 1 || !(rate > 0) || faultSeconds < 1) {
       throw new UsageException("--seconds, --rate and --fault-seconds must be positive");
+    }
+    if (alone < 0 || warmups < 0 || (alone > 0 && (burst || !faults.isEmpty()))) {
+      throw new UsageException(
+          "--alone and --warmups are 0 or more, and --alone goes without --burst and --fault");
     }
     if (sets.stream().filter(set -> set >= 1 && set <= Sets.COUNT).distinct().count()
         < sets.size()) {

@@ -60,7 +60,7 @@ public final class TestbedOptions {
       names = "--document",
       paramLabel = "N",
       split = ",",
-      description = "With --ingest-only: store only these of the run's documents, counting from 1.")
+      description = "With --ingest-only or --await: only these of the run's documents, from 1.")
   List<Integer> documents = List.of();
 
   @Option(
@@ -113,8 +113,8 @@ public final class TestbedOptions {
   }
 
   void check() {
-    if (!documents.isEmpty() && !ingestOnly) {
-      throw new UsageException("--document needs --ingest-only");
+    if (!documents.isEmpty() && !ingestOnly && !await) {
+      throw new UsageException("--document needs --ingest-only or --await");
     }
     if (part < 1
         || part > parts
