@@ -142,6 +142,10 @@ final class ServedCall {
       results.add(execute(turn.task() + results.size()));
       nanos += results.getLast().getNanos();
     } while (results.size() < turn.count() && nanos < 2 * TaskQueue.TURN_NANOS);
+    double own = pool.ownPart(turn);
+    if (own < 1) {
+      results.replaceAll(it -> it.toBuilder().setNanos((long) (own * it.getNanos())).build());
+    }
     List<Result> due = add(results, turn.entry().isUrgent());
     if (!due.isEmpty()) {
       send(request.getMergeable() && !over.isDone() ? merger.mergeBatch(shared, due) : due);

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.scheduler;
 
+import io.spinecut.query.exchange.Fetcher;
 import io.spinecut.tree.disk.DiskUse;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -39,13 +40,23 @@ final class TaskPool implements AutoCloseable {
     }
   }
 
+  /** See {@link TaskQueue#ownPart}. */
+  double ownPart(TaskQueue.Turn<ServedCall> turn) {
+    lock.lock();
+    try {
+      return queue.ownPart(turn, System.nanoTime());
+    } finally {
+      lock.unlock();
+    }
+  }
+
   private void wakeIfWanted() {
     if (!idle.isEmpty() && queue.mayStartAnother(System.nanoTime())) {
       idle.removeLast().signal();
     }
   }
 
-  private final class TaskThread extends Thread implements DiskUse.Waiter {
+  private final class TaskThread extends Thread implements DiskUse.Waiter, Fetcher.Waiter {
     private final Condition wanted = lock.newCondition();
     private TaskQueue.@Nullable Turn<ServedCall> turn;
 
@@ -59,6 +70,11 @@ final class TaskPool implements AutoCloseable {
       for (turn = take(null, 0, wanted); turn != null; ) {
         turn = take(turn, turn.entry().call.run(turn), wanted);
       }
+    }
+
+    @Override
+    public void setFetching(boolean isFetching) {
+      with(_ -> queue.setFetching(isFetching));
     }
 
     @Override

@@ -15,25 +15,31 @@ import org.jspecify.annotations.Nullable;
  * calls are served in the order of their queries' starts. Every worker sees the same order, so
  * equal queries finish one after another instead of all late. There are three exceptions. A new
  * call runs one task at once, to learn what its tasks cost. A call with next to nothing left goes
- * first. And a call that has had much time and needs much more counts as having started later, in
- * proportion, so that short queries overtake it and yet its turn always comes. An estimate alone
- * never sets a call back: one task that met a pause would, and nothing would then correct it.
+ * first, and then the light ones, which together delay the others little. And a call that has had
+ * much time and needs much more counts as having started later, in proportion, so that short
+ * queries overtake it and yet its turn always comes. An estimate alone never sets a call back: one
+ * task that met a pause would, and nothing would then correct it.
  *
  * <p>None of that may starve a call. Once others have passed the oldest for a second, it gets a
  * fifth of the worker, whoever its user is.
  *
- * <p>A task can't be preempted. So while every thread is held by a long task, one more may run the
- * tasks of calls that aren't known to be long. And a task that waits for the disk lends its place
- * to calls whose data is in memory.
+ * <p>A task can't be preempted. So while every thread is held by a long task, a few more may run
+ * the tasks of calls that aren't known to be long. And a task that waits for the disk lends its
+ * place to calls whose data is in memory. One that waits for other workers lends it to any call.
  */
 final class TaskQueue<C> {
   static final long LONG_TASK_NANOS = 20_000_000;
   private static final long LITTLE_WORK_NANOS = 5_000_000;
+  private static final long LIGHT_WORK_NANOS = 30_000_000;
+  private static final long LIGHT_LEAD_NANOS = 60_000_000_000L;
   private static final long MUCH_WORK_NANOS = 1_000_000_000;
   private static final long MUCH_SPENT_NANOS = 500_000_000;
   private static final long DEFERRAL_NANOS = 200_000_000;
   private static final int WEIGHT_OF_WORK = 10;
   private static final long FREE_PASSING_NANOS = 1_000_000_000;
+
+  /** A new call gets this much at once. Its first task runs on cold caches, and says little. */
+  private static final long TRIAL_NANOS = 2_000_000;
 
   /** A turn of the oldest call makes up for this many times as much of others'. */
   private static final int WEIGHT_OF_OLDEST = 4;
@@ -41,7 +47,7 @@ final class TaskQueue<C> {
   /** A thread takes about this much work at once, so that quick tasks share the cost of a turn. */
   static final long TURN_NANOS = 500_000;
 
-  /** A task that waits for the disk keeps its memory, so only a few places are lent. */
+  /** A task that waits keeps its memory, so only a few places are lent. */
   private static final int MOST_LENT = 3;
 
   private static final long FORGETTING_NANOS = 10_000_000_000L;
@@ -64,6 +70,7 @@ final class TaskQueue<C> {
     private int ended;
     private long spentNanos;
     private long firstStartNanos;
+    private long firstTaskNanos;
     private int reading;
     private long readingSinceNanos;
     private long readNanos;
@@ -93,7 +100,7 @@ final class TaskQueue<C> {
       return urgent;
     }
 
-    private Turn<C> start(int threads, Claim claim, long now) {
+    private Turn<C> start(int threads, Claim claim, long now, long sharedNanos) {
       BitSet from = own.isEmpty() ? deferred : own;
       int task = from.nextSetBit(0);
       // Turns shrink toward the end, so that the threads end together.
@@ -108,7 +115,7 @@ final class TaskQueue<C> {
         firstStartNanos = now;
       }
       started += count;
-      return new Turn<>(this, task, count, claim, now);
+      return new Turn<>(this, task, count, claim, now, sharedNanos);
     }
 
     private void giveBack(int from, int to) {
@@ -119,6 +126,11 @@ final class TaskQueue<C> {
     /** See {@link Batch}. */
     boolean isCold(long now) {
       return 2 * (readNanos + reading * (now - readingSinceNanos)) > spentNanos;
+    }
+
+    private boolean isLight(int threads) {
+      long each = ended > 1 ? (spentNanos - firstTaskNanos) / (ended - 1) : spentNanos;
+      return ended > 0 && (spentNanos < TRIAL_NANOS || each * tasks <= LIGHT_WORK_NANOS * threads);
     }
 
     private boolean isLong(long now) {
@@ -139,7 +151,8 @@ final class TaskQueue<C> {
   }
 
   /** {@code count} tasks from {@code task} on, for one thread. */
-  record Turn<C>(Entry<C> entry, int task, int count, Claim claim, long startNanos) {}
+  record Turn<C>(
+      Entry<C> entry, int task, int count, Claim claim, long startNanos, long sharedAtStart) {}
 
   private final int threads;
   private final List<Entry<C>> waiting = new ArrayList<>();
@@ -149,6 +162,13 @@ final class TaskQueue<C> {
   /** How many of the running turns wait for the disk. */
   private int reading;
 
+  /** How many wait for other workers. */
+  private int fetching;
+
+  /** The time that a turn which had always run would have lost to turns beyond the threads. */
+  private long sharedNanos;
+
+  private long sharedUntilNanos;
   private long movedNanos;
   private long forgotNanos;
 
@@ -159,7 +179,7 @@ final class TaskQueue<C> {
     this.threads = threads;
   }
 
-  /** How many turns may run at once, with those that wait for the disk. */
+  /** How many turns may run at once, with those that wait. */
   int mostTurns() {
     return threads + MOST_LENT;
   }
@@ -170,6 +190,26 @@ final class TaskQueue<C> {
     entry.readingSinceNanos = now;
     entry.reading += isReading ? 1 : -1;
     reading += isReading ? 1 : -1;
+  }
+
+  /** A running task begins to wait for other workers, or has ended that. */
+  void setFetching(boolean isFetching) {
+    fetching += isFetching ? 1 : -1;
+  }
+
+  /** The part of a running turn's time that is its own. All parts add up to the threads' time. */
+  double ownPart(Turn<C> turn, long now) {
+    return 1
+        - (double) (sharedNanos(now) - turn.sharedAtStart) / Math.max(1, now - turn.startNanos);
+  }
+
+  /** It must be called before the running turns change. */
+  private long sharedNanos(long now) {
+    if (running.size() > threads) {
+      sharedNanos += (now - sharedUntilNanos) * (running.size() - threads) / running.size();
+    }
+    sharedUntilNanos = now;
+    return sharedNanos;
   }
 
   /** {@code tasks} is at least 1. */
@@ -236,7 +276,7 @@ final class TaskQueue<C> {
       claim = isOwed(oldest, now) ? Claim.OWED : Claim.PASSES_THE_OLDEST;
       best = claim == Claim.OWED ? oldest : best;
     }
-    Turn<C> turn = best.start(threads, claim, now);
+    Turn<C> turn = best.start(threads, claim, now, sharedNanos(now));
     if (best.started == best.tasks) {
       leave(best);
     }
@@ -261,14 +301,17 @@ final class TaskQueue<C> {
       }
       turn.entry.giveBack(turn.task + done, turn.task + turn.count);
     }
+    long nanos = (long) ((now - turn.startNanos) * ownPart(turn, now) / threads);
     running.remove(turn);
     movedNanos = now;
-    long nanos = (now - turn.startNanos) / threads;
     if (turn.claim != Claim.OWED) {
       turn.entry.user.charge((double) nanos, now);
     }
     long passed = turn.claim == Claim.PASSES_THE_OLDEST ? nanos : -WEIGHT_OF_OLDEST * nanos;
     passedNanos = Math.clamp(passedNanos + passed, 0, 2 * FREE_PASSING_NANOS);
+    if (turn.entry.ended == 0) {
+      turn.entry.firstTaskNanos = now - turn.startNanos;
+    }
     turn.entry.ended += done;
     turn.entry.spentNanos += now - turn.startNanos;
   }
@@ -277,8 +320,9 @@ final class TaskQueue<C> {
     return 2 * running.size() >= threads;
   }
 
+  /** More fetches at once would only lengthen the holders' lines. */
   private boolean isFull() {
-    return running.size() >= threads;
+    return running.size() - Math.min(fetching, threads) >= threads || running.size() >= mostTurns();
   }
 
   /** Whether {@link #next} is worth asking. */
@@ -323,6 +367,9 @@ final class TaskQueue<C> {
     if (work <= LITTLE_WORK_NANOS) {
       return Double.NEGATIVE_INFINITY;
     }
+    if (entry.isLight(threads)) {
+      return entry.sinceNanos - now - LIGHT_LEAD_NANOS;
+    }
     double excess =
         Math.min(work - MUCH_WORK_NANOS, (double) entry.spentNanos / threads - MUCH_SPENT_NANOS);
     return (entry.sinceNanos - now) + WEIGHT_OF_WORK * Math.max(0, excess);
@@ -334,6 +381,6 @@ final class TaskQueue<C> {
         return false;
       }
     }
-    return running.size() == threads;
+    return running.size() < mostTurns();
   }
 }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
@@ -77,6 +78,38 @@ class HedgePolicyTest {
     }
     cluster.heartbeatsUntil(40_000 * MILLIS);
     return play(cluster);
+  }
+
+  /**
+   * Four queries a second on 16 workers, of 75 forms whose costs spread as analysts' do: a
+   * twentieth of the queries is nearly half of the work, and those take three passes.
+   */
+  private static Waits mixedCosts(double load) {
+    SimulatedCluster cluster = new SimulatedCluster(7, 16, 1, OURS);
+    double[] costs =
+        DoubleStream.generate(() -> Math.exp(1.4 * cluster.random.nextGaussian()))
+            .limit(75)
+            .toArray();
+    double mean = DoubleStream.of(costs).average().orElseThrow();
+    long time = 0;
+    for (int i = 0; i < 2_000; i++) {
+      time += (long) (cluster.random.nextExponential() * 250 * MILLIS);
+      double cost = costs[cluster.random.nextInt(costs.length)] / mean;
+      int passes = cost > 2 ? 3 : 1;
+      long taskNanos = (long) (cost * load * 250 * MILLIS / passes / 32);
+      cluster.submit(time, cluster.document(16 * 32, taskNanos), passes);
+    }
+    cluster.heartbeatsUntil(time);
+    wander(cluster);
+    return play(cluster);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "spinecut.compare", matches = "true")
+  void printMixedCosts() {
+    for (double load : new double[] {0.2, 0.5, 0.8}) {
+      System.out.printf("mixed costs at a load of %.1f: %s%n", load, mixedCosts(load));
+    }
   }
 
   private static Waits play(SimulatedCluster cluster) {

@@ -22,6 +22,11 @@ import java.util.function.Supplier;
 
 /** Calls holders, for one worker's tasks of one superstep. */
 public final class Fetcher {
+  /** A thread that has other work for its core while it waits for rows. */
+  public interface Waiter {
+    void setFetching(boolean isFetching);
+  }
+
   /** Some of one holder's lots, as {@link Fetch#encodeLots} has them. */
   @SuppressWarnings("ArrayRecordComponent")
   record Part(String holder, String address, byte[] lots) {}
@@ -139,6 +144,9 @@ public final class Fetcher {
     }
 
     private Reply next(BooleanSupplier cancelled) {
+      Waiter waiter =
+          arrived.isEmpty() && Thread.currentThread() instanceof Waiter own ? own : _ -> {};
+      waiter.setFetching(true);
       try {
         while (!cancelled.getAsBoolean()) {
           if (arrived.poll(10, TimeUnit.MILLISECONDS) instanceof Reply reply) {
@@ -147,6 +155,8 @@ public final class Fetcher {
         }
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
+      } finally {
+        waiter.setFetching(false);
       }
       throw new SpinecutException(
           SpinecutException.Kind.CANCELLED, "CANCELLED", "the task was cancelled");

@@ -1,0 +1,68 @@
+package io.spinecut.cluster.scheduler;
+
+import static io.spinecut.cluster.scheduler.SimulatedCluster.MILLIS;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.cluster.scheduler.TaskQueue.Turn;
+import org.junit.jupiter.api.Test;
+
+/** The order of tasks on a worker of one thread. */
+class TaskQueueTest {
+  private final TaskQueue<String> queue = new TaskQueue<>(1);
+  private long now;
+
+  private void add(String call, int tasks) {
+    var _ = queue.add(call, "user", tasks, ++now, now);
+  }
+
+  private Turn<String> start(String expected) {
+    Turn<String> turn = queue.next(now);
+    assertThat(turn).isNotNull();
+    assertThat(requireNonNull(turn).entry().call).isEqualTo(expected);
+    return turn;
+  }
+
+  private void run(String expected, long taskNanos) {
+    Turn<String> turn = start(expected);
+    now += taskNanos;
+    queue.ended(turn, 1, now);
+  }
+
+  @Test
+  void aLightCallPassesAHeavyOneThoughItsFirstTaskWasSlow() {
+    add("heavy", 60);
+    run("heavy", 10 * MILLIS);
+    add("light", 60);
+    run("light", 3 * MILLIS / 2);
+    for (int task = 1; task < 60; task++) {
+      run("light", MILLIS / 3);
+    }
+    run("heavy", 10 * MILLIS);
+  }
+
+  @Test
+  void aSecondLongTaskDoesNotShutOutALightCall() {
+    for (String call : new String[] {"long", "longer", "light"}) {
+      add(call, 2);
+      var _ = start(call);
+      now += 2 * TaskQueue.LONG_TASK_NANOS;
+    }
+    assertThat(queue.next(now)).isNull();
+  }
+
+  @Test
+  void oneMoreTaskRunsWhileTasksWaitForRowsAndTheyShareTheTime() {
+    add("partitions", 8);
+    Turn<String> first = start("partitions");
+    assertThat(queue.next(now)).isNull();
+    now += MILLIS;
+    queue.setFetching(true);
+    Turn<String> second = start("partitions");
+    queue.setFetching(true);
+    assertThat(queue.next(now)).isNull();
+    now += MILLIS;
+    assertThat(queue.ownPart(first, now)).isEqualTo(0.75);
+    assertThat(queue.ownPart(second, now)).isEqualTo(0.5);
+  }
+}
