@@ -77,7 +77,7 @@ public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
     var _ =
         merging
             .read(() -> serve(request.getRequest().toByteArray(), reply::isCancelled))
-            .thenAccept(table -> send(table, reply))
+            .thenAcceptAsync(table -> send(table, reply), RpcServer.networkThread())
             .whenComplete((_, failure) -> {
               if (failure != null) {
                 reply.onError(RpcErrors.toStatus(failure));

@@ -28,16 +28,16 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
+import java.util.concurrent.TimeoutException;
 
 /**
  * A reducer's end of one fetch. A busy holder may take any time over it, so it has no deadline.
- * Instead the holder is pinged while it lasts, and is lost once it misses two pings in a row: one
+ * Instead the holder is pinged while it lasts, and is lost once a ping outlasts two waits: one
  * alone may mean that this process stood still. Nor is it silent while the connection is being
  * made.
  */
 final class SentFetch extends ClientCall.Listener<Portion> {
-  private static final int PINGS = 2;
+  private static final int WAITS = 2;
 
   /** A broken connection is no lost holder. A dead one refuses each of these at once. */
   private static final int CALLS = 3;
@@ -47,7 +47,7 @@ final class SentFetch extends ClientCall.Listener<Portion> {
 
   private static final CallOptions ON_EVENT_LOOP = CallOptions.DEFAULT.withExecutor(Runnable::run);
   private static final Executor AFTER_A_WHILE =
-      CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
+      CompletableFuture.delayedExecutor(150, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
 
   private final CompletableFuture<byte[]> result = new CompletableFuture<>();
   private final List<ByteString> portions = new ArrayList<>();
@@ -101,14 +101,32 @@ final class SentFetch extends ClientCall.Listener<Portion> {
     if (result.isDone()) {
       return;
     }
-    if (isConnecting()
-        || IntStream.range(0, PINGS)
-            .anyMatch(_ -> succeeds(ping(channel, patience.dividedBy(PINGS))))) {
+    if (isConnecting() || answers()) {
       AFTER_A_WHILE.execute(this::watch);
     } else {
       result.completeExceptionally(
           LostInput.unreachable("silent for " + patience.toMillis() + " ms"));
     }
+  }
+
+  private boolean answers() {
+    Future<Done> ping = ping(channel, ExchangeService.LEASE);
+    try {
+      for (int wait = 0; wait < WAITS; wait++) {
+        try {
+          return ping.get(patience.toNanos() / WAITS, TimeUnit.NANOSECONDS) != null;
+        } catch (TimeoutException late) {
+          // It may be in line behind rows.
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException broken) {
+      return succeeds(ping(channel, patience));
+    } finally {
+      ping.cancel(false);
+    }
+    return false;
   }
 
   private boolean isConnecting() {

@@ -25,6 +25,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +70,24 @@ class SentFetchTest {
   @Test
   void aBusyHolderIsWaitedFor() {
     assertThat(fetchFrom(new Holder(false), Duration.ofMinutes(1))).asString().isEqualTo("groups");
+  }
+
+  @Test
+  void aHolderWhosePingsTakeOverHalfOfThePatienceIsWaitedFor() {
+    Executor late = CompletableFuture.delayedExecutor(2_100, TimeUnit.MILLISECONDS);
+    var holder =
+        new ExchangeGrpc.ExchangeImplBase() {
+          @Override
+          public void fetch(FetchRequest request, StreamObserver<Portion> reply) {
+            CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS).execute(reply::onCompleted);
+          }
+
+          @Override
+          public void keep(Exchanges none, StreamObserver<Done> reply) {
+            late.execute(() -> Replies.unary(reply, Done::getDefaultInstance));
+          }
+        };
+    assertThat(fetchFrom(holder, Duration.ofSeconds(4))).isEmpty();
   }
 
   @Test

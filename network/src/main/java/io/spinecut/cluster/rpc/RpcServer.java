@@ -14,11 +14,13 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.RecvByteBufAllocator;
 import io.grpc.netty.shaded.io.netty.channel.WriteBufferWaterMark;
 import io.grpc.netty.shaded.io.netty.util.ResourceLeakDetector;
+import io.grpc.netty.shaded.io.netty.util.internal.ThreadExecutorMap;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -143,6 +145,14 @@ public final class RpcServer implements AutoCloseable {
               + (e.getCause() == null ? e : e.getCause()),
           e);
     }
+  }
+
+  /**
+   * The thread that runs this handler of a {@link NonBlocking} service. A reply that is sent from
+   * there takes one write, where another thread's takes one for each of its frames.
+   */
+  public static Executor networkThread() {
+    return Objects.<Executor>requireNonNullElse(ThreadExecutorMap.currentExecutor(), Runnable::run);
   }
 
   public int port() {

@@ -24,12 +24,12 @@ record Traffic(
     int workers) {
   // Nanoseconds of a worker, or for listing and for calling a worker, of the driver.
   // journal/one-shuffle.md has the sources.
-  private static final double CALL = 150_000;
+  private static final double CALL = 300_000;
   private static final double TASK = 150_000;
   private static final double SUPERSTEP = 10_000_000;
   private static final double CALL_A_WORKER = 100_000;
   private static final double LOOK_INTO_A_RUN = 150;
-  private static final double SEND_A_BYTE = 3;
+  private static final double SEND_A_BYTE = 9;
   private static final double SORT_A_BYTE = 1;
   private static final double LIST_A_LOT = 10;
   private static final double LIST_A_HOLDER = 150;
