@@ -62,7 +62,9 @@ public final class WorkerStorage implements AutoCloseable {
     var files =
         new StorageWorker(
             store,
-            address -> new RemoteStorage(peers.apply(address), settings.callTimeout()),
+            address ->
+                new RemoteStorage(
+                    peers.apply(address), settings.callTimeout(), /* givesWay= */ true),
             Concurrency.system());
     Runtime runtime = Runtime.getRuntime();
     int threads =
@@ -85,7 +87,10 @@ public final class WorkerStorage implements AutoCloseable {
             ingest,
             new BackgroundThreads(readers, rightOfWay::giveWay));
     services =
-        List.of(new StorageEndpoint(files, warming), () -> slices, new FetchEndpoint(fetcher));
+        List.of(
+            new StorageEndpoint(files, warming, rightOfWay::giveWay),
+            () -> slices,
+            new FetchEndpoint(fetcher));
     var scrubs = new Scrubs(store, files, settings, Concurrency.system());
     scrub = new Chore("scrub", settings.scrubInterval(), settings.scrubInterval(), scrubs::tick);
   }

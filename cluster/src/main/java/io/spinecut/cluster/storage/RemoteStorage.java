@@ -25,22 +25,33 @@ public final class RemoteStorage implements StorageService {
   /** A call may take this much longer than its timeout for each byte that it moves. */
   private static final long SLOWEST_BYTES_PER_SECOND = 2 << 20;
 
+  /** The longest that a busy worker puts off a read. */
+  private static final long GIVING_WAY_SECONDS = 4;
+
   private static final MethodDescriptor<ReadRequest, byte[]> READ =
       BulkMessages.replyingBytes(StorageGrpc.getReadMethod());
 
   private final Channel channel;
   private final Duration timeout;
+  private final boolean givesWay;
 
   public RemoteStorage(Channel channel, Duration timeout) {
+    this(channel, timeout, false);
+  }
+
+  /** {@code givesWay} lets the other worker put off reads while it is busy with queries. */
+  public RemoteStorage(Channel channel, Duration timeout, boolean givesWay) {
+    this.givesWay = givesWay;
     this.channel = channel;
     this.timeout = timeout;
   }
 
   @Override
   public byte[] read(Holding holding, FileName file, long offset) {
-    ReadRequest request = about(holding, file).setOffset(offset).build();
+    ReadRequest request = about(holding, file).setOffset(offset).setGivesWay(givesWay).build();
     return call(
-        0, stub -> ClientCalls.blockingUnaryCall(channel, READ, stub.getCallOptions(), request));
+        givesWay ? GIVING_WAY_SECONDS : 0,
+        stub -> ClientCalls.blockingUnaryCall(channel, READ, stub.getCallOptions(), request));
   }
 
   @Override

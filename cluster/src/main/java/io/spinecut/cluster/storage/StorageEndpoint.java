@@ -22,14 +22,19 @@ import java.util.function.BooleanSupplier;
 public final class StorageEndpoint extends StorageGrpc.StorageImplBase {
   private final StorageService service;
   private final BooleanSupplier warming;
+  private final Runnable giveWay;
 
-  public StorageEndpoint(StorageService service, BooleanSupplier warming) {
+  public StorageEndpoint(StorageService service, BooleanSupplier warming, Runnable giveWay) {
+    this.giveWay = giveWay;
     this.warming = warming;
     this.service = service;
   }
 
   @Override
   public void read(ReadRequest request, StreamObserver<Block> reply) {
+    if (request.getGivesWay()) {
+      giveWay.run();
+    }
     var block = new AtomicReference<>(new byte[0]);
     Replies.unary(
         reply,
