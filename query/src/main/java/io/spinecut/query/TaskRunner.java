@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class TaskRunner {
   private static final long MAX_KEPT_SCRATCH_BYTES = 16 << 20;
 
+  /** The threads that plan reads end when they are idle. */
+  private static final ThreadLocal<Scratch> PLANNING = ThreadLocal.withInitial(Scratch::new);
+
   /** A plan, and the tile summaries that its passes have left on this worker. */
   private record Planned(byte[] recipe, Plan plan, Map<Chunk, Sweep.TileSummaries> summaries) {
     Planned(byte[] recipe, KeptPlans<ByteBuffer, Plan> forms, Shelf.Opener shelves) {
@@ -117,7 +120,7 @@ public final class TaskRunner {
                   Prepared prepared = prepared(shared);
                   Sweep.TileSummaries kept =
                       prepared.sweep.keep(prepared.planned.summaries.get(chunk));
-                  prepared.sweep.planReads(chunk, kept, new Scratch(), in, reads);
+                  prepared.sweep.planReads(chunk, kept, PLANNING.get(), in, reads);
                   return reads;
                 }));
   }

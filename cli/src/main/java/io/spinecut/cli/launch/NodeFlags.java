@@ -58,6 +58,8 @@ public final class NodeFlags {
     if (role == Role.WORKER) {
       // An idle worker shrinks to this.
       flags.addAll(List.of("-Xms24m", "-XX:NewSize=16m"));
+      // To meet its goal for pauses on one core, G1 would collect every 16 MB, for twice the time.
+      flags.addAll(List.of("-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=15"));
       // A crashing worker then lives long enough to say which tasks were running.
       flags.add("-XX:OnError=sleep 1");
     } else {

@@ -2,6 +2,7 @@ package io.spinecut.tree.disk;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The pages of a mapped file, in the kernel's cache. A page fault would read as much around it as
@@ -23,15 +24,18 @@ public final class MappedPages implements Pages {
 
   private static final long TRUSTED_NANOS = 30_000_000_000L;
 
-  /** Changes whenever this process reads from a disk, which may evict any page. */
-  private static volatile int requests;
+  /** The kernel evicts a page that was just used only after many others have come in. */
+  private static final long TRUSTED_BYTES = 64 << 20;
+
+  /** What this process has had read from disks. */
+  private static final AtomicLong REQUESTED = new AtomicLong();
 
   private final MemorySegment bytes;
 
   /** Threads share these without a lock. A lost write costs a system call or a page fault. */
   private final long[] present;
 
-  private int requestsSeen = requests;
+  private long requestedBefore = REQUESTED.get();
   private long trustedSince = System.nanoTime();
 
   private MappedPages(MemorySegment bytes) {
@@ -74,15 +78,15 @@ public final class MappedPages implements Pages {
   }
 
   @Override
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only that it changes matters.
   public long request(long offset, long length) {
-    requests++;
     long before = Linux.bytesReadByThisThread();
     for (long done = 0; done < length; done += REQUEST_BYTES) {
       long step = Math.min(REQUEST_BYTES, length - done);
       Linux.advise(bytes.address() + offset + done, step, Linux.MADV_WILLNEED);
     }
-    return Linux.bytesReadByThisThread() - before;
+    long read = Linux.bytesReadByThisThread() - before;
+    REQUESTED.addAndGet(read);
+    return read;
   }
 
   @Override
@@ -102,10 +106,10 @@ public final class MappedPages implements Pages {
   @Override
   public void refresh() {
     long now = System.nanoTime();
-    if (requests != requestsSeen
+    if (REQUESTED.get() - requestedBefore > TRUSTED_BYTES
         || now - trustedSince > TRUSTED_NANOS
         || !bytes.asSlice(bytes.byteSize() - 1).isLoaded()) {
-      requestsSeen = requests;
+      requestedBefore = REQUESTED.get();
       trustedSince = now;
       Arrays.fill(present, 0);
     }
