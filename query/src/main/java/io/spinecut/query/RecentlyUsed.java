@@ -31,7 +31,7 @@ final class RecentlyUsed<V> {
     final byte[] message;
 
     /** The arrays, by identity, that were found to equal the message. */
-    private final Set<byte[]> copies = Collections.newSetFromMap(new WeakHashMap<>(2));
+    private final Set<Object> copies = Collections.newSetFromMap(new WeakHashMap<>(2));
 
     long usedAt;
     long bytes;
