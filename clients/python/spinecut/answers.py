@@ -1,7 +1,7 @@
 """The API's replies as Python values. A number is never a float."""
 
 import html
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from decimal import Decimal, InvalidOperation
 from typing import Any
 
@@ -113,6 +113,13 @@ class Version:
     source_bytes: int
     stored_bytes: int
     skipped_lines: SkippedLines = SkippedLines()
+    # If it was made from another document: the version that was read, and how many rows.
+    source_version: int | None = None
+    rows: int | None = None
+    # How many nested rows named a parent that wasn't there.
+    orphans: int | None = None
+    # Advice on the query that has just made it.
+    hints: tuple[str, ...] = field(default=(), compare=False)
 
 
 def read_version(reply: Json) -> Version:
@@ -122,6 +129,8 @@ def read_version(reply: Json) -> Version:
     if skipped := reply.get("skippedLines"):
         first = tuple((each.get("source", ""), each["line"]) for each in skipped["first"])
         same["skipped_lines"] = SkippedLines(skipped["count"], skipped["cause"], first)
+    same |= {key: reply.get(key) for key in ("rows", "orphans")}
+    same |= {"source_version": reply.get("sourceVersion"), "hints": tuple(reply.get("hints", ()))}
     return Version(**same, source_bytes=reply["sourceBytes"], stored_bytes=reply["storedBytes"])
 
 

@@ -211,6 +211,76 @@ class Client:
         body = _body(document, text, version, parameters, limit)
         return _under(id, lambda id: self._submit(id, body, on_progress, False, timeout, reuse))
 
+    def nest(
+        self,
+        document: str,
+        into: str,
+        *,
+        rows: str,
+        id: str,
+        parent: str,
+        children: str | None = None,
+        version: int | None = None,
+        request_id: str | None = None,
+        if_version: int | None = None,
+        on_progress: Callable[[Json], object] | None = None,
+    ) -> Version:
+        """Stores as `into` the tree that a document's flat rows describe. Ctrl-C calls it off.
+
+        `rows` selects them, and the expressions `id` and `parent` start at each. `children` is the
+        key of a JSON row's children. One `request_id` makes one version.
+        """
+        given = {"rows": rows, "id": id, "parent": parent, "children": children, "version": version}
+        members = {key: value for key, value in given.items() if value is not None}
+        body = to_json({"document": document} | members)
+        return _under(
+            request_id,
+            lambda key: self._derive(into, "from-rows", body, key, if_version, on_progress),
+        )
+
+    def query_into(
+        self,
+        document: str,
+        text: str,
+        into: str,
+        *,
+        version: int | None = None,
+        parameters: Parameters | None = None,
+        id: str | None = None,
+        if_version: int | None = None,
+        on_progress: Callable[[Json], object] | None = None,
+    ) -> Version:
+        """Stores a query's rows as `into`, without fetching them. One `id` makes one version."""
+        body = _body(document, text, version, parameters)
+        return _under(
+            id, lambda key: self._derive(into, "from-query", body, key, if_version, on_progress)
+        )
+
+    def _derive(
+        self,
+        into: str,
+        action: str,
+        body: str,
+        id: str,
+        if_version: int | None,
+        on_progress: Callable[[Json], object] | None,
+    ) -> Version:
+        request = _with_json("POST", _path("documents", into, action, wait=_WAIT_MILLIS), body)
+        condition = {} if if_version is None else {"If-Match": str(if_version)}
+        headers = {**request.headers, **condition, "Idempotency-Key": _checked_id(id)}
+        request = replace(request, headers=headers)
+        deadlines: dict[str, float] = {}
+        reply: Json = {}
+        try:
+            while "progress" in (reply := self._cluster.send(request, deadlines=deadlines)):
+                if on_progress:
+                    on_progress(reply["progress"])
+        except KeyboardInterrupt:
+            if "upload" in reply:
+                self._try_to_delete(_path("uploads", reply["upload"]), patience=0)
+            raise
+        return read_version(reply)
+
     def scalar(
         self,
         document: str,

@@ -14,6 +14,7 @@ import io.spinecut.bench.load.BusyHourCommand;
 import io.spinecut.bench.load.FloodCommand;
 import io.spinecut.bench.load.FormsCommand;
 import io.spinecut.bench.load.KeysCommand;
+import io.spinecut.bench.load.NestCommand;
 import io.spinecut.bench.load.OverloadCommand;
 import io.spinecut.bench.load.ReuseCommand;
 import io.spinecut.bench.load.ShapesCommand;
@@ -45,6 +46,7 @@ public final class Bench {
             .addSubcommand("shapes", new ShapesCommand(terminal))
             .addSubcommand("forms", new FormsCommand(terminal))
             .addSubcommand("appends", new AppendsCommand(terminal))
+            .addSubcommand("nest", new NestCommand(terminal))
             .addSubcommand("keys", new KeysCommand(terminal))
             .addSubcommand("analysts", new AnalystsCommand(terminal))
             .addSubcommand("matrix", new MatrixCommand(terminal))

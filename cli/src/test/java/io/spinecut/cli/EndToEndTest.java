@@ -24,6 +24,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -147,6 +150,31 @@ class EndToEndTest {
     shell().withInput("<r>x</r>").output("ingest", "grown", "-", "--append", "--under", "/r/*[1]");
     assertThat(shell().error(USAGE, "ingest", "grown", "-", "--under", "/r")).contains("--append");
     assertThat(shell().output("export", "grown")).isEqualTo("<r><a>x</a><b/></r>\n");
+  }
+
+  @Test
+  void theCookbooksCommandsPrintWhatItSays() throws IOException {
+    Path docs = Path.of("../docs");
+    String session = Files.readString(docs.resolve("cookbook.md")).split("```console", -1)[1];
+    var steps =
+        Pattern.compile("\n\\$ spinecut ((?:'[^']*'|[^'\n])+)\n((?s).*?)(?=\n\\$ |\n```|\\z)")
+            .matcher(session)
+            .results()
+            .toList();
+    assertThat(steps).hasSameSizeAs(session.lines().filter(line -> line.startsWith("$ ")).toList());
+    for (MatchResult step : steps) {
+      String[] words =
+          Pattern.compile("'([^']*)'|\\S+")
+              .matcher(step.group(1))
+              .results()
+              .map(word -> Objects.requireNonNullElse(word.group(1), word.group()))
+              .map(
+                  word -> word.matches("[\\w-]+\\.(jsonl|csv)") ? docs + "/examples/" + word : word)
+              .toArray(String[]::new);
+      assertThat(shell().output(words).strip()).isEqualToNormalizingNewlines(step.group(2));
+    }
+    assertThat(shell().error(USAGE, "query", "dump", "/*", "--into", "x", "--limit", "1"))
+        .contains("--limit");
   }
 
   @Test

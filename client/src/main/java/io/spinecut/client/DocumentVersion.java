@@ -25,6 +25,16 @@ public record DocumentVersion(JsonObject json) {
     return json.has("skippedLines") ? json.object("skippedLines") : JsonObject.EMPTY;
   }
 
+  /** How many rows of another document it was made from, or 0. */
+  public long rows() {
+    return json.count("rows");
+  }
+
+  /** How many of its nested rows named a parent that wasn't there. */
+  public long orphans() {
+    return json.count("orphans");
+  }
+
   public long chunks() {
     return json.number("chunks");
   }

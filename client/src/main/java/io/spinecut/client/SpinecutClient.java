@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
@@ -147,6 +148,58 @@ public final class SpinecutClient {
     return upload.source() instanceof RemoteSource remote
         ? new Fetch(transport, upload, remote, sentBytes).run(patience)
         : Uploader.send(transport, patience, upload, sentBytes);
+  }
+
+  /** Has the workers store the tree that flat rows describe. Returns once it is saved. */
+  public DocumentVersion nest(NestRequest nest) {
+    return nest(nest, _ -> {});
+  }
+
+  /** The same, and reports progress about once a second. */
+  public DocumentVersion nest(NestRequest nest, Consumer<Round> progress) {
+    Map<String, Object> body = new LinkedHashMap<>();
+    body.put("document", nest.document());
+    body.put("rows", nest.rows());
+    body.put("id", nest.rowId());
+    body.put("parent", nest.parentId());
+    Optional.ofNullable(nest.children()).ifPresent(key -> body.put("children", key));
+    Optional.ofNullable(nest.version()).ifPresent(number -> body.put("version", number));
+    Request request = new Request("POST", "documents", nest.into(), "from-rows").json(body);
+    return derive(request, nest.id(), nest.ifVersion(), progress);
+  }
+
+  /** Has the workers store a query's rows as a new version. Its ID makes one at most. */
+  public DocumentVersion queryInto(QueryRequest query, String into) {
+    return queryInto(query, into, null, _ -> {});
+  }
+
+  /** The same, only if {@code into} is still at a version, and with progress. */
+  public DocumentVersion queryInto(
+      QueryRequest query, String into, @Nullable Long ifVersion, Consumer<Round> progress) {
+    Request request = new Request("POST", "documents", into, "from-query").json(body(query));
+    return derive(request, query.id(), ifVersion, progress);
+  }
+
+  private DocumentVersion derive(
+      Request request, String id, @Nullable Long ifVersion, Consumer<Round> progress) {
+    request
+        .header("Idempotency-Key", id)
+        .header("If-Match", ifVersion)
+        .parameter("wait", WAIT_MILLIS)
+        .unless(NO_ROOM_FOR_RESULT);
+    Map<String, Long> errorNanos = new HashMap<>();
+    while (true) {
+      JsonObject reply = transport.call(request, errorNanos);
+      if (!reply.has("progress")) {
+        return new DocumentVersion(reply);
+      }
+      progress.accept(Round.of(reply));
+    }
+  }
+
+  /** Gives up an open upload, by the cluster's own ID for it. */
+  public void abort(String upload) {
+    change(new Request("DELETE", "uploads", upload));
   }
 
   /** The latest version of each document. */

@@ -63,6 +63,12 @@ public final class Exporter {
     write(manifest, chunks, out, output -> new SubtreeFilter(roots, output, xml));
   }
 
+  /** Writes the root element of an XML document without its children, and flushes. */
+  public static void exportEmptyRoot(
+      Manifest manifest, IntFunction<? extends Chunk> chunks, OutputStream out) throws IOException {
+    write(manifest, chunks, out, output -> new RootFilter(new XmlWriter(output)));
+  }
+
   private static void write(
       Manifest manifest,
       IntFunction<? extends Chunk> chunks,

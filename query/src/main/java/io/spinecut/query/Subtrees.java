@@ -82,6 +82,13 @@ public final class Subtrees implements PrimitiveIterator.OfLong {
         it -> new Expr.Path(it.position(), it, new Expr.ContextItem(it.position())));
   }
 
+  /** The text of each of the query's elements, in the query's own order. */
+  public static Query serialized(Query query) {
+    return query.within(it ->
+        new Expr.SimpleMap(
+            it.position(), it, call("serialize", new Expr.ContextItem(it.position()))));
+  }
+
   private static Expr withoutElements(Expr nodes) {
     var element = new NodeTest(NodeKind.ELEMENT, null);
     var self = new Expr.Step(nodes.position(), Axis.SELF, element, List.of());

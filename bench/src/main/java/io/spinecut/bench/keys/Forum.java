@@ -1,15 +1,9 @@
 package io.spinecut.bench.keys;
 
-import java.io.ByteArrayInputStream;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
-import java.util.Enumeration;
-import java.util.Iterator;
 import java.util.SplittableRandom;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 
 /**
  * Posts in threads. Every value is a function of the seed and the post's number, so the text and
@@ -80,28 +74,8 @@ public record Forum(int posts, int textBytes, long seed) {
   }
 
   /** The document, as XML. */
-  @SuppressWarnings("JdkObsolete") // SequenceInputStream takes nothing else lazily.
   public InputStream open() {
-    int blocks = Math.ceilDiv(posts, BLOCK);
-    int ahead = Math.min(8, Runtime.getRuntime().availableProcessors());
-    Iterator<InputStream> parts =
-        IntStream.range(0, blocks)
-            .boxed()
-            .gather(Gatherers.mapConcurrent(ahead, this::block))
-            .<InputStream>map(ByteArrayInputStream::new)
-            .iterator();
-    return new SequenceInputStream(
-        new Enumeration<>() {
-          @Override
-          public boolean hasMoreElements() {
-            return parts.hasNext();
-          }
-
-          @Override
-          public InputStream nextElement() {
-            return parts.next();
-          }
-        });
+    return Concatenation.of(Math.ceilDiv(posts, BLOCK), this::block);
   }
 
   private byte[] block(int block) {

@@ -317,6 +317,12 @@ public final class Api implements AutoCloseable {
     return reply;
   }
 
+  /** The digest of the latest version's text, if no recipe makes that. Not recorded. */
+  Reply digestOf(String url, String document) throws InterruptedException {
+    return send(
+        url, request(url, "/v1/documents/" + document + "/content"), INGEST_PATIENCE, Api::digest);
+  }
+
   private static JsonNode digest(HttpResponse<byte[]> export) {
     return export.statusCode() != 200
         ? parse(export)

@@ -54,6 +54,7 @@ public final class Workload implements AutoCloseable {
   private final String repeated;
   private final Growers growers;
   private final SetReaders sets;
+  private final Derivers derivers;
   private final Shelf shelf;
   private final List<Thread> threads = new ArrayList<>();
   private final Map<Thread, Long> busySince = new ConcurrentHashMap<>();
@@ -120,6 +121,8 @@ public final class Workload implements AutoCloseable {
     start(growers::take, new Random(seeds.nextLong()), 5);
     sets = new SetReaders(api, "set-" + seed + "-");
     start(sets::take, new Random(seeds.nextLong()), 10);
+    derivers = new Derivers(api, seed);
+    start(derivers::take, new Random(seeds.nextLong()), 20);
   }
 
   /** Sends one coordinator several queries at once, which differ only in their literals. */
@@ -373,6 +376,9 @@ public final class Workload implements AutoCloseable {
           client.remove(growers.document());
           for (String member : sets.documents()) {
             client.remove(member);
+          }
+          for (String document : derivers.documents()) {
+            client.remove(document);
           }
           // A request that got no reply may have had rows stored after their first release.
           for (Api.Paging table : shelf.tables()) {

@@ -40,6 +40,7 @@ public final class Rig implements AutoCloseable {
           "-Dspinecut.storage.repairDelayMillis=3000",
           "-Dspinecut.storage.scrubIntervalMillis=5000",
           "-Dspinecut.results.scratchLeaseMillis=30000",
+          "-Dspinecut.nest.taskRows=2000",
           "-Dspinecut.exchange.inlineGroups=300",
           "-Dspinecut.exchange.partitionBytes=20000",
           "-Dspinecut.exchange.broadcastBytes=10000",

@@ -15,6 +15,7 @@ public final class Commands {
           "down",
           "ingest",
           "query",
+          "nest",
           "eval",
           "explain",
           "describe",
@@ -67,6 +68,7 @@ public final class Commands {
       case "ingest" -> new IngestCommand(terminal);
       case "query" -> new QueryCommand(terminal);
 
+      case "nest" -> new NestCommand(terminal);
       case "eval" -> new EvalCommand(terminal);
       case "explain" -> new ExplainCommand(terminal);
       case "describe" -> new DescribeCommand(terminal);

@@ -232,7 +232,7 @@ final class IngestCommand extends ClientCommand {
     }
   }
 
-  private static String summary(DocumentVersion saved) {
+  static String summary(DocumentVersion saved) {
     return "%s version %d: %d nodes, depth %d, %s"
         .formatted(
             saved.document(),

@@ -1,5 +1,6 @@
 package io.spinecut.cli.command;
 
+import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.AnswerPrinter;
 import io.spinecut.cli.output.Meter;
 import io.spinecut.cli.output.Terminal;
@@ -54,12 +55,46 @@ final class QueryCommand extends ClientCommand {
   @Option(names = "--no-reuse", description = "Run it even if an equal query has the answer.")
   boolean noReuse;
 
+  @Option(
+      names = "--into",
+      paramLabel = "NEW",
+      description = "Store the rows as a new version of this document, and print none.")
+  @Nullable String into;
+
+  @Option(names = "--if-version", paramLabel = "N", description = Deriving.IF_VERSION_HELP)
+  @Nullable Long ifVersion;
+
   QueryCommand(Terminal terminal) {
     super(terminal);
   }
 
   @Override
   protected void run() throws IOException {
+    if (into != null) {
+      store(into);
+    } else if (ifVersion != null) {
+      throw new UsageException("--if-version needs --into");
+    } else {
+      answer();
+    }
+  }
+
+  private void store(String target) throws IOException {
+    if (!rows.areDefaults()) {
+      throw new UsageException(
+          "--into stores every row, so it takes no --limit, --offset or --output");
+    }
+    var request =
+        new QueryRequest(
+            "", document, QueryText.resolve(query, terminal), version, null, parameters.values());
+    new Deriving(terminal, settings(), json)
+        .run(
+            id,
+            (client, key, progress) ->
+                client.queryInto(request.withId(key), target, ifVersion, progress));
+  }
+
+  private void answer() throws IOException {
     int pageRows = rows.firstPageRows();
     String text = QueryText.resolve(query, terminal);
     var values = parameters.values();

@@ -20,6 +20,10 @@ final class RowOptions {
       description = "How to print rows. Default: table.")
   OutputFormat format = OutputFormat.TABLE;
 
+  boolean areDefaults() {
+    return limit == Long.MAX_VALUE && offset == 0 && format == OutputFormat.TABLE;
+  }
+
   /** A file of rows is read by programs, which need all of each value. */
   boolean needsWholeValues() {
     return format != OutputFormat.TABLE;

@@ -37,7 +37,8 @@ final class Conditions {
   }
 
   private static boolean isHonoured(String name, Routes.Route route, Context context) {
-    if (UploadRoutes.serves(route) && (name.equals(IF_MATCH) || name.equals(IF_NONE_MATCH))) {
+    if ((UploadRoutes.serves(route) || DerivationRoutes.serves(route))
+        && (name.equals(IF_MATCH) || name.equals(IF_NONE_MATCH))) {
       return true;
     }
     return route.method().equals(HandlerType.GET)

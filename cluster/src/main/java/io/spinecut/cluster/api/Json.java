@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.javalin.http.Context;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.storage.VersionInfo;
+import io.spinecut.cluster.storage.proto.Origin;
 import io.spinecut.query.syntax.Parameters;
 import java.io.UncheckedIOException;
 import java.util.Locale;
@@ -50,6 +51,12 @@ final class Json {
             .put("chunks", info.chunks())
             .put("sourceBytes", info.sourceBytes())
             .put("storedBytes", info.storedBytes());
+    if (info.origin().orElse(null) instanceof Origin origin) {
+      json.put("sourceVersion", origin.getSourceVersion()).put("rows", origin.getRows());
+      if (origin.hasOrphans()) {
+        json.put("orphans", origin.getOrphans());
+      }
+    }
     if (info.skipped().count() > 0) {
       json.set(SkippedJson.MEMBER, MAPPER.valueToTree(SkippedJson.write(info.skipped())));
     }

@@ -288,7 +288,8 @@ final class Conversion {
             was.baseBytes(),
             was.sourceChecksum(),
             was.sourceDigest(),
-            was.skipped());
+            was.skipped(),
+            was.origin());
     Version switched =
         peers
             .catalog()

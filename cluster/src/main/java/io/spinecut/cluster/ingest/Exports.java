@@ -1,5 +1,7 @@
 package io.spinecut.cluster.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -16,8 +18,10 @@ import io.spinecut.tree.Chunk;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.format.Chunks;
 import io.spinecut.tree.spine.Manifest;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -90,6 +94,18 @@ public final class Exports {
         var _ = hold(version)) {
       Exporter.exportSubtrees(manifest, reader(version, manifest)::chunk, roots, out);
     }
+  }
+
+  /** The root element of an XML version, without its children. The caller has just held it. */
+  public String emptyRoot(Version version) {
+    Manifest manifest = manifests.load(version);
+    var text = new ByteArrayOutputStream();
+    try (var _ = services.memory().admit(readerBytes(manifest))) {
+      Exporter.exportEmptyRoot(manifest, reader(version, manifest)::chunk, text);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toString(UTF_8);
   }
 
   /** Whether a version has the same nodes as the chunks that an open upload has sealed. */

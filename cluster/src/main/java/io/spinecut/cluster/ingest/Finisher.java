@@ -20,6 +20,7 @@ import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.proto.Origin;
 import io.spinecut.formats.SliceChain;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.tree.error.SpinecutException;
@@ -35,6 +36,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -63,6 +65,7 @@ final class Finisher {
   private final List<SavedSlice> slices;
   private final OptionalInt sourceChecksum;
   private final String sourceDigest;
+  private final Optional<Origin> origin;
   private final Concurrency concurrency;
   private final AtomicLong heartbeatNanos;
   private final List<Pile> piles = new ArrayList<>();
@@ -75,13 +78,45 @@ final class Finisher {
   private long sealedDepth;
 
   Finisher(Services services, Manifests manifests, OpenUpload upload, SavedWork work) {
+    this(
+        services,
+        manifests,
+        upload,
+        work.chain(),
+        work.proven(),
+        work.checksum(),
+        work.digest(),
+        Optional.empty());
+  }
+
+  /** For drafts that were made from another document, and so have no source to compare. */
+  Finisher(
+      Services services,
+      Manifests manifests,
+      OpenUpload upload,
+      SliceChain chain,
+      List<SavedSlice> slices,
+      Origin origin) {
+    this(services, manifests, upload, chain, slices, OptionalInt.empty(), "", Optional.of(origin));
+  }
+
+  private Finisher(
+      Services services,
+      Manifests manifests,
+      OpenUpload upload,
+      SliceChain chain,
+      List<SavedSlice> slices,
+      OptionalInt sourceChecksum,
+      String sourceDigest,
+      Optional<Origin> origin) {
     this.services = services;
     this.manifests = manifests;
     this.upload = upload;
-    this.chain = work.chain();
-    this.slices = work.proven();
-    this.sourceChecksum = work.checksum();
-    this.sourceDigest = work.digest();
+    this.chain = chain;
+    this.slices = slices;
+    this.sourceChecksum = sourceChecksum;
+    this.sourceDigest = sourceDigest;
+    this.origin = origin;
     this.concurrency = services.peers().concurrency();
     this.heartbeatNanos = new AtomicLong(concurrency.nanoTime());
   }
@@ -99,7 +134,8 @@ final class Finisher {
     long baseBytes = manifest.sourceBytes() - chain.bytes();
     Version version =
         commit(
-            VersionInfo.of(file, manifest, baseBytes, sourceChecksum, sourceDigest, skipped),
+            VersionInfo.of(
+                file, manifest, baseBytes, sourceChecksum, sourceDigest, skipped, origin),
             sharing);
     manifests.remember(version, file, manifest);
     return version;

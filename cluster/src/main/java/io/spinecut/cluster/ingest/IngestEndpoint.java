@@ -201,7 +201,8 @@ public final class IngestEndpoint implements BindableService {
         });
   }
 
-  private Product within(long bytes, Supplier<Product> work) {
+  /** Does work that needs so many bytes, once they are free. */
+  public <T> T within(long bytes, Supplier<T> work) {
     int units = reserve(bytes);
     try {
       return work.get();

@@ -65,6 +65,11 @@ final class OpenUpload {
     return source.hasUnder() ? Optional.of(source.getUnder()) : Optional.empty();
   }
 
+  /** Empty unless it is an {@link Assembly}. */
+  String recipe() {
+    return source.getRecipe();
+  }
+
   Format format() {
     return Format.parse(source.getFormat());
   }

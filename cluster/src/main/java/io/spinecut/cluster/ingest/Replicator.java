@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -126,6 +127,14 @@ final class Replicator {
     return persist(() -> make(roster.idlest(roster.team(preferred)), holding, maker));
   }
 
+  /** The same for work that leaves no file of the upload's. */
+  <T> T computeOnce(List<Long> preferred, Function<Member, T> work) {
+    return persist(() -> {
+      Member worker = roster.idlest(roster.team(preferred));
+      return occupy(worker, () -> work.apply(worker));
+    });
+  }
+
   /**
    * Asks three workers afresh, by disk id, whether they have the files, and has them copy what they
    * lack from the holders, or else from the others. Returns the three that said yes.
@@ -137,9 +146,12 @@ final class Replicator {
   }
 
   private Product make(Member worker, Holding holding, Maker maker) {
+    return occupy(worker, () -> maker.apply(worker, Holdings.target(worker.getDiskId(), holding)));
+  }
+
+  private <T> T occupy(Member worker, Supplier<T> job) {
     try {
-      return roster.occupy(
-          worker, () -> maker.apply(worker, Holdings.target(worker.getDiskId(), holding)));
+      return roster.occupy(worker, job);
     } catch (SpinecutException e) {
       if (e.retryable()) {
         roster.suspect(worker);
@@ -212,7 +224,7 @@ final class Replicator {
   }
 
   /** Retries for long enough to ride through the restart of a worker that has no stand-in. */
-  private <T> T persist(Supplier<T> attempt) {
+  <T> T persist(Supplier<T> attempt) {
     long start = peers.concurrency().nanoTime();
     long patience = peers.settings().callTimeout().toNanos();
     for (int tries = 1; ; tries++) {

@@ -304,6 +304,31 @@ public final class Uploads {
     return status(open(request, dtdChecksum, dtdDigest, fingerprint));
   }
 
+  /**
+   * Opens an upload that the workers are to write, or finds it again.
+   *
+   * @param recipe stands for what they make it from. A key is bound to it
+   */
+  public Assembly assemble(
+      String user, String document, String key, OptionalLong ifMatch, String recipe) {
+    var source = SourceDescription.newBuilder().setFormat(Format.XML.toString()).setRecipe(recipe);
+    Upload record =
+        catalog.beginUpload(
+            user,
+            document,
+            key,
+            ifMatch,
+            ByteString.copyFrom(Envelope.wrap(source.build())),
+            KEYLESS_LEASE);
+    if (!new OpenUpload(catalog, record).recipe().equals(recipe)) {
+      throw sourceChanged("this ID was begun with another source or query");
+    }
+    if (!record.hasVersion()) {
+      services.peers().view().refresh();
+    }
+    return new Assembly(services, manifests, record);
+  }
+
   /** How many uploads and exports are passing through this coordinator. */
   public int transfers() {
     return services.memory().transfers();
@@ -349,6 +374,9 @@ public final class Uploads {
             ByteString.copyFrom(Envelope.wrap(source.build())),
             request.key().isEmpty() ? KEYLESS_LEASE : services.peers().settings().uploadLease());
     OpenUpload first = new OpenUpload(catalog, record);
+    if (!first.recipe().isEmpty()) {
+      throw sourceChanged("this ID was begun to make a version from another document");
+    }
     if (unfit != null && !record.hasVersion()) {
       if (first.attempts() == 1) {
         first.abort();
@@ -702,7 +730,7 @@ public final class Uploads {
             new SpinecutException(Kind.NOT_FOUND, "NO_SUCH_UPLOAD", "there is no such upload"));
   }
 
-  private static SpinecutException closed() {
+  static SpinecutException closed() {
     return new SpinecutException(
         Kind.CONFLICT,
         "UPLOAD_CLOSED",

@@ -4,6 +4,7 @@ import io.javalin.http.HandlerType;
 import io.spinecut.cluster.api.AdminRoutes;
 import io.spinecut.cluster.api.ApiServer;
 import io.spinecut.cluster.api.Arrivals;
+import io.spinecut.cluster.api.DerivationRoutes;
 import io.spinecut.cluster.api.DocumentRoutes;
 import io.spinecut.cluster.api.Guard;
 import io.spinecut.cluster.api.Metrics;
@@ -22,6 +23,7 @@ import io.spinecut.cluster.catalog.VotersTokens;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.state.QueryVersions;
+import io.spinecut.cluster.derive.Derivations;
 import io.spinecut.cluster.exchange.Exchanger;
 import io.spinecut.cluster.queries.AnswerHomes;
 import io.spinecut.cluster.queries.Evaluator;
@@ -165,6 +167,9 @@ final class Coordinator {
     storage.addRoutes(routes, tickets);
     new SubtreeRoute(storage.exports(), queries, stored).addTo(routes);
 
+    var derivations =
+        parts.add(new Derivations(catalog, storage.uploads(), queries, stored, transfers::get));
+    new DerivationRoutes(derivations).addTo(routes);
     VotersTokens lastKnown = new VotersTokens(view, voters);
     ApiServer api;
     try {

@@ -128,6 +128,10 @@ public final class CoordinatorStorage implements AutoCloseable {
     return peers.standing();
   }
 
+  Uploads uploads() {
+    return uploads;
+  }
+
   Exports exports() {
     return uploads.exports();
   }

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.node;
 
 import io.spinecut.cluster.ingest.BackgroundThreads;
+import io.spinecut.cluster.nest.Nesting;
 import io.spinecut.cluster.queries.RecentAnswers;
 import io.spinecut.cluster.results.ResultSettings;
 import io.spinecut.cluster.storage.StorageSettings;
@@ -20,7 +21,13 @@ final class NodeTunings {
     var _ = ExchangeSettings.fromSystemProperties();
     var _ = ExchangeSettings.memoryBytes();
     var _ = RecentAnswers.configuredBytes();
+    var _ = Nesting.Sizes.fromSystemProperties();
     Tunings.requireAllRead(
-        List.of("spinecut.reuse.", "spinecut.storage.", "spinecut.results.", "spinecut.exchange."));
+        List.of(
+            "spinecut.reuse.",
+            "spinecut.nest.",
+            "spinecut.storage.",
+            "spinecut.results.",
+            "spinecut.exchange."));
   }
 }

@@ -90,6 +90,7 @@ final class Worker {
     TaskRunner runner = new TaskRunner(results.shelves(), exchange.site());
     List<BindableService> services = new ArrayList<>(storage.services());
     services.add(results);
+    services.add(storage.rounds(results.shelves()));
     services.add(practice);
     services.add(presence);
     services.add(link.witness());

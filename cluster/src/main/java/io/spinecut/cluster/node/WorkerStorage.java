@@ -4,6 +4,7 @@ import io.grpc.BindableService;
 import io.grpc.Channel;
 import io.grpc.ClientInterceptors;
 import io.grpc.ServerInterceptors;
+import io.spinecut.cluster.derive.RoundsWorker;
 import io.spinecut.cluster.ingest.BackgroundThreads;
 import io.spinecut.cluster.ingest.FetchEndpoint;
 import io.spinecut.cluster.ingest.FetchWorker;
@@ -22,6 +23,7 @@ import io.spinecut.cluster.storage.StorageEndpoint;
 import io.spinecut.cluster.storage.StorageSettings;
 import io.spinecut.cluster.storage.StorageWorker;
 import io.spinecut.cluster.storage.WorkerStore;
+import io.spinecut.results.store.Shelf;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.write.TokenSink;
 import java.io.IOException;
@@ -43,6 +45,7 @@ public final class WorkerStorage implements AutoCloseable {
   private final WorkerStore store;
   private final List<BindableService> services;
   private final Chore scrub;
+  private final Function<Shelf.Opener, BindableService> rounds;
 
   private WorkerStorage(
       Path folder,
@@ -70,16 +73,19 @@ public final class WorkerStorage implements AutoCloseable {
     int threads =
         Math.clamp(
             runtime.maxMemory() * 2 / 5 / TokenSink.HEAP_BYTES, 1, runtime.availableProcessors());
+    var compute = new BackgroundThreads(threads, rightOfWay::giveWay);
     var ingest =
         new IngestWorker(
             store,
             files,
             address -> new RemoteIngest(peers.apply(address), settings.callTimeout()),
-            new BackgroundThreads(threads, rightOfWay::giveWay),
+            compute,
             TileLimits.DEFAULT);
     long memoryBytes =
         Math.min(runtime.maxMemory() / 4, SLICE_BYTES_PER_CORE * runtime.availableProcessors());
-    var slices = ServerInterceptors.intercept(new IngestEndpoint(ingest, memoryBytes), rightOfWay);
+    var endpoint = new IngestEndpoint(ingest, memoryBytes);
+    rounds = shelves -> new RoundsWorker(ingest, endpoint, compute, shelves);
+    var slices = ServerInterceptors.intercept(endpoint, rightOfWay);
     int readers = Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_READER, 1, 2 * threads);
     var fetcher =
         new FetchWorker(
@@ -116,6 +122,11 @@ public final class WorkerStorage implements AutoCloseable {
   /** What the worker's RPC server must serve. */
   public List<BindableService> services() {
     return services;
+  }
+
+  /** The service that makes documents from rows on these shelves. */
+  BindableService rounds(Shelf.Opener shelves) {
+    return rounds.apply(shelves);
   }
 
   @Override

@@ -13,7 +13,10 @@ import io.spinecut.tree.DocumentSet;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.spine.Manifest;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -68,12 +71,37 @@ public final class NamedDocuments {
 
   /** What such a request would read, without holding it. */
   public static QueryVersions lookUp(Catalog catalog, QueryEntry asked) {
+    return lookUp(
+        catalog, asked, (document, number) -> catalog.resolve(document, number, Duration.ZERO));
+  }
+
+  /**
+   * Finds and holds them in one entry, for a query without an ID. A collection has the documents
+   * that it had just before.
+   */
+  public static QueryVersions hold(Catalog catalog, QueryEntry asked) {
+    QueryVersions names =
+        lookUp(
+            catalog,
+            asked,
+            (document, number) ->
+                Version.newBuilder().setDocument(document).setNumber(number).build());
+    QueryVersions held = catalog.resolveAgain(names, Leases.LEASE);
+    var inOrder =
+        new TreeSet<>(
+            Comparator.comparing(Version::getDocument).thenComparingLong(Version::getNumber));
+    inOrder.addAll(held.named());
+    return new QueryVersions(held.own(), List.copyOf(inOrder));
+  }
+
+  private static QueryVersions lookUp(
+      Catalog catalog, QueryEntry asked, BiFunction<String, Long, Version> resolver) {
     return QueryVersions.resolve(
         asked,
         new QueryVersions.Source() {
           @Override
           public Version resolve(String document, long number) {
-            return catalog.resolve(document, number, Duration.ZERO);
+            return resolver.apply(document, number);
           }
 
           @Override

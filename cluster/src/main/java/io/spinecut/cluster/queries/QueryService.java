@@ -210,9 +210,15 @@ public final class QueryService implements AutoCloseable {
    */
   public Query.Result answerUnrecorded(
       String user, Version version, Query query, Page page, BooleanSupplier abandoned) {
+    return answerUnrecorded(user, QueryVersions.of(version), query, page, abandoned);
+  }
+
+  /** The same for a query that may name other documents. */
+  public Query.Result answerUnrecorded(
+      String user, QueryVersions versions, Query query, Page page, BooleanSupplier abandoned) {
     Admission.Ticket ticket = admission.enter(user, 0);
     try {
-      return new Unrecorded(catalog, version, abandoned)
+      return new Unrecorded(catalog, versions, abandoned)
           .answer(user, ticket, evaluator, drivers, query, page);
     } finally {
       admission.leave(ticket, 0);

@@ -1,7 +1,6 @@
 package io.spinecut.cluster.queries;
 
 import io.spinecut.cluster.catalog.Catalog;
-import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.exchange.Pin;
 import io.spinecut.cluster.rpc.RpcErrors;
@@ -18,7 +17,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 
 /**
- * A query without an ID. Nobody can cancel it, so the thread that waits for it keeps its version
+ * A query without an ID. Nobody can cancel it, so the thread that waits for it keeps its versions
  * held, and stops it at the deadline or once it is abandoned.
  */
 final class Unrecorded {
@@ -26,14 +25,14 @@ final class Unrecorded {
   private static final Duration RENEW = Duration.ofSeconds(15);
 
   private final Catalog catalog;
-  private final Version version;
+  private final QueryVersions versions;
   private final BooleanSupplier abandoned;
   private final long startNanos = System.nanoTime();
   private long renewedNanos = startNanos;
 
-  Unrecorded(Catalog catalog, Version version, BooleanSupplier abandoned) {
+  Unrecorded(Catalog catalog, QueryVersions versions, BooleanSupplier abandoned) {
     this.catalog = catalog;
-    this.version = version;
+    this.versions = versions;
     this.abandoned = abandoned;
   }
 
@@ -45,9 +44,7 @@ final class Unrecorded {
       Query query,
       Page page) {
     Evaluator.Opened opened =
-        await(
-            ticket.turn.thenApplyAsync(
-                _ -> evaluator.open(user + "/export", QueryVersions.of(version)), drivers));
+        await(ticket.turn.thenApplyAsync(_ -> evaluator.open(user + "/export", versions), drivers));
     opened.executor().chargeTo(user);
     try {
       return await(
@@ -89,7 +86,7 @@ final class Unrecorded {
 
   private void renew() {
     try {
-      catalog.hold(version, Leases.LEASE);
+      catalog.holdAll(versions.all(), Leases.LEASE);
     } catch (SpinecutException removedOrUnreachable) {
       // The last hold lasts a while yet. If the files go first, reading them fails.
     }

@@ -3,6 +3,7 @@ package io.spinecut.cluster.results;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Channel;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
@@ -283,6 +284,16 @@ public final class StoredResults {
     @Override
     public void close() {
       ending.run();
+    }
+  }
+
+  /** The address of the same shelf, with the workers as they are now. */
+  public ByteString addressNow(ByteString address) {
+    try {
+      ShelfAddress old = ShelfAddress.parseFrom(address);
+      return address(old.getLastingUpload(), old.getScratchUpload()).toByteString();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("unreadable address of a shelf", e);
     }
   }
 

@@ -2,10 +2,12 @@ package io.spinecut.cluster.storage;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.storage.proto.Origin;
 import io.spinecut.cluster.storage.proto.Skipped;
 import io.spinecut.cluster.storage.proto.VersionSummary;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.tree.spine.Manifest;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
@@ -14,6 +16,7 @@ import java.util.OptionalInt;
  * @param baseBytes how many of the source bytes an append has from its base. The checksum, the
  *     digest and the skipped lines are of the rest
  * @param sourceDigest empty if it is unknown
+ * @param origin present if it was made from another document
  */
 public record VersionInfo(
     FileName manifestFile,
@@ -26,10 +29,12 @@ public record VersionInfo(
     long baseBytes,
     OptionalInt sourceChecksum,
     String sourceDigest,
-    SkippedLines skipped) {
+    SkippedLines skipped,
+    Optional<Origin> origin) {
 
   public static VersionInfo of(FileName manifestFile, Manifest manifest) {
-    return of(manifestFile, manifest, 0, OptionalInt.empty(), "", SkippedLines.NONE);
+    return of(
+        manifestFile, manifest, 0, OptionalInt.empty(), "", SkippedLines.NONE, Optional.empty());
   }
 
   public static VersionInfo of(
@@ -38,7 +43,8 @@ public record VersionInfo(
       long baseBytes,
       OptionalInt sourceChecksum,
       String sourceDigest,
-      SkippedLines skipped) {
+      SkippedLines skipped,
+      Optional<Origin> origin) {
     return new VersionInfo(
         manifestFile,
         manifest.format(),
@@ -50,7 +56,8 @@ public record VersionInfo(
         baseBytes,
         sourceChecksum,
         sourceDigest,
-        skipped);
+        skipped,
+        origin);
   }
 
   public static VersionInfo of(Version version) {
@@ -69,7 +76,8 @@ public record VersionInfo(
             ? OptionalInt.of(summary.getSourceChecksum())
             : OptionalInt.empty(),
         summary.getSourceDigest(),
-        skipped(summary.getSkipped()));
+        skipped(summary.getSkipped()),
+        summary.hasOrigin() ? Optional.of(summary.getOrigin()) : Optional.empty());
   }
 
   private static SkippedLines skipped(Skipped stored) {
@@ -100,6 +108,7 @@ public record VersionInfo(
             .setBaseBytes(baseBytes)
             .setSourceDigest(sourceDigest);
     sourceChecksum.ifPresent(summary::setSourceChecksum);
+    origin.ifPresent(summary::setOrigin);
     if (skipped.count() > 0) {
       Skipped.Builder stored = summary.getSkippedBuilder();
       stored.setCount(skipped.count()).setCause(skipped.cause());

@@ -95,7 +95,8 @@ public final class JsonCells {
     out.put('"');
   }
 
-  static String quoted(String text) {
+  /** A text as a JSON string. */
+  public static String quoted(String text) {
     byte[] encoded = text.getBytes(UTF_8);
     Buffer out = new Buffer(encoded.length + 2);
     writeString(out, encoded, 0, encoded.length);

@@ -99,6 +99,16 @@ public final class StoredTable {
     return columns;
   }
 
+  /** The same columns, with no rows. */
+  public StoredTable heading() {
+    return new StoredTable(columns, List.of(), List.of());
+  }
+
+  /** Its blocks, in the order of the rows. */
+  public List<Block> blocks() {
+    return blocks;
+  }
+
   public long rows() {
     return firstRows[blocks.size()];
   }

@@ -1,0 +1,2 @@
+/** Flat rows that name their parents, and what is true of their tree. */
+package io.spinecut.bench.nest;

@@ -1,0 +1,94 @@
+package io.spinecut.cluster.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.spinecut.cluster.derive.Derivation;
+import io.spinecut.cluster.derive.Derivations;
+import io.spinecut.cluster.derive.Listing;
+import io.spinecut.cluster.derive.Nest;
+import io.spinecut.cluster.security.Caller;
+import io.spinecut.cluster.security.Role;
+import java.io.IOException;
+import java.util.Optional;
+
+/** Makes a version of one document from another: the tree of its rows, or a query's answer. */
+public final class DerivationRoutes {
+  private static final String NEST = "/v1/documents/{name}/from-rows";
+  private static final String QUERY = "/v1/documents/{name}/from-query";
+
+  private final Derivations derivations;
+
+  public DerivationRoutes(Derivations derivations) {
+    this.derivations = derivations;
+  }
+
+  public void addTo(Routes routes) {
+    routes.add(HandlerType.POST, NEST, Role.WRITE, this::nest);
+    routes.add(HandlerType.POST, QUERY, Role.WRITE, this::query);
+  }
+
+  /** Whether the route is one of these, which read {@link Conditions#latestVersion}. */
+  static boolean serves(Routes.Route route) {
+    return route.path().equals(NEST) || route.path().equals(QUERY);
+  }
+
+  private void nest(Context context, Caller caller) throws IOException {
+    JsonNode body =
+        Requests.body(context, "document", "version", "rows", "id", "parent", "children");
+    String rows = Requests.text(body, "rows");
+    String id = Requests.text(body, "id");
+    String parent = Requests.text(body, "parent");
+    Guard.audit(context, "query", String.join("\n", rows, id, parent));
+    Optional<String> children =
+        body.hasNonNull("children")
+            ? Optional.of(Requests.text(body, "children"))
+            : Optional.empty();
+    submit(context, caller, body, new Nest(rows, id, parent, children));
+  }
+
+  private void query(Context context, Caller caller) throws IOException {
+    JsonNode body = Requests.body(context, "document", "version", "query", Requests.PARAMETERS);
+    String text = QueryRoutes.text(body);
+    Guard.audit(context, "query", text);
+    submit(context, caller, body, new Listing(text, Requests.queryParameters(body)));
+  }
+
+  private void submit(Context context, Caller caller, JsonNode body, Derivation derivation) {
+    Requests.allowOnly(context, "wait");
+    String key = context.header("Idempotency-Key");
+    var request =
+        new Derivations.Request(
+            caller.user(),
+            Requests.documentToStore(context.pathParam("name"), caller),
+            key == null ? "" : Requests.name("an Idempotency-Key", key),
+            Conditions.latestVersion(context),
+            caller.documents(),
+            QueryRoutes.document(body, caller),
+            Requests.versionOrLatest(context, body),
+            derivation);
+    Guard.audit(context, "document", request.document());
+    Guard.audit(context, "source", request.source());
+    switch (derivations.submit(request, QueryRoutes.waitOf(context))) {
+      case Derivations.Running running -> Json.reply(context, 202, json(running));
+      case Derivations.Saved saved -> {
+        Guard.audit(context, "version", saved.version().getNumber());
+        ObjectNode json = Json.of(saved.version());
+        saved.hints().forEach(json.putArray("hints")::add);
+        Json.reply(context, 201, json);
+      }
+    }
+  }
+
+  private static ObjectNode json(Derivations.Running running) {
+    ObjectNode json = Json.object().put("state", "running").put("upload", running.upload());
+    Derivations.Progress progress = running.progress();
+    json.putObject("progress")
+        .put("stage", progress.stage())
+        .put("round", progress.round())
+        .put("tasks", progress.tasks())
+        .put("doneTasks", progress.doneTasks());
+    return json;
+  }
+}

@@ -1,0 +1,40 @@
+package io.spinecut.cluster.derive;
+
+import io.spinecut.cluster.rounds.Crew;
+import io.spinecut.cluster.rounds.proto.Frame;
+import io.spinecut.cluster.storage.proto.Origin;
+import io.spinecut.query.Query;
+import io.spinecut.query.model.Answer;
+import io.spinecut.results.store.Shelf;
+import java.util.List;
+
+/** A way to make a document from another. */
+public interface Derivation {
+  /** The version that is read. */
+  interface Source {
+    boolean isXml();
+
+    /** The tags of its root element, if it is XML. */
+    Frame root();
+
+    /** The query's first row, if it has one. */
+    Answer first(Query query);
+
+    /** Has every row of the query stored on the {@link #shelf}. */
+    Query.Result store(Query query);
+
+    Shelf shelf();
+  }
+
+  /** What it has found, and advice for the user. */
+  record Outcome(Origin.Builder origin, List<String> hints) {}
+
+  /** Tells it from every derivation that could give another document. */
+  List<Object> identity();
+
+  /** What it reads. */
+  Query query();
+
+  /** Has the crew draft the new document. */
+  Outcome draft(Source source, Crew crew);
+}

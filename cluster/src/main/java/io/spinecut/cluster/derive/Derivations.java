@@ -1,0 +1,237 @@
+package io.spinecut.cluster.derive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.grpc.Channel;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.QueryVersions;
+import io.spinecut.cluster.ingest.Assembly;
+import io.spinecut.cluster.ingest.Uploads;
+import io.spinecut.cluster.queries.NamedDocuments;
+import io.spinecut.cluster.queries.QueryService;
+import io.spinecut.cluster.results.StoredResults;
+import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.storage.Chore;
+import io.spinecut.cluster.storage.Concurrency;
+import io.spinecut.formats.source.SourceDigest;
+import io.spinecut.query.Query;
+import io.spinecut.query.model.Page;
+import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.Heap;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coordinator's entry point for making one document from another. Each is an upload, so its key
+ * makes one version at most, however many coordinators work on it. The work goes on between a
+ * client's requests, and the same request to another coordinator starts it again there.
+ */
+public final class Derivations implements AutoCloseable {
+  private static final int MOST_RUNNING = 8;
+  private static final int MOST_OF_ONE_USER = 4;
+  private static final Duration RENEWAL = Duration.ofSeconds(2);
+
+  /**
+   * @param key may be empty, and then the request waits until the end
+   * @param visible a glob of the documents that the query may name, or empty for all
+   * @param version of the source, or {@code Conventions.LATEST}
+   */
+  public record Request(
+      String user,
+      String document,
+      String key,
+      OptionalLong ifMatch,
+      String visible,
+      String source,
+      long version,
+      Derivation derivation) {}
+
+  /** The tasks are those of this round, or 0 if they aren't counted. */
+  public record Progress(String stage, int round, int tasks, int doneTasks) {
+    Progress withOneMore() {
+      return new Progress(stage, round, tasks, Math.min(tasks, doneTasks + 1));
+    }
+  }
+
+  /** What a caller is told, unless the work has failed. */
+  public sealed interface State {}
+
+  public record Running(String upload, Progress progress) implements State {}
+
+  public record Saved(Version version, List<String> hints) implements State {}
+
+  private record Name(
+      String user, String document, String key, OptionalLong ifMatch, String recipe) {}
+
+  private record Job(Assembly assembly, WorkerCrew crew, CompletableFuture<List<String>> hints) {}
+
+  private final Catalog catalog;
+  private final Uploads uploads;
+  private final QueryService queries;
+  private final StoredResults results;
+  private final Function<String, Channel> channels;
+
+  /** Guarded by this. */
+  private final Map<Name, Job> running = new HashMap<>();
+
+  /** The jobs that have ended since their clients last asked. */
+  private final Cache<Name, Job> ended =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .expireAfterWrite(Duration.ofSeconds(30))
+          .build();
+
+  /** The channels should carry no queries. */
+  public Derivations(
+      Catalog catalog,
+      Uploads uploads,
+      QueryService queries,
+      StoredResults results,
+      Function<String, Channel> channels) {
+    this.catalog = catalog;
+    this.uploads = uploads;
+    this.queries = queries;
+    this.results = results;
+    this.channels = channels;
+  }
+
+  /** Starts the work, or joins it, and waits up to {@code wait}. */
+  public State submit(Request request, Duration wait) {
+    boolean hasKey = !request.key().isEmpty();
+    String key = hasKey ? request.key() : " " + UUID.randomUUID();
+    Name name =
+        new Name(request.user(), request.document(), key, request.ifMatch(), recipe(request));
+    Job job = find(name);
+    if (job == null) {
+      requireRoom(request.user());
+      Assembly assembly =
+          uploads.assemble(
+              request.user(), request.document(), request.key(), request.ifMatch(), name.recipe);
+      if (assembly.wasCommitted()) {
+        return new Saved(assembly.version(), List.of());
+      }
+      job = start(name, request, assembly);
+    }
+    return await(name, job, hasKey ? wait.toNanos() : Long.MAX_VALUE);
+  }
+
+  private static String recipe(Request request) {
+    MessageDigest digest = SourceDigest.sha256();
+    Stream.concat(
+            Stream.of(request.source(), request.version()),
+            request.derivation().identity().stream())
+        .map(Object::toString)
+        .forEach(part -> digest.update((part.length() + ":" + part).getBytes(UTF_8)));
+    return HexFormat.of().formatHex(digest.digest());
+  }
+
+  private synchronized @Nullable Job find(Name name) {
+    return running.containsKey(name) ? running.get(name) : ended.getIfPresent(name);
+  }
+
+  private synchronized void requireRoom(String user) {
+    long own = running.keySet().stream().filter(name -> name.user.equals(user)).count();
+    if (running.size() >= MOST_RUNNING || own >= MOST_OF_ONE_USER) {
+      throw new SpinecutException(
+          SpinecutException.Kind.OVERLOADED,
+          "TOO_MANY_TRANSFERS",
+          "a coordinator makes %d documents from others at once, and %d for one user"
+              .formatted(MOST_RUNNING, MOST_OF_ONE_USER));
+    }
+  }
+
+  private synchronized Job start(Name name, Request request, Assembly assembly) {
+    if (find(name) instanceof Job rival) {
+      return rival;
+    }
+    requireRoom(request.user());
+    Job job =
+        new Job(
+            assembly,
+            new WorkerCrew(assembly, results, channels, request.user()),
+            new CompletableFuture<>());
+    running.put(name, job);
+    Thread.ofPlatform().daemon().name("derivation").start(() -> run(name, request, job));
+    return job;
+  }
+
+  private void run(Name name, Request request, Job job) {
+    try (var _ = new Chore("derivation-lease", RENEWAL, RENEWAL, job.assembly::renew)) {
+      List<String> hints =
+          job.assembly.attempt(() -> Heap.within(() -> make(request, job))).orElse(List.of());
+      end(name, job);
+      job.hints.complete(hints);
+    } catch (RuntimeException | Error e) {
+      end(name, job);
+      job.hints.completeExceptionally(e);
+    }
+  }
+
+  private synchronized void end(Name name, Job job) {
+    running.remove(name);
+    ended.put(name, job);
+  }
+
+  private List<String> make(Request request, Job job) {
+    QueryEntry asked =
+        QueryEntry.newBuilder()
+            .setDocument(request.source())
+            .setRequestedVersion(request.version())
+            .setVisible(request.visible())
+            .build();
+    QueryVersions versions =
+        NamedDocuments.hold(catalog, NamedDocuments.addTo(asked, request.derivation().query()));
+    Version version = versions.own();
+    BiFunction<Query, Page, Query.Result> runner =
+        (query, page) ->
+            queries.answerUnrecorded(
+                request.user(), versions, query, page, job.assembly::isStopped);
+    Derivation.Outcome outcome;
+    try (var source = new StoredSource(version, uploads.exports(), job.crew, runner)) {
+      outcome = request.derivation().draft(source, job.crew);
+    }
+    job.crew.begin("sealing", 0);
+    job.assembly.commit(outcome.origin().setSourceVersion(version.getNumber()).build());
+    return outcome.hints();
+  }
+
+  private State await(Name name, Job job, long nanos) {
+    try {
+      List<String> hints = job.hints.get(nanos, TimeUnit.NANOSECONDS);
+      ended.asMap().remove(name, job);
+      return new Saved(job.assembly.version(), hints);
+    } catch (TimeoutException e) {
+      return new Running(job.assembly.id(), job.crew.progress());
+    } catch (ExecutionException e) {
+      ended.asMap().remove(name, job);
+      throw RpcErrors.fromStatus(e);
+    } catch (InterruptedException e) {
+      throw Concurrency.interrupted();
+    }
+  }
+
+  /** Running work fails with a retryable error, so that its clients go elsewhere. */
+  @Override
+  public synchronized void close() {
+    var reason = SpinecutException.unavailable("SHUTTING_DOWN", "this coordinator is stopping");
+    running.values().forEach(job -> job.assembly.stop(reason));
+  }
+}

@@ -1,0 +1,92 @@
+package io.spinecut.cluster.derive;
+
+import com.google.protobuf.ByteString;
+import io.grpc.stub.StreamObserver;
+import io.spinecut.cluster.ingest.IngestEndpoint;
+import io.spinecut.cluster.ingest.IngestWorker;
+import io.spinecut.cluster.ingest.proto.TokenizeRequest;
+import io.spinecut.cluster.rounds.Inlet;
+import io.spinecut.cluster.rounds.Scatter;
+import io.spinecut.cluster.rounds.proto.Input;
+import io.spinecut.cluster.rounds.proto.Report;
+import io.spinecut.cluster.rounds.proto.RoundsGrpc;
+import io.spinecut.cluster.rounds.proto.Task;
+import io.spinecut.cluster.rpc.Replies;
+import io.spinecut.formats.Passage;
+import io.spinecut.formats.source.SourceSlice;
+import io.spinecut.results.store.Shelf;
+import io.spinecut.tree.memory.Heap;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+
+/**
+ * A worker's part in rounds. A task fetches its inputs, computes, and stores its outputs. It shares
+ * the memory and the threads of ingests, and so gives way to queries.
+ */
+public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
+  /** A task's tables and outputs take about so many times its input. */
+  private static final int GROWTH = 3;
+
+  private final IngestWorker ingest;
+  private final IngestEndpoint memory;
+  private final IngestWorker.Compute compute;
+  private final Shelf.Opener shelves;
+
+  public RoundsWorker(
+      IngestWorker ingest,
+      IngestEndpoint memory,
+      IngestWorker.Compute compute,
+      Shelf.Opener shelves) {
+    this.ingest = ingest;
+    this.memory = memory;
+    this.compute = compute;
+    this.shelves = shelves;
+  }
+
+  @Override
+  public void perform(Task task, StreamObserver<Report> reply) {
+    long bytes = task.getInputsList().stream().mapToLong(Input::getBytes).sum();
+    Supplier<Report> work = () -> task.hasDrafting() ? draft(task) : scatter(task);
+    Replies.unary(reply, () -> memory.within(GROWTH * bytes, () -> Heap.within(work)));
+  }
+
+  private Report scatter(Task task) {
+    List<Inlet> inputs = task.getInputsList().stream().map(it -> Inlet.fetch(it, shelves)).toList();
+    List<Scatter> outputs = task.getOutletsList().stream().map(Scatter::new).toList();
+    Report.Builder report =
+        Report.newBuilder().setFindings(compute(() -> Steps.run(task, inputs, outputs)));
+    outputs.forEach(output -> report.addDeliveries(output.deliver(shelves)));
+    return report.build();
+  }
+
+  private Report draft(Task task) {
+    Passage passage = spell(task);
+    SourceSlice slice = passage.toSlice();
+    TokenizeRequest request =
+        TokenizeRequest.newBuilder()
+            .setTarget(task.getDrafting().getTarget())
+            .setProlog(ByteString.copyFrom(passage.prolog().toBytes()))
+            .setContext(ByteString.copyFrom(slice.context()))
+            .setPayloadBytes(slice.payload().remaining())
+            .build();
+    return Report.newBuilder().setDraft(ingest.tokenize(request, slice.bytes(), () -> {})).build();
+  }
+
+  private Passage spell(Task task) {
+    Inlet input = Inlet.fetch(task.getInputs(0), shelves);
+    return compute(() -> Steps.spell(task, input));
+  }
+
+  private <T> T compute(Supplier<T> work) {
+    AtomicReference<T> result = new AtomicReference<>();
+    var _ =
+        compute.run(() -> {
+          compute.giveWay();
+          result.set(Heap.within(work));
+          return new byte[0];
+        });
+    return Objects.requireNonNull(result.get());
+  }
+}

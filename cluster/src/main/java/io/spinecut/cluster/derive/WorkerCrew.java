@@ -1,0 +1,107 @@
+package io.spinecut.cluster.derive;
+
+import io.grpc.Channel;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.ingest.Assembly;
+import io.spinecut.cluster.results.StoredResults;
+import io.spinecut.cluster.rounds.Crew;
+import io.spinecut.cluster.rounds.proto.Frame;
+import io.spinecut.cluster.rounds.proto.Report;
+import io.spinecut.cluster.rounds.proto.RoundsGrpc;
+import io.spinecut.cluster.rounds.proto.Task;
+import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.formats.Format;
+import io.spinecut.tree.error.SpinecutException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/** Runs one derivation's tasks on the cluster's workers, and knows how far it has come. */
+final class WorkerCrew implements Crew {
+  /** A task queues behind others and gives way to queries. Heartbeats notice a silent worker. */
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  private final Assembly assembly;
+  private final StoredResults results;
+  private final Function<String, Channel> channels;
+  private final String user;
+  private final AtomicReference<Derivations.Progress> progress =
+      new AtomicReference<>(new Derivations.Progress("reading", 1, 0, 0));
+
+  WorkerCrew(
+      Assembly assembly, StoredResults results, Function<String, Channel> channels, String user) {
+    this.assembly = assembly;
+    this.results = results;
+    this.channels = channels;
+    this.user = user;
+  }
+
+  Derivations.Progress progress() {
+    return Objects.requireNonNull(progress.get());
+  }
+
+  void begin(String stage, int tasks) {
+    progress.updateAndGet(last -> new Derivations.Progress(stage, last.round() + 1, tasks, 0));
+  }
+
+  @Override
+  public int cores() {
+    return assembly.cores();
+  }
+
+  @Override
+  public int sliceBytes(long textBytes) {
+    return assembly.sliceBytes(textBytes);
+  }
+
+  @Override
+  public StoredResults.Temporary newShelf() {
+    return results.temporary(user);
+  }
+
+  @Override
+  public List<Report> run(String stage, int count, IntFunction<Task.Builder> tasks) {
+    begin(stage, count);
+    return assembly.compute(count, (at, worker) -> perform(tasks.apply(at), worker));
+  }
+
+  @Override
+  public void draft(Frame frame, int count, IntFunction<Task.Builder> tasks) {
+    begin("writing", count);
+    assembly.draft(
+        Format.parse(frame.getFormat()),
+        count,
+        (at, worker, target) -> {
+          Task.Builder task = tasks.apply(at);
+          task.getDraftingBuilder()
+              .setTarget(target)
+              .setFrame(at == 0 ? frame : frame.toBuilder().clearHead().build())
+              .setSlice(at)
+              .setSlices(count);
+          return perform(task, worker).getDraft();
+        });
+  }
+
+  private Report perform(Task.Builder task, Member worker) {
+    task.getInputsBuilderList().forEach(it -> it.setShelf(results.addressNow(it.getShelf())));
+    task.getOutletsBuilderList().forEach(it -> it.setShelf(results.addressNow(it.getShelf())));
+    try {
+      Report report =
+          RoundsGrpc.newBlockingStub(channels.apply(worker.getAddress()))
+              .withDeadlineAfter(PATIENCE)
+              .perform(task.build());
+      progress.updateAndGet(Derivations.Progress::withOneMore);
+      return report;
+    } catch (StatusRuntimeException e) {
+      throw e.getStatus().getCode() == Status.Code.UNIMPLEMENTED
+          ? SpinecutException.unavailable(
+              "ENGINE_MISMATCH", worker.getId() + " runs an earlier release")
+          : RpcErrors.fromStatus(e);
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package io.spinecut.cluster.ingest;
+
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.proto.Product;
+import io.spinecut.cluster.ingest.proto.SavedFile;
+import io.spinecut.cluster.ingest.proto.SavedSlice;
+import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.proto.Origin;
+import io.spinecut.cluster.storage.proto.Target;
+import io.spinecut.formats.Format;
+import io.spinecut.formats.Passage;
+import io.spinecut.formats.SliceChain;
+import io.spinecut.formats.SliceReport;
+import io.spinecut.formats.input.SkippedLines;
+import io.spinecut.tree.error.SpinecutException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An upload whose text the workers write themselves. It runs their tasks as it would a source's
+ * slices, going round those that fail, and then seals and commits the drafts like any others.
+ */
+public final class Assembly {
+  /** For each worker core, one task computes while another fetches or stores. */
+  private static final int TASKS_PER_CORE = 2;
+
+  /** Has a worker tokenize one {@link Passage} into a draft on the target. */
+  public interface Drafter {
+    Product draft(int slice, Member worker, Target target);
+  }
+
+  private final Services services;
+  private final Manifests manifests;
+  private final OpenUpload upload;
+  private final boolean wasCommitted;
+  private SliceChain chain = new SliceChain(Format.XML);
+  private List<SavedSlice> slices = List.of();
+  private long dealt;
+  private volatile @Nullable SpinecutException stopReason;
+
+  Assembly(Services services, Manifests manifests, Upload record) {
+    this.services = services;
+    this.manifests = manifests;
+    this.upload = new OpenUpload(services.peers().catalog(), record);
+    this.wasCommitted = record.hasVersion();
+  }
+
+  public String id() {
+    return upload.id();
+  }
+
+  /** Whether its key had made a version before it was begun. */
+  public boolean wasCommitted() {
+    return wasCommitted;
+  }
+
+  /** The committed version, by the catalog's last word before a reply shows it as stored. */
+  public Version version() {
+    return services.peers().catalog().showUpload(id(), upload.user()).orElseThrow().getVersion();
+  }
+
+  public int cores() {
+    return Math.max(1, Roster.cores(services.roster().workers()));
+  }
+
+  public int sliceBytes(long textBytes) {
+    int most = services.peers().settings().maxSliceBytes();
+    return SliceSizes.of(textBytes, services.roster().workers(), most).at(0);
+  }
+
+  /**
+   * Runs so many tasks, each on some worker until it succeeds, and gives their results in order.
+   */
+  public <T> List<T> compute(int count, BiFunction<Integer, Member, T> task) {
+    long first = dealt;
+    dealt += count;
+    List<List<Long>> teams = teams();
+    return each(
+        count,
+        at ->
+            services
+                .replicator()
+                .computeOnce(
+                    teams.get(Math.floorMod(first + at, teams.size())),
+                    worker -> task.apply(at, worker)));
+  }
+
+  /** Has all of the document's slices drafted, on three machines each. */
+  public void draft(Format format, int count, Drafter drafter) {
+    List<List<Long>> teams = teams();
+    slices = each(count, at -> save(at, at % teams.size(), teams, drafter));
+    chain = new SliceChain(format);
+    for (int at = 0; !chain.isComplete(); at++) {
+      SliceReport report = SliceReport.fromBytes(slices.get(at).getReport().toByteArray());
+      if (report.error() != null) {
+        throw report.error().toException();
+      }
+      if (!chain.add(Passage.following(chain.boundary(), report))) {
+        throw new IllegalStateException("slice " + at + " doesn't follow the one before it");
+      }
+    }
+  }
+
+  private SavedSlice save(int slice, int turn, List<List<Long>> teams, Drafter drafter) {
+    Replicator.Stored draft =
+        services
+            .replicator()
+            .store(
+                teams.get(turn),
+                upload.drafts(),
+                (worker, target) -> drafter.draft(slice, worker, target));
+    return SavedSlice.newBuilder()
+        .setDraft(
+            SavedFile.newBuilder().setFile(draft.product().getFile()).addAllDisks(draft.disks()))
+        .setReport(draft.product().getReport())
+        .setTurn(turn)
+        .build();
+  }
+
+  /** By turn. They are dealt anew for each round, since workers come and go. */
+  private List<List<Long>> teams() {
+    Dealer dealer =
+        services.replicator().persist(() -> new Dealer(id(), services.roster().workers()));
+    return IntStream.iterate(0, turn -> dealer.turn(turn) == turn, turn -> turn + 1)
+        .mapToObj(turn -> Roster.disks(dealer.group(turn)))
+        .toList();
+  }
+
+  private <T> List<T> each(int count, Function<Integer, T> work) {
+    return services
+        .peers()
+        .concurrency()
+        .map(
+            IntStream.range(0, count).boxed().toList(),
+            TASKS_PER_CORE * cores(),
+            at -> {
+              requireWanted();
+              return work.apply(at);
+            });
+  }
+
+  /** Makes the version from the drafts. */
+  public void commit(Origin origin) {
+    requireWanted();
+    var _ =
+        new Finisher(services, manifests, upload, chain, slices, origin).finish(SkippedLines.NONE);
+  }
+
+  /**
+   * Does work that ends with the {@link #commit}. It gives nothing if that fails because a rival
+   * under the same key has made the version. After a final error the upload is aborted.
+   */
+  public <T> Optional<T> attempt(Supplier<T> work) {
+    try {
+      return Optional.of(work.get());
+    } catch (SpinecutException e) {
+      SpinecutException cause = Objects.requireNonNullElse(stopReason, e);
+      Upload now = services.peers().catalog().upload(id()).orElseThrow(() -> cause);
+      if (now.hasVersion()) {
+        return Optional.empty();
+      }
+      if (now.getState() != Upload.State.OPEN) {
+        // Its drafts are being deleted, which may be what the work has met.
+        throw OpenUpload.refusal(now).orElseGet(Uploads::closed);
+      }
+      if (!cause.retryable()) {
+        upload.refuse(cause);
+      }
+      throw cause;
+    }
+  }
+
+  /** Renews the lease, and stops the work if the upload has been closed. */
+  public void renew() {
+    try {
+      upload.renew();
+    } catch (SpinecutException e) {
+      if (!e.retryable()) {
+        stop(e);
+      }
+    }
+  }
+
+  /** No further task starts, and the work throws the reason. */
+  public void stop(SpinecutException reason) {
+    stopReason = reason;
+  }
+
+  public boolean isStopped() {
+    return stopReason != null;
+  }
+
+  private void requireWanted() {
+    if (stopReason instanceof SpinecutException reason) {
+      throw reason;
+    }
+  }
+}

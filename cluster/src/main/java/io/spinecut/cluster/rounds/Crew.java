@@ -1,0 +1,31 @@
+package io.spinecut.cluster.rounds;
+
+import io.spinecut.cluster.results.StoredResults;
+import io.spinecut.cluster.rounds.proto.Frame;
+import io.spinecut.cluster.rounds.proto.Report;
+import io.spinecut.cluster.rounds.proto.Task;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * The workers, as the driver of some rounds sees them. A task is a pure function of its inputs, so
+ * it may run any number of times. Exactly one report of each is handed over.
+ */
+public interface Crew {
+  int cores();
+
+  /** How much of a text of this length becomes one chunk. */
+  int sliceBytes(long textBytes);
+
+  StoredResults.Temporary newShelf();
+
+  /**
+   * Runs so many tasks, and gives their reports in order.
+   *
+   * @param stage tells the user what is going on
+   */
+  List<Report> run(String stage, int count, IntFunction<Task.Builder> tasks);
+
+  /** Runs the tasks that write the new document's slices. It is the last round. */
+  void draft(Frame frame, int count, IntFunction<Task.Builder> tasks);
+}
