@@ -13,8 +13,10 @@ import java.util.List;
  *
  * @param mergedGroups about how many groups the holder is to merge those into, or 0 if it is to
  *     send them as they are
+ * @param withBuckets whether the reader looks at the rows' buckets
  */
-record Fetch(long exchange, Buckets buckets, int mergedGroups, List<Fetch.Lot> lots) {
+record Fetch(
+    long exchange, Buckets buckets, int mergedGroups, boolean withBuckets, List<Fetch.Lot> lots) {
   /** The runs are counted, since a holder may have dropped the first while a task made the rest. */
   record Lot(long number, int runs) {}
 
@@ -31,12 +33,14 @@ record Fetch(long exchange, Buckets buckets, int mergedGroups, List<Fetch.Lot> l
     });
   }
 
-  static byte[] encode(long exchange, Buckets buckets, int mergedGroups, byte[] lots) {
+  static byte[] encode(
+      long exchange, Buckets buckets, int mergedGroups, boolean withBuckets, byte[] lots) {
     return Wire.encode(out -> {
       out.writeLong(exchange);
       Wire.writeLong(out, buckets.from());
       Wire.writeLong(out, buckets.to());
       Wire.writeLong(out, mergedGroups);
+      out.writeBoolean(withBuckets);
       out.write(lots);
     });
   }
@@ -44,7 +48,7 @@ record Fetch(long exchange, Buckets buckets, int mergedGroups, List<Fetch.Lot> l
   static Fetch read(DataInput in) throws IOException {
     long exchange = in.readLong();
     Buckets buckets = new Buckets(Wire.readInt(in), Wire.readInt(in));
-    return new Fetch(exchange, buckets, Wire.readInt(in), readLots(in));
+    return new Fetch(exchange, buckets, Wire.readInt(in), in.readBoolean(), readLots(in));
   }
 
   static List<Lot> decodeLots(byte[] lots) {

@@ -57,12 +57,14 @@ public final class Fetcher {
   final class Calls {
     private final Buckets buckets;
     private final int mergedGroups;
+    private final boolean withBuckets;
     private final int window;
     private final List<Reply> awaited = new ArrayList<>();
     private final BlockingQueue<Reply> arrived = new LinkedBlockingQueue<>();
 
     /** So many are under way at once. */
-    Calls(Buckets buckets, int mergedGroups, int window) {
+    Calls(Buckets buckets, int mergedGroups, boolean withBuckets, int window) {
+      this.withBuckets = withBuckets;
       this.buckets = buckets;
       this.mergedGroups = mergedGroups;
       this.window = window;
@@ -140,7 +142,7 @@ public final class Fetcher {
     }
 
     private byte[] request(Part part) {
-      return Fetch.encode(ticket.exchange(), buckets, mergedGroups, part.lots);
+      return Fetch.encode(ticket.exchange(), buckets, mergedGroups, withBuckets, part.lots);
     }
 
     private Reply next(BooleanSupplier cancelled) {

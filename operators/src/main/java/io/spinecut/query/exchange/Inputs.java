@@ -83,19 +83,19 @@ public final class Inputs {
   /** Hands over all the rows, about a run's worth at a time, or throws {@link LostInput}. */
   public void readInBatches(RowBytes.Receiver receiver, BooleanSupplier cancelled) {
     RowBatches batches = new RowBatches(fetcher.ticket.runBytes(), receiver);
-    read(batches, cancelled);
+    read(batches, true, cancelled);
     batches.flush();
   }
 
-  private void read(RowBytes.Receiver receiver, BooleanSupplier cancelled) {
+  private void read(RowBytes.Receiver receiver, boolean withBuckets, BooleanSupplier cancelled) {
     receiver.add(driversRows, driversRows.length);
-    calls().fetch(parts, receiver, new ArrayList<>(), cancelled);
+    calls(withBuckets).fetch(parts, receiver, new ArrayList<>(), cancelled);
   }
 
   /** Adds all the rows to a table, or throws {@link LostInput}. */
   void addTo(GroupTable table, BooleanSupplier cancelled) {
     table.expect(groups);
-    read(new GroupRows.Reader(table), cancelled);
+    read(new GroupRows.Reader(table), false, cancelled);
   }
 
   /**
@@ -119,7 +119,7 @@ public final class Inputs {
   /** Adds what a merge lacks. If a holder is lost, it adds what is on its way, and throws that. */
   public void finish(Merge merge, BooleanSupplier cancelled) {
     List<Part> missing = merge.parts.isEmpty() ? parts : without(lotsOf(merge.parts));
-    calls().fetch(missing, new GroupRows.Reader(merge.table()), merge.parts, cancelled);
+    calls(false).fetch(missing, new GroupRows.Reader(merge.table()), merge.parts, cancelled);
   }
 
   /** Keeps a merge for {@link #resume}. Only a finished one's table may have been read. */
@@ -134,8 +134,8 @@ public final class Inputs {
     fetcher.site.runs().putSpare(fetcher.ticket.exchange(), kind, merge.table());
   }
 
-  private Fetcher.Calls calls() {
-    return fetcher.new Calls(buckets, mergedGroups, window);
+  private Fetcher.Calls calls(boolean withBuckets) {
+    return fetcher.new Calls(buckets, mergedGroups, withBuckets, window);
   }
 
   private List<Part> without(Set<HeldLot> merged) {

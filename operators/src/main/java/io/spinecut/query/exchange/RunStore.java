@@ -169,21 +169,24 @@ public final class RunStore implements AutoCloseable {
   public byte[] serve(byte[] request) {
     Fetch fetch = Wire.decode(request, Fetch::read);
     return Heap.within(() ->
-        reading(
-            fetch,
-            lots ->
-                fetch.mergedGroups() > 0 && lots.getFirst().kind instanceof TableKind kind
-                    ? merged(fetch, kind)
-                    : SentRows.of(RowBytes.join(slices(lots, fetch.buckets())))));
+        SentRows.of(
+            fetch.withBuckets(),
+            receiver -> {
+              if (fetch.mergedGroups() > 0
+                  && reading(fetch, List::getFirst).kind instanceof TableKind kind) {
+                merge(fetch, kind, receiver);
+              } else {
+                read(fetch, receiver);
+              }
+            }));
   }
 
-  private byte[] merged(Fetch fetch, TableKind kind) {
+  private void merge(Fetch fetch, TableKind kind, RowBytes.Receiver receiver) {
     GroupTable table = startMerging(fetch.exchange(), kind, fetch.mergedGroups());
     var combiner = new GroupRows.Combiner(table);
     read(fetch, combiner);
-    byte[] sent = combiner.sent();
+    combiner.finish(receiver);
     putSpare(fetch.exchange(), kind, table);
-    return sent;
   }
 
   /**

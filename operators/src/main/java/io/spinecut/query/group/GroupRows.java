@@ -3,7 +3,6 @@ package io.spinecut.query.group;
 import io.spinecut.query.rows.BucketRun;
 import io.spinecut.query.rows.FewBytes;
 import io.spinecut.query.rows.RowBytes;
-import io.spinecut.query.rows.SentRows;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.memory.Heap;
@@ -364,10 +363,10 @@ public final class GroupRows {
       }
     }
 
-    /** Those rows in any order, as {@link SentRows}. */
-    public byte[] sent() {
+    /** Hands over those rows, in any order. */
+    public void finish(RowBytes.Receiver receiver) {
       Writer writer = new Writer(valuesOf(table), table.valueIds(), table, table.size());
-      return SentRows.of(table.unsorted(), buckets, writer.lengths(), writer);
+      RowBytes.write(buckets, writer.lengths(), writer, receiver);
     }
   }
 }

@@ -41,6 +41,24 @@ public final class RowBytes {
 
   private RowBytes() {}
 
+  /** Hands over rows that are yet to be written, a few at a time. */
+  public static void write(char[] buckets, int[] lengths, Contents contents, Receiver receiver) {
+    byte[] block = {};
+    for (int first = 0; first < lengths.length; first += BLOCK_ROWS) {
+      int[] rows = new int[Math.min(BLOCK_ROWS, lengths.length - first)];
+      long size = 0;
+      for (int row = 0; row < rows.length; row++) {
+        rows[row] = first + row;
+        size += size(lengths[first + row]);
+      }
+      if (size + Long.BYTES > block.length) {
+        block = allocate(size + BLOCK_BYTES);
+      }
+      write(rows, buckets, lengths, contents, block, 0);
+      receiver.add(block, (int) size);
+    }
+  }
+
   /** Writes rows in an order from a place on, given their buckets and their contents' lengths. */
   static void write(
       int[] order, char[] buckets, int[] lengths, Contents contents, byte[] into, int start) {
@@ -95,6 +113,26 @@ public final class RowBytes {
       count++;
     }
     return count;
+  }
+
+  /** Where the most rows from a place end that take up to so many bytes. */
+  static int endWithin(byte[] rows, int from, int end, int bytes) {
+    if (end - from <= bytes) {
+      return end;
+    }
+    int at = from;
+    while (next(rows, at) - from <= bytes) {
+      at = next(rows, at);
+    }
+    return at;
+  }
+
+  static void clearBuckets(byte[] rows, int length) {
+    for (int at = 0; at < length; ) {
+      int next = next(rows, at);
+      Bytes.setInt(rows, at, Bytes.getInt(rows, at) & ~LONG);
+      at = next;
+    }
   }
 
   /** The place of the first row, from one up to an end, whose bucket is at least this. */

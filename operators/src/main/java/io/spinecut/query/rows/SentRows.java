@@ -1,177 +1,140 @@
 package io.spinecut.query.rows;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import io.spinecut.tree.bits.Bytes;
-import io.spinecut.tree.bits.PlaneKernels;
 import io.spinecut.tree.memory.Heap;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
-import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorSpecies;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@linkplain RowBytes Rows} as they cross the network. Many start alike, with an id's prefix or
- * with a first key that has few values, so each leaves out what it shares with the one before it.
- * Rows that gain little, or are long, go as they are.
+ * {@linkplain RowBytes Rows} as they cross the network, where a byte costs about three times as
+ * much as to compress and restore it. Rows shrink to about two fifths.
  *
  * <pre>
- * long   all ones, with which no row starts
- * for each row:
- *   short  its bucket
- *   byte   its content's length
- *   byte   how many of the first bytes are those of the row before it, up to 32
- *   byte[] the rest
+ * for each block of whole rows:
+ *   int    their length
+ *   int    the length of what follows, which is the same if they are as they were
+ *   byte[] a zstd frame
  * </pre>
  */
 public final class SentRows {
-  private static final long SHORTENED = -1;
-  private static final int HEAD = Integer.BYTES;
-  private static final int LONGEST = 0xFF;
-  private static final int SHARED_SHIFT = 24;
-  private static final int MOST_SHARED = 32;
-  private static final int SAMPLE = 16;
+  private static final int HEAD = 2 * Integer.BYTES;
+  private static final int BLOCK_BYTES = 96 << 10;
+  private static final int LEAST_COMPRESSED = 4 << 10;
 
-  /** To shorten and restore a row costs about as much as to send so many bytes. */
-  private static final int WORTH_LEAVING_OUT = 8;
+  // Most of the gain is in the bytes' codes and in long prefixes, so it hardly looks for matches.
+  private static final int SHORTEST_MATCH = 7;
+  private static final int HASH_BITS = 10;
 
-  private SentRows() {}
+  private final boolean withBuckets;
+  private final List<MemorySegment> blocks = new ArrayList<>();
+  private @Nullable ZstdCompressCtx compressor;
+  private byte[] waiting = {};
+  private byte[] frame = {};
+  private int used;
 
-  /** What to send for some rows. It may return their array. */
-  public static byte[] of(byte[] rows) {
-    return shortened(rows, rows.length) instanceof byte[] sent ? sent : rows;
+  private SentRows(boolean withBuckets) {
+    this.withBuckets = withBuckets;
   }
 
-  /** The same for rows that are yet to be written, in some order. */
-  public static byte[] of(int[] order, char[] buckets, int[] lengths, RowBytes.Contents contents) {
-    long size = 0;
-    for (int length : lengths) {
-      size += RowBytes.size(length);
-    }
-    byte[] rows = RowBytes.allocate(size + Long.BYTES);
-    RowBytes.write(order, buckets, lengths, contents, rows, 0);
-    return shortened(rows, (int) size) instanceof byte[] sent ? sent : first(rows, (int) size);
-  }
-
-  private static byte @Nullable [] shortened(byte[] rows, int length) {
-    if (!areWorthShortening(rows, length)) {
-      return null;
-    }
-    byte[] sent = RowBytes.allocate((long) Long.BYTES + length);
-    Bytes.setLong(sent, 0, SHORTENED);
-    int end = Long.BYTES;
-    for (int last = 0, at = 0; at < length; ) {
-      int head = Bytes.getInt(rows, at);
-      if (head >>> Short.SIZE > LONGEST) {
-        return null;
+  /**
+   * What to send for the rows that a source hands over. Buckets are random, so it saves two bytes a
+   * row if the reader needs none.
+   */
+  public static byte[] of(boolean withBuckets, Consumer<RowBytes.Receiver> source) {
+    SentRows sent = new SentRows(withBuckets);
+    try {
+      source.accept(sent::add);
+      sent.flush();
+      return RowBytes.join(sent.blocks);
+    } finally {
+      if (sent.compressor != null) {
+        sent.compressor.close();
       }
-      int next = at + HEAD + (head >>> Short.SIZE);
-      int shared = shared(rows, last, at, next);
-      int rest = next - at - HEAD - shared;
-      Bytes.setInt(sent, end, shared << SHARED_SHIFT | head);
-      FewBytes.copy(rows, next - rest, sent, end + HEAD, rest);
-      end += HEAD + rest;
-      last = at;
-      at = next;
     }
-    return first(sent, end);
   }
 
-  private static byte[] first(byte[] bytes, int length) {
-    Heap.expect(length);
-    return Arrays.copyOf(bytes, length);
-  }
-
-  private static boolean areWorthShortening(byte[] rows, int length) {
-    long saved = 0;
-    for (int row = 0, last = 0, at = 0; row <= SAMPLE && at < length; row++) {
-      int next = RowBytes.next(rows, at);
-      if (next - at - HEAD > LONGEST) {
-        return false;
+  private void add(byte[] rows, int length) {
+    for (int from = 0; from < length; ) {
+      int to = RowBytes.endWithin(rows, from, length, BLOCK_BYTES - used);
+      if (to > from) {
+        keep(rows, from, to - from);
+      } else if (used > 0) {
+        flush();
+      } else {
+        // Such a row is most likely a table, for which each of many workers asks.
+        to = RowBytes.next(rows, from);
+        addBlock(to - from, rows, from, to - from);
       }
-      saved += shared(rows, last, at, next);
-      last = at;
-      at = next;
+      from = to;
     }
-    return saved >= SAMPLE * WORTH_LEAVING_OUT;
   }
 
-  /** Given where the row before starts, where this one does, and where it ends. */
-  private static int shared(byte[] rows, int last, int at, int next) {
-    int length = Math.max(0, Math.min(MOST_SHARED, Math.min(at - last, next - at) - HEAD));
-    return FewBytes.shared(rows, last + HEAD, rows, at + HEAD, length);
+  private void keep(byte[] rows, int from, int length) {
+    if (used + length > waiting.length) {
+      Heap.expect(BLOCK_BYTES);
+      waiting = Arrays.copyOf(waiting, used == 0 ? length : BLOCK_BYTES);
+    }
+    System.arraycopy(rows, from, waiting, used, length);
+    used += length;
+  }
+
+  private void flush() {
+    if (used == 0) {
+      return;
+    }
+    if (!withBuckets) {
+      RowBytes.clearBuckets(waiting, used);
+    }
+    int stored = used < LEAST_COMPRESSED ? used : Math.min(used, compress());
+    addBlock(used, stored < used ? frame : waiting, 0, stored);
+    used = 0;
+  }
+
+  private void addBlock(int length, byte[] bytes, int from, int stored) {
+    byte[] block = RowBytes.allocate((long) HEAD + stored);
+    Bytes.setInt(block, 0, length);
+    Bytes.setInt(block, Integer.BYTES, stored);
+    System.arraycopy(bytes, from, block, HEAD, stored);
+    blocks.add(MemorySegment.ofArray(block));
+  }
+
+  private int compress() {
+    if (compressor == null) {
+      compressor =
+          new ZstdCompressCtx().setLevel(1).setMinMatch(SHORTEST_MATCH).setHashLog(HASH_BITS);
+    }
+    if (frame.length < Zstd.compressBound(used)) {
+      frame = RowBytes.allocate(Zstd.compressBound(waiting.length));
+    }
+    return compressor.compressByteArray(frame, 0, frame.length, waiting, 0, used);
   }
 
   /** Hands over the rows that were sent, some at a time. */
   public static void read(byte[] sent, RowBytes.Receiver receiver) {
-    if (sent.length < Long.BYTES || Bytes.getLong(sent, 0) != SHORTENED) {
-      receiver.add(sent, sent.length);
-      return;
-    }
-    byte[] block = new byte[RowBytes.BLOCK_BYTES];
-    byte[] start = new byte[LONGEST];
-    for (int at = Long.BYTES; at < sent.length; ) {
-      long ends = PlaneKernels.HAS_VECTORS ? Vectors.restore(sent, at, start, block) : at;
-      ends = ends == at ? restore(sent, at, start, block) : ends;
-      at = (int) ends;
-      receiver.add(block, (int) (ends >>> Integer.SIZE));
-    }
-  }
-
-  /**
-   * Restores some rows from a place on, given the start of the one before, which it updates.
-   * Returns where they end in the block, and below that in what was sent. Where there are vectors,
-   * it takes only the rows that are too near an end of the array for those.
-   */
-  private static long restore(byte[] sent, int from, byte[] start, byte[] block) {
-    int stop = PlaneKernels.HAS_VECTORS && from < MOST_SHARED ? MOST_SHARED : sent.length;
-    int at = from;
-    int end = 0;
-    while (at < Math.min(stop, sent.length) && end + HEAD + LONGEST <= block.length) {
-      int head = Bytes.getInt(sent, at);
-      int shared = head >>> SHARED_SHIFT;
-      int length = head >>> Short.SIZE & LONGEST;
-      Bytes.setInt(block, end, head & (1 << SHARED_SHIFT) - 1);
-      System.arraycopy(start, 0, block, end + HEAD, MOST_SHARED);
-      System.arraycopy(sent, at + HEAD, block, end + HEAD + shared, length - shared);
-      System.arraycopy(block, end + HEAD, start, 0, MOST_SHARED);
-      end += HEAD + length;
-      at += HEAD + length - shared;
-    }
-    return (long) end << Integer.SIZE | at;
-  }
-
-  private static final class Vectors {
-    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
-
-    /**
-     * The last row's start stays in a register: reading what two stores have just written stalls.
-     */
-    static long restore(byte[] sent, int from, byte[] start, byte[] block) {
-      ByteVector last = ByteVector.fromArray(BYTES, start, 0);
-      int stop = from < MOST_SHARED ? 0 : sent.length - 2 * LONGEST;
-      int at = from;
-      int end = 0;
-      while (at < stop && end < block.length - 2 * LONGEST) {
-        int head = Bytes.getInt(sent, at);
-        int shared = head >>> SHARED_SHIFT;
-        int length = head >>> Short.SIZE & LONGEST;
-        int content = at + HEAD - shared;
-        Bytes.setInt(block, end, head & (1 << SHARED_SHIFT) - 1);
-        end += HEAD;
-        last =
-            last.blend(
-                ByteVector.fromArray(BYTES, sent, content),
-                VectorMask.fromLong(BYTES, -1L << shared));
-        last.intoArray(block, end);
-        if (length > BYTES.length()) {
-          int done = BYTES.length();
-          FewBytes.copy(sent, content + done, block, end + done, length - done);
+    byte[] rows = {};
+    try (var decompressor = new ZstdDecompressCtx()) {
+      for (int at = 0; at < sent.length; ) {
+        int length = Bytes.getInt(sent, at);
+        int stored = Bytes.getInt(sent, at + Integer.BYTES);
+        at += HEAD;
+        if (length > rows.length) {
+          rows = Heap.bytes(Math.max(length, at + stored < sent.length ? BLOCK_BYTES : 0));
         }
-        end += length;
-        at = content + length;
+        if (stored < length) {
+          var _ = decompressor.decompressByteArray(rows, 0, length, sent, at, stored);
+        } else {
+          System.arraycopy(sent, at, rows, 0, length);
+        }
+        at += stored;
+        receiver.add(rows, length);
       }
-      last.intoArray(start, 0);
-      return (long) end << Integer.SIZE | at;
     }
   }
 }

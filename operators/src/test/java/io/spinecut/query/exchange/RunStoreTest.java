@@ -44,6 +44,6 @@ class RunStoreTest {
     for (int left = RUNS; left > 0; left--) {
       store.put(exchange, lot, null, run, run.length);
     }
-    return new Fetch(exchange, Buckets.ALL, 0, List.of(new Fetch.Lot(lot, RUNS)));
+    return new Fetch(exchange, Buckets.ALL, 0, true, List.of(new Fetch.Lot(lot, RUNS)));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,10 +39,25 @@ class SentRowsTest {
               }
             });
     byte[] rows = BucketRun.rows(run, Buckets.ALL);
-    byte[] sent = SentRows.of(rows);
+    byte[] sent = SentRows.of(true, receiver -> receiver.add(rows, rows.length));
     var arrived = new ByteArrayOutputStream();
     SentRows.read(sent, (some, length) -> arrived.write(some, 0, length));
     assertThat(arrived.toByteArray()).isEqualTo(rows);
     assertThat(sent.length < rows.length).isEqualTo(shortened);
+    var withoutBuckets = new ByteArrayOutputStream();
+    SentRows.read(
+        SentRows.of(
+            false,
+            receiver ->
+                IntStream.range(0, 70)
+                    .forEach(at -> {
+                      byte[] some = BucketRun.rows(run, Buckets.partition(at, 70));
+                      receiver.add(some, some.length);
+                    })),
+        (some, length) -> withoutBuckets.write(some, 0, length));
+    byte[] contents = withoutBuckets.toByteArray();
+    RowBytes.clearBuckets(contents, contents.length);
+    RowBytes.clearBuckets(rows, rows.length);
+    assertThat(contents).isEqualTo(rows);
   }
 }
