@@ -64,9 +64,9 @@ public record ExchangeSettings(
         MAX_KEY_BYTES);
   }
 
-  /** How much of a process's heap its runs may take before they go to disk. */
+  /** How much memory a process's runs may take before they go to disk. */
   public static long memoryBytes() {
-    return number("memoryBytes", Runtime.getRuntime().maxMemory() / 16);
+    return number("memoryBytes", Runtime.getRuntime().maxMemory() / 4);
   }
 
   private static long number(String name, long fallback) {

@@ -31,9 +31,6 @@ public final class Outboxes {
   /** The first groups, up to one in so many of those that may go, aren't worth hashing. */
   private static final int UNHASHED = 8;
 
-  /** Groups that take more than this each count as several of those that may go. */
-  private static final int USUAL_GROUP_BYTES = 200;
-
   /** Where a thread writes its runs, which the store copies. */
   private static final ThreadLocal<byte[]> RUN_ROOM = ThreadLocal.withInitial(() -> new byte[0]);
 
@@ -174,7 +171,7 @@ public final class Outboxes {
       boolean stays = ticket.again() || all.many || table.footprint() > 2 * ticket.runBytes();
       long made = all.groups.addAndGet(table.size());
       long footprint = all.footprint.addAndGet(table.footprint());
-      if (!stays && weight(made, footprint) <= ticket.inlineGroups() / UNHASHED) {
+      if (!stays && mayGo(UNHASHED * made, UNHASHED * footprint)) {
         return partial;
       }
       GroupHashes hashes = groups.hashes(table, ticket.exchange());
@@ -184,9 +181,7 @@ public final class Outboxes {
         synchronized (all) {
           all.sketch.add(own);
           long distinct = all.sketch.estimate();
-          stays =
-              weight(distinct, groups.mergedFootprint(footprint, made, distinct))
-                  > ticket.inlineGroups();
+          stays = !mayGo(distinct, groups.mergedFootprint(footprint, made, distinct));
         }
       }
       if (!stays) {
@@ -229,8 +224,8 @@ public final class Outboxes {
     }
   }
 
-  private static long weight(long groups, long footprint) {
-    return Math.max(groups, footprint / USUAL_GROUP_BYTES);
+  private boolean mayGo(long groups, long footprint) {
+    return groups <= requireNonNull(ticket).inlineGroups() && footprint <= ticket.inlineBytes();
   }
 
   private Seen seen(int id) {

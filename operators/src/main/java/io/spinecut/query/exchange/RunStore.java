@@ -50,6 +50,7 @@ public final class RunStore implements AutoCloseable {
     final Map<Buckets, List<Merge>> merges = new HashMap<>();
     final List<Spare> spares = new ArrayList<>();
     volatile long usedNanos;
+    long runBytes;
     long heapBytes;
     long mergedBytes;
     @Nullable SpillFile file;
@@ -64,6 +65,7 @@ public final class RunStore implements AutoCloseable {
   private final Slabs slabs;
   private long droppedNanos;
   private final long memoryBytes;
+  private final long mostInHeap;
   private final LongSupplier freeDiskBytes;
   private final Map<Long, Held> exchanges = new ConcurrentHashMap<>();
 
@@ -71,6 +73,9 @@ public final class RunStore implements AutoCloseable {
   private final AtomicLong lots = new AtomicLong(new SecureRandom().nextLong() >>> 2);
 
   private final LongAdder spilledBytes = new LongAdder();
+
+  // What the runs in memory take, and those of them that are in the heap.
+  private long runBytes;
   private long heapBytes;
 
   /**
@@ -82,6 +87,7 @@ public final class RunStore implements AutoCloseable {
   public RunStore(Path folder, long memoryBytes, LongSupplier freeDiskBytes) {
     this.folder = folder;
     this.memoryBytes = memoryBytes;
+    this.mostInHeap = Math.min(memoryBytes, Runtime.getRuntime().maxMemory() / 16);
     this.freeDiskBytes = freeDiskBytes;
     this.slabs = new Slabs(memoryBytes);
   }
@@ -132,13 +138,15 @@ public final class RunStore implements AutoCloseable {
       if (held.isDropped) {
         return () -> MemorySegment.NULL;
       }
-      if (heapBytes + length > memoryBytes) {
+      boolean inSlab = held.runBytes + length > FIRST_BYTES && length <= Slabs.BYTES;
+      if (runBytes + length > memoryBytes || (!inSlab && heapBytes + length > mostInHeap)) {
         held.file = file = held.file != null ? held.file : new SpillFile(folder);
       } else {
-        heapBytes += length;
-        held.heapBytes += length;
-        room =
-            held.heapBytes > FIRST_BYTES && length <= Slabs.BYTES ? held.share.take(length) : null;
+        runBytes += length;
+        held.runBytes += length;
+        heapBytes += inSlab ? 0 : length;
+        held.heapBytes += inSlab ? 0 : length;
+        room = inSlab ? held.share.take(length) : null;
       }
     }
     if (file != null) {
@@ -253,7 +261,7 @@ public final class RunStore implements AutoCloseable {
   /** Keeps it if there is room in the heap's budget. */
   synchronized void putMerge(long exchange, Merge merge) {
     long bytes = merge.table().footprint();
-    if (mergedBytes + bytes <= memoryBytes) {
+    if (mergedBytes + bytes <= mostInHeap) {
       Held held = exchanges.computeIfAbsent(exchange, _ -> new Held());
       held.usedNanos = System.nanoTime();
       held.merges.computeIfAbsent(merge.buckets, _ -> new ArrayList<>()).add(merge);
@@ -284,7 +292,7 @@ public final class RunStore implements AutoCloseable {
     long bytes = table.room();
     GroupTable empty = table.successor();
     synchronized (this) {
-      if (mergedBytes + bytes <= memoryBytes / 2 && exchanges.get(exchange) instanceof Held held) {
+      if (mergedBytes + bytes <= mostInHeap / 2 && exchanges.get(exchange) instanceof Held held) {
         held.spares.add(new Spare(kind, empty, bytes));
         held.mergedBytes += bytes;
         mergedBytes += bytes;
@@ -320,6 +328,7 @@ public final class RunStore implements AutoCloseable {
       if (held == null) {
         return;
       }
+      runBytes -= held.runBytes;
       heapBytes -= held.heapBytes;
       mergedBytes -= held.mergedBytes;
       held.isDropped = true;
@@ -347,7 +356,7 @@ public final class RunStore implements AutoCloseable {
   public synchronized Usage usage() {
     long diskBytes =
         exchanges.values().stream().mapToLong(it -> it.file == null ? 0 : it.file.size()).sum();
-    return new Usage(exchanges.size(), heapBytes + mergedBytes, diskBytes, spilledBytes.sum());
+    return new Usage(exchanges.size(), runBytes + mergedBytes, diskBytes, spilledBytes.sum());
   }
 
   @Override

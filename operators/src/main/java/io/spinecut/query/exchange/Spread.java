@@ -21,6 +21,9 @@ public final class Spread {
   /** A partition is worth a task of its own from about this many groups. */
   private static final int GROUPS_WORTH_A_REDUCER = 16_000;
 
+  /** So is one that gets as many rows, if each of its calls brings this many. */
+  private static final int ROWS_WORTH_A_CALL = 1_500;
+
   /**
    * What a holder merges, no reader has to. It only has to save more in sending than its own rows
    * cost to write and to merge again.
@@ -114,7 +117,12 @@ public final class Spread {
   /** How many reducers it would keep busy. Holders merge the keys that repeat, all at once. */
   public long usefulReducers() {
     long ofOneHolder = groups / Math.max(1, sketchesByHolder.size());
-    return Math.max(estimate(), ofOneHolder) / GROUPS_WORTH_A_REDUCER;
+    long sentByOne = mergedByAHolder() > 0 ? mergedByAHolder() : ofOneHolder;
+    long byRows =
+        Math.min(
+            sentByOne * sketchesByHolder.size() / GROUPS_WORTH_A_REDUCER,
+            sentByOne / ROWS_WORTH_A_CALL);
+    return Math.max(byRows, Math.max(estimate(), ofOneHolder) / GROUPS_WORTH_A_REDUCER);
   }
 
   /** About how many groups a holder's runs merge into, or 0 if that isn't worth it. */

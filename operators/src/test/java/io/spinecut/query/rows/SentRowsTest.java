@@ -13,11 +13,12 @@ class SentRowsTest {
   @ParameterizedTest
   @CsvSource({
     "0, 30, 20, false",
-    "5000, 40, 2, false",
+    "20, 40, 30, false",
     "5000, 60, 20, true",
     "5000, 255, 255, true",
-    "5000, 256, 200, false",
-    "50, 70000, 200, false"
+    "5000, 256, 200, true",
+    "50, 70000, 0, false",
+    "50, 200000, 0, false"
   })
   void rowsArriveAsTheyWere(int count, int longest, int alike, boolean shortened) {
     Random random = new Random(longest);

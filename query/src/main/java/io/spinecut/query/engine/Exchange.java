@@ -60,8 +60,16 @@ final class Exchange implements AutoCloseable {
   /** How often the same tasks are sent before the query fails, to be retried. */
   private static final int MAX_ATTEMPTS = 12;
 
-  /** About the most groups that come to the driver, from all workers together. */
-  private static final int MOST_INLINE = 640_000;
+  // About the most that comes to the driver from all workers together. Its one thread takes as long
+  // to merge so many groups as a round does.
+  private static final int MOST_INLINE = 100_000;
+  private static final long MOST_INLINE_BYTES = 128_000_000;
+
+  /** Each worker may return so many more, since a round takes longer with more of them. */
+  private static final int LEAST_INLINE = 200;
+
+  /** Groups that take more than this each count as several of those that a worker may return. */
+  private static final long USUAL_GROUP_BYTES = 200;
 
   /** Reads what a task gave, unless it lost an input. */
   @FunctionalInterface
@@ -174,8 +182,10 @@ final class Exchange implements AutoCloseable {
       executor().open(id);
     }
     ExchangeSettings settings = executor().settings();
-    int inline = Math.min(settings.inlineGroups(), MOST_INLINE / Math.max(1, executor().workers()));
-    return new Ticket(id, sendings, inline, settings.runBytes(), again, patience());
+    int workers = Math.max(1, executor().workers());
+    int groups = Math.min(settings.inlineGroups(), MOST_INLINE / workers + LEAST_INLINE);
+    long bytes = Math.min(USUAL_GROUP_BYTES * settings.inlineGroups(), MOST_INLINE_BYTES / workers);
+    return new Ticket(id, sendings, groups, bytes, settings.runBytes(), again, patience());
   }
 
   private Duration patience() {
