@@ -18,6 +18,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -89,6 +90,12 @@ public final class AppendsCommand extends BaseCommand {
       description = "Of ${COMPLETION-CANDIDATES}. Default: all.")
   private List<Way> ways = List.of(Way.values());
 
+  @Option(
+      names = "--pause",
+      paramLabel = "SECONDS",
+      description = "Then wait so long for compaction, and time the queries again. Default: 30.")
+  private int pauseSeconds = 30;
+
   @Mixin private TestbedOptions cluster = new TestbedOptions();
 
   public AppendsCommand(Terminal terminal) {
@@ -113,8 +120,12 @@ public final class AppendsCommand extends BaseCommand {
                     sized(client.export(grown, null), last.json().count("sourceBytes"))));
         terminal.println(
             "  %d chunks, and %d in one ingest".formatted(last.chunks(), whole.chunks()));
-        for (String query : way == Way.TIP ? ON_CHAINS : ON_RECORDS) {
-          compare(client, query, List.of(grown, whole.document()));
+        List<String> both = List.of(grown, whole.document());
+        compareAll(client, way, both);
+        if (pauseSeconds > 0) {
+          Thread.sleep(Duration.ofSeconds(pauseSeconds));
+          terminal.println("  after a pause:");
+          compareAll(client, way, both);
         }
         client.remove(whole.document());
         if (!cluster.keep) {
@@ -159,6 +170,13 @@ public final class AppendsCommand extends BaseCommand {
             millis[appends * 99 / 100],
             millis[appends - 1]));
     return last;
+  }
+
+  private void compareAll(SpinecutClient client, Way way, List<String> documents)
+      throws IOException {
+    for (String query : way == Way.TIP ? ON_CHAINS : ON_RECORDS) {
+      compare(client, query, documents);
+    }
   }
 
   /** Asks both documents in turn. */

@@ -1,9 +1,10 @@
 package io.spinecut.cluster.api;
 
 import io.javalin.http.Context;
-import io.spinecut.cluster.results.Room;
 import io.spinecut.cluster.results.Shares;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.MemoryUse;
+import io.spinecut.tree.memory.Room;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,13 +28,6 @@ import org.eclipse.jetty.util.Callback;
 final class Intake extends Handler.Wrapper {
   static final int MOST_REQUESTS = 4_096;
 
-  /** A body takes about ten times its size once it is read. */
-  static final long MOST_BODY_BYTES =
-      Math.clamp(
-          Runtime.getRuntime().maxMemory() / 128,
-          2L * Requests.MAX_BODY_BYTES_WITH_PARAMETERS,
-          32 << 20);
-
   private static final String VISIT = "spinecut.visit";
 
   /** Each of these kinds of caller has one user's share. No token can have such a name. */
@@ -47,7 +41,8 @@ final class Intake extends Handler.Wrapper {
   private final LongAdder turnedAway = new LongAdder();
   private final Shares requests;
 
-  private final Shares bodies = new Shares(MOST_BODY_BYTES, () -> full("large requests"));
+  private final Shares bodies =
+      new Shares(MemoryUse.REQUEST_BODIES.room(), () -> full("large requests"));
 
   /** What one request holds. */
   private final class Visit implements AutoCloseable {
@@ -74,7 +69,7 @@ final class Intake extends Handler.Wrapper {
   Intake(Guard guard, Routes routes, int mostRequests) {
     this.guard = guard;
     this.routes = routes;
-    requests = new Shares(mostRequests, () -> full("requests"));
+    requests = new Shares(Room.apart(mostRequests), () -> full("requests"));
   }
 
   /** Counts a body against its user's share until the request ends, or refuses the request. */

@@ -12,7 +12,10 @@ import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.scheduler.proto.SuperstepStats;
 import io.spinecut.cluster.security.AuditLog;
+import io.spinecut.tree.memory.MemoryPool;
+import io.spinecut.tree.memory.MemoryUse;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
@@ -56,6 +59,11 @@ public final class Metrics implements QueryService.Observer, AutoCloseable {
     gauge("exchange.spilled.bytes", seen -> total(seen, Heartbeat::getSpilledBytes));
     gauge("queries.running", ClusterStatus::running);
     gauge("queries.queued", ClusterStatus::queued);
+    for (MemoryUse use : MemoryUse.values()) {
+      Gauge.builder("spinecut.memory.reserved.bytes", use, MemoryPool.PROCESS::reserved)
+          .tag("use", use.name().toLowerCase(Locale.ROOT))
+          .register(registry);
+    }
   }
 
   @Override

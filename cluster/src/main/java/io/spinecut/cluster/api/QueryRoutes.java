@@ -14,7 +14,6 @@ import io.spinecut.cluster.queries.PastErrors;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.queries.QueryState;
 import io.spinecut.cluster.queries.ResultService;
-import io.spinecut.cluster.results.Room;
 import io.spinecut.cluster.results.Shares;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
@@ -22,6 +21,8 @@ import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Page;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.MemoryUse;
+import io.spinecut.tree.memory.Room;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -45,8 +46,7 @@ public final class QueryRoutes {
   /** About what a connection's own buffers take. */
   private static final int UNCOUNTED_REPLY_BYTES = 64 << 10;
 
-  /** A reply stays on the heap until its client has read it. */
-  private final Shares replies = new Shares(Runtime.getRuntime().maxMemory() / 8);
+  private final Shares replies = new Shares(MemoryUse.REPLIES.room());
 
   private final BooleanSupplier besideLeader;
   private final QueryService queries;

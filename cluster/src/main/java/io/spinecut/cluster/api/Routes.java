@@ -2,9 +2,9 @@ package io.spinecut.cluster.api;
 
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
-import io.spinecut.cluster.results.Room;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
+import io.spinecut.tree.memory.Room;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -12,9 +12,11 @@ import io.spinecut.cluster.ingest.proto.Segment;
 import io.spinecut.cluster.storage.Copies;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.PooledCaches;
 import io.spinecut.formats.Prolog;
 import io.spinecut.formats.SliceReport;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.MemoryUse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,12 +49,13 @@ final class Checkpoints {
   private final Semaphore largeReads = new Semaphore(1);
   private final Copies copies;
   private final Cache<String, Loaded> cache =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .expireAfterAccess(Duration.ofMinutes(10))
-          .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
-          .weigher((String _, Loaded loaded) -> loaded.content.getSerializedSize())
-          .build();
+      PooledCaches.of(
+          Caffeine.newBuilder()
+              .executor(Runnable::run)
+              .expireAfterAccess(Duration.ofMinutes(10))
+              .maximumWeight(MemoryUse.CHECKPOINTS.limit())
+              .weigher((String _, Loaded loaded) -> loaded.content.getSerializedSize())
+              .build());
 
   Checkpoints(Services services) {
     this.services = services;

@@ -3,6 +3,8 @@ package io.spinecut.cluster.ingest;
 import com.sun.management.OperatingSystemMXBean;
 import io.spinecut.formats.source.Compression;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.MemoryUse;
+import io.spinecut.tree.memory.Room;
 import java.lang.management.ManagementFactory;
 
 /**
@@ -10,39 +12,39 @@ import java.lang.management.ManagementFactory;
  * much: 128 MiB of the heap for xz, and 2 GiB outside it for zstd.
  */
 final class DecoderMemory {
-  private final Pool heap;
-  private final Pool outside;
+  private final Room heap;
+  private final Room outside;
 
-  DecoderMemory(long heapBytes, long outsideBytes) {
-    heap = new Pool(heapBytes);
-    outside = new Pool(outsideBytes);
+  DecoderMemory(Room heap, Room outside) {
+    this.heap = heap;
+    this.outside = outside;
   }
 
   static DecoderMemory forThisProcess() {
     long machine =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return new DecoderMemory(Runtime.getRuntime().maxMemory() / 4, machine / 6);
+    return new DecoderMemory(MemoryUse.DECODERS.room(), Room.apart(machine / 6));
   }
 
   /** What one upload holds, until it is closed. */
   final class Share implements Compression.Budget, AutoCloseable {
-    private long heapHeld;
-    private long outsideHeld;
+    private final Room.Share ofHeap = heap.share();
+    private final Room.Share ofOutside = outside.share();
 
     @Override
     public void heap(long bytes) {
-      heapHeld = heap.grow(heapHeld, bytes);
+      grow(ofHeap, bytes, heap.size());
     }
 
     @Override
     public void outsideHeap(long bytes) {
-      outsideHeld = outside.grow(outsideHeld, bytes);
+      grow(ofOutside, bytes, outside.size());
     }
 
     @Override
     public void close() {
-      heap.release(heapHeld);
-      outside.release(outsideHeld);
+      ofHeap.close();
+      ofOutside.close();
     }
   }
 
@@ -50,39 +52,20 @@ final class DecoderMemory {
     return new Share();
   }
 
-  private static final class Pool {
-    private final long size;
-    private long used;
-
-    Pool(long size) {
-      this.size = size;
+  private static void grow(Room.Share share, long wanted, long size) {
+    if (wanted > size) {
+      throw SpinecutException.invalid(
+          "TOO_LONG",
+          "unpacking this source takes over "
+              + (size >> 20)
+              + " MiB, which is more than this coordinator can spare; send it unpacked, or with"
+              + " 'spinecut ingest', which unpacks it on your side");
     }
-
-    /** Returns what is then held. */
-    synchronized long grow(long held, long wanted) {
-      if (wanted <= held) {
-        return held;
-      }
-      if (wanted > size) {
-        throw SpinecutException.invalid(
-            "TOO_LONG",
-            "unpacking this source takes over "
-                + (size >> 20)
-                + " MiB, which is more than this coordinator can spare; send it unpacked, or with"
-                + " 'spinecut ingest', which unpacks it on your side");
-      }
-      if (used + wanted - held > size) {
-        throw new SpinecutException(
-            SpinecutException.Kind.OVERLOADED,
-            "TOO_MANY_TRANSFERS",
-            "this coordinator has no memory to unpack another upload");
-      }
-      used += wanted - held;
-      return wanted;
-    }
-
-    synchronized void release(long held) {
-      used -= held;
+    if (wanted > share.held() && !share.tryResize(wanted)) {
+      throw new SpinecutException(
+          SpinecutException.Kind.OVERLOADED,
+          "TOO_MANY_TRANSFERS",
+          "this coordinator has no memory to unpack another upload");
     }
   }
 }

@@ -22,6 +22,7 @@ import io.spinecut.formats.source.Boundary;
 import io.spinecut.formats.source.Compression;
 import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.formats.source.Wire;
+import io.spinecut.tree.memory.MemoryUse;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -36,13 +37,13 @@ import org.jspecify.annotations.Nullable;
 /** A worker's side of {@link FetchService}. */
 public final class FetchWorker {
   private static final int FILES_PER_REPLY = 1_000;
-  private static final long SHARED_BYTES = Runtime.getRuntime().maxMemory() / 3;
+  private static final long SHARED_BYTES = MemoryUse.FETCHED_SOURCES.limit();
 
   private final RemoteFiles files;
   private final IngestWorker drafter;
   private final IngestWorker.Compute readers;
   private final DecoderMemory decoders = DecoderMemory.forThisProcess();
-  private final MarkupMemory markup = new MarkupMemory(SHARED_BYTES);
+  private final MarkupMemory markup = new MarkupMemory(MemoryUse.FETCHED_SOURCES.room());
   private final Semaphore tables = new Semaphore((int) (SHARED_BYTES >> 20));
 
   /**

@@ -19,27 +19,30 @@ import io.spinecut.cluster.rpc.Buffers;
 import io.spinecut.cluster.rpc.BulkMessages;
 import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.proto.Block;
 import io.spinecut.formats.Prolog;
 import io.spinecut.formats.source.Bytes;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
+import io.spinecut.tree.memory.MemoryUse;
+import io.spinecut.tree.memory.Room;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves an {@link IngestWorker} over gRPC. A call waits until its memory is free. A slice is sent
  * only then, since the network would buffer megabytes of each that waits.
  */
 public final class IngestEndpoint implements BindableService {
-  private static final int UNIT_BYTES = 256 << 10;
+  private static final int BLOCK_BYTES = 256 << 10;
 
   /** What a tokenizer or a sealer needs besides its input. */
   private static final int WORKING_BYTES = 8 << 20;
@@ -47,14 +50,12 @@ public final class IngestEndpoint implements BindableService {
   private static final long READY_POLL_NANOS = 500_000;
 
   private final IngestWorker worker;
-  private final int totalUnits;
-  private final Semaphore memory;
+  private final Room memory;
 
   /** One call is always let in, however large it is. */
   public IngestEndpoint(IngestWorker worker, long memoryBytes) {
     this.worker = worker;
-    this.totalUnits = Math.clamp(memoryBytes / UNIT_BYTES, 1, Integer.MAX_VALUE);
-    this.memory = new Semaphore(totalUnits, true);
+    this.memory = MemoryUse.SLICES.room(memoryBytes);
   }
 
   /** What a slice takes while it is on a worker. */
@@ -62,10 +63,12 @@ public final class IngestEndpoint implements BindableService {
     return request.getPayloadBytes() + Prolog.heapBytes(request.getProlog().size());
   }
 
-  private int reserve(long bytes) {
-    int units = (int) Math.min(totalUnits, Math.ceilDiv(bytes + WORKING_BYTES, UNIT_BYTES));
-    memory.acquireUninterruptibly(units);
-    return units;
+  private Room.Place reserve(long bytes) {
+    try {
+      return memory.enter(bytes + WORKING_BYTES);
+    } catch (InterruptedException e) {
+      throw Concurrency.interrupted();
+    }
   }
 
   @Override
@@ -94,7 +97,7 @@ public final class IngestEndpoint implements BindableService {
     private TokenizeRequest request = TokenizeRequest.getDefaultInstance();
     private byte[] buffer = {};
     private int received;
-    private int units;
+    private Room.@Nullable Place place;
     private boolean hasRequest;
     private boolean failed;
 
@@ -126,13 +129,13 @@ public final class IngestEndpoint implements BindableService {
 
     private void begin(SliceMessage message) {
       if (!message.hasRequest()) {
-        units = reserve(message.getClaimedBytes());
+        place = reserve(message.getClaimedBytes());
         reply.onNext(Product.getDefaultInstance());
         return;
       }
       request = message.getRequest();
       hasRequest = true;
-      units = units > 0 ? units : reserve(heapBytes(request));
+      place = place != null ? place : reserve(heapBytes(request));
       buffer = Buffers.SHARED.take(request.getPayloadBytes() + Bytes.PADDING);
     }
 
@@ -161,10 +164,10 @@ public final class IngestEndpoint implements BindableService {
     }
 
     private void release() {
-      if (units > 0) {
+      if (place != null) {
         Buffers.SHARED.give(buffer);
-        memory.release(units);
-        units = 0;
+        place.close();
+        place = null;
       }
     }
   }
@@ -203,11 +206,8 @@ public final class IngestEndpoint implements BindableService {
 
   /** Does work that needs so many bytes, once they are free. */
   public <T> T within(long bytes, Supplier<T> work) {
-    int units = reserve(bytes);
-    try {
+    try (var _ = reserve(bytes)) {
       return work.get();
-    } finally {
-      memory.release(units);
     }
   }
 
@@ -215,7 +215,8 @@ public final class IngestEndpoint implements BindableService {
   private void extract(ExtractRequest request, StreamObserver<Block> reply) {
     try {
       var out =
-          new BufferedOutputStream(new Blocks((ServerCallStreamObserver<Block>) reply), UNIT_BYTES);
+          new BufferedOutputStream(
+              new Blocks((ServerCallStreamObserver<Block>) reply), BLOCK_BYTES);
       worker.extract(request, out);
       out.flush();
     } catch (IOException | RuntimeException e) {
@@ -231,7 +232,7 @@ public final class IngestEndpoint implements BindableService {
 
     Blocks(ServerCallStreamObserver<Block> reply) {
       this.reply = reply;
-      reply.setOnReadyThreshold(4 * UNIT_BYTES);
+      reply.setOnReadyThreshold(4 * BLOCK_BYTES);
     }
 
     @Override

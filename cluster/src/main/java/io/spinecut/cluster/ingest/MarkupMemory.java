@@ -1,6 +1,7 @@
 package io.spinecut.cluster.ingest;
 
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.Room;
 import java.util.function.LongConsumer;
 
 /**
@@ -11,51 +12,45 @@ final class MarkupMemory {
   /** An upload's own buffers cover this much, so a usual DTD never waits for a large one. */
   private static final long FREE_BYTES = 1 << 20;
 
-  private final long sharedBytes;
-  private long used;
+  private final Room room;
 
-  MarkupMemory(long sharedBytes) {
-    this.sharedBytes = sharedBytes;
+  MarkupMemory(Room room) {
+    this.room = room;
   }
 
   /** What one upload holds, until it is closed. */
   final class Share implements SliceMemory.Held {
-    private long held;
+    private final Room.Share share = room.share();
 
     /** Holds at least this much, or throws. */
     void grow(long bytes) {
-      if (bytes > held) {
+      if (bytes > share.held()) {
         resize(bytes);
       }
     }
 
     /** For memory on top of what it holds now. */
     LongConsumer besides() {
-      long base = held;
+      long base = share.held();
       return bytes -> grow(base + bytes);
     }
 
     /** Holds this much, or throws. */
     void resize(long bytes) {
       long wanted = bytes > FREE_BYTES ? bytes : 0;
-      if (wanted > 2 * sharedBytes) {
+      if (wanted > 2 * room.size()) {
         throw SpinecutException.invalid(
             "TOO_LONG",
             "the DTD or a long tag takes over "
-                + (2 * sharedBytes >> 20)
+                + (2 * room.size() >> 20)
                 + " MiB of memory, which is more than this coordinator can spare; leave out the"
                 + " declarations that the document doesn't use, or give coordinators more heap");
       }
-      synchronized (MarkupMemory.this) {
-        long others = used - held;
-        if (wanted > held && others > 0 && others + wanted > sharedBytes) {
-          throw new SpinecutException(
-              SpinecutException.Kind.OVERLOADED,
-              "TOO_MANY_TRANSFERS",
-              "this coordinator has no memory for another large DTD or tag");
-        }
-        used = others + wanted;
-        held = wanted;
+      if (!share.tryResize(wanted)) {
+        throw new SpinecutException(
+            SpinecutException.Kind.OVERLOADED,
+            "TOO_MANY_TRANSFERS",
+            "this coordinator has no memory for another large DTD or tag");
       }
     }
 

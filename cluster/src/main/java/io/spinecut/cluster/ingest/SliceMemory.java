@@ -2,11 +2,15 @@ package io.spinecut.cluster.ingest;
 
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.MemoryPool;
+import io.spinecut.tree.memory.MemoryUse;
+import io.spinecut.tree.memory.Room;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The memory that a coordinator's uploads share. A slice is held until its draft is on three
@@ -21,12 +25,10 @@ final class SliceMemory {
   private static final int PAGE_BYTES = 256 << 10;
 
   private final Concurrency concurrency;
-  private final long sliceBudget;
-  private final long requestBudget;
+  private final Room slices;
+  private final Room requests;
   private final Deque<ByteBuffer> idlePages = new ConcurrentLinkedDeque<>();
-  private long sliceBytes;
-  private long requestBytes;
-  private int transfers;
+  private final AtomicInteger transfers = new AtomicInteger();
 
   /** Memory that is given back by closing it, once. */
   interface Held extends AutoCloseable {
@@ -37,40 +39,44 @@ final class SliceMemory {
   /** A copy of a slice's bytes. */
   record Payload(List<ByteBuffer> pages, Held held) {}
 
-  SliceMemory(Concurrency concurrency, long bytes) {
+  SliceMemory(Concurrency concurrency, MemoryPool pool) {
     this.concurrency = concurrency;
-    this.requestBudget = bytes / 3;
-    this.sliceBudget = bytes - requestBudget;
+    requests = pool.room(MemoryUse.TRANSFERS);
+    slices = pool.room(MemoryUse.SLICES_SENT);
   }
 
   /** Sets aside a request's own buffers, or refuses it. One request is always let in. */
-  synchronized Held admit(long bytes) {
-    if (requestBytes > 0 && requestBytes + bytes > requestBudget) {
+  Held admit(long bytes) {
+    Room.Share share = requests.share();
+    if (!share.tryResize(bytes)) {
       throw new SpinecutException(
           SpinecutException.Kind.OVERLOADED,
           "TOO_MANY_TRANSFERS",
           "this coordinator has no memory for another upload or export");
     }
-    requestBytes += bytes;
-    transfers++;
-    return () -> leave(bytes);
+    transfers.incrementAndGet();
+    return () -> {
+      share.close();
+      transfers.decrementAndGet();
+    };
   }
 
   /** How many requests have been admitted and haven't ended. */
-  synchronized int transfers() {
-    return transfers;
+  int transfers() {
+    return transfers.get();
   }
 
   /** Waits until there is room. */
   Payload copy(ByteBuffer source) {
     long bytes = source.remaining();
-    concurrency.pollUntil(() -> tryReserve(bytes));
+    Room.Share share = slices.share();
+    concurrency.pollUntil(() -> share.tryResize(bytes));
     List<ByteBuffer> copy = new ArrayList<>();
     Held held =
         () -> {
           copy.stream().filter(ByteBuffer::isDirect).forEach(idlePages::addFirst);
           copy.clear();
-          release(bytes);
+          share.close();
         };
     try {
       while (source.hasRemaining()) {
@@ -91,20 +97,5 @@ final class SliceMemory {
     }
     ByteBuffer idle = idlePages.pollFirst();
     return idle != null ? idle : ByteBuffer.allocateDirect(PAGE_BYTES);
-  }
-
-  private synchronized boolean tryReserve(long bytes) {
-    boolean fits = sliceBytes == 0 || sliceBytes + bytes <= sliceBudget;
-    sliceBytes += fits ? bytes : 0;
-    return fits;
-  }
-
-  private synchronized void leave(long bytes) {
-    requestBytes -= bytes;
-    transfers--;
-  }
-
-  private synchronized void release(long bytes) {
-    sliceBytes -= bytes;
   }
 }

@@ -20,11 +20,12 @@ import io.spinecut.formats.input.Reading;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.formats.source.Boundary;
 import io.spinecut.formats.source.Compression;
-import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.SourceDigest;
 import io.spinecut.formats.xml.XmlHeader;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
+import io.spinecut.tree.memory.MemoryPool;
+import io.spinecut.tree.memory.MemoryUse;
 import io.spinecut.tree.spine.Manifest;
 import java.io.IOException;
 import java.io.InputStream;
@@ -87,9 +88,8 @@ public final class Uploads {
   private final Appender appender;
   private final RandomGenerator random;
   private final DecoderMemory decoders = DecoderMemory.forThisProcess();
-  private final MarkupMemory prologs = new MarkupMemory(Runtime.getRuntime().maxMemory() / 4);
-  private final MarkupMemory dtdFiles =
-      new MarkupMemory(Math.max(Limits.MARKUP_BYTES, Runtime.getRuntime().maxMemory() / 16));
+  private final MarkupMemory prologs = new MarkupMemory(MemoryUse.MARKUP.room());
+  private final MarkupMemory dtdFiles = new MarkupMemory(MemoryUse.DTD_FILES.room());
 
   /** The uploads and exports of this coordinator together hold about {@code memoryBytes}. */
   public Uploads(
@@ -98,9 +98,9 @@ public final class Uploads {
       Manifests manifests,
       Targets targets,
       RandomGenerator random,
-      long memoryBytes) {
+      MemoryPool pool) {
     Roster roster = new Roster(peers);
-    var memory = new SliceMemory(peers.concurrency(), memoryBytes);
+    var memory = new SliceMemory(peers.concurrency(), pool);
     this.catalog = peers.catalog();
     this.services = new Services(peers, network, roster, new Replicator(peers, roster), memory);
     this.checkpoints = new Checkpoints(services);

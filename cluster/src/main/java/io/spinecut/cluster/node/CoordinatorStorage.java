@@ -29,6 +29,7 @@ import io.spinecut.cluster.storage.RemoteStorage;
 import io.spinecut.cluster.storage.Standing;
 import io.spinecut.cluster.storage.StorageSettings;
 import io.spinecut.cluster.storage.StrayCopies;
+import io.spinecut.tree.memory.MemoryPool;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
@@ -75,7 +76,7 @@ public final class CoordinatorStorage implements AutoCloseable {
             manifests,
             targets,
             new SecureRandom(),
-            Runtime.getRuntime().maxMemory() * 2 / 5);
+            MemoryPool.PROCESS);
     fetches = uploads.fetches(new RemoteFetch(channels::get, settings.callTimeout()));
     census = new Chore("census", TICK, TICK, () -> peers.census().tick(peers));
     strays = new StrayCopies(peers);

@@ -25,6 +25,7 @@ import io.spinecut.cluster.storage.StorageWorker;
 import io.spinecut.cluster.storage.WorkerStore;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.tree.TileLimits;
+import io.spinecut.tree.memory.MemoryUse;
 import io.spinecut.tree.write.TokenSink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -82,7 +83,7 @@ public final class WorkerStorage implements AutoCloseable {
             compute,
             TileLimits.DEFAULT);
     long memoryBytes =
-        Math.min(runtime.maxMemory() / 4, SLICE_BYTES_PER_CORE * runtime.availableProcessors());
+        Math.min(MemoryUse.SLICES.limit(), SLICE_BYTES_PER_CORE * runtime.availableProcessors());
     var endpoint = new IngestEndpoint(ingest, memoryBytes);
     rounds = shelves -> new RoundsWorker(ingest, endpoint, compute, shelves);
     var slices = ServerInterceptors.intercept(endpoint, rightOfWay);

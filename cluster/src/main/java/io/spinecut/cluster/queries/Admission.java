@@ -1,8 +1,9 @@
 package io.spinecut.cluster.queries;
 
-import io.spinecut.cluster.results.Room;
 import io.spinecut.cluster.results.Shares;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.MemoryUse;
+import io.spinecut.tree.memory.Room;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -131,7 +132,7 @@ final class Admission {
   Admission(int mostRunning, int mostWaiting, long mostBytes, LongSupplier clockNanos) {
     this.mostRunning = mostRunning;
     this.clockNanos = clockNanos;
-    bytes = new Shares(mostBytes, () -> full("large queries"));
+    bytes = new Shares(MemoryUse.ADMITTED_QUERIES.room(mostBytes), () -> full("large queries"));
     sweptNanos = clockNanos.getAsLong();
     all = new Demand(sweptNanos);
     pressure = new Pressure(mostRunning, mostWaiting, sweptNanos);

@@ -7,8 +7,10 @@ import io.spinecut.cluster.queries.Execution.Key;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.scheduler.Failures;
+import io.spinecut.cluster.storage.PooledCaches;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
+import io.spinecut.tree.memory.MemoryUse;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,15 +32,16 @@ final class Executions {
 
   /** Later pages aren't in the ledger, and one that ends between two polls must not start over. */
   private final Cache<Key, QueryState.Done> uncollected =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .expireAfterWrite(Leases.LEASE)
-          .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
-          .weigher((Key _, QueryState.Done page) ->
-              page.entry().getSerializedSize()
-                  + page.outcome().getSerializedSize()
-                  + BYTES_BESIDE_A_PAGE)
-          .build();
+      PooledCaches.of(
+          Caffeine.newBuilder()
+              .executor(Runnable::run)
+              .expireAfterWrite(Leases.LEASE)
+              .maximumWeight(MemoryUse.UNCOLLECTED_PAGES.limit())
+              .weigher((Key _, QueryState.Done page) ->
+                  page.entry().getSerializedSize()
+                      + page.outcome().getSerializedSize()
+                      + BYTES_BESIDE_A_PAGE)
+              .build());
 
   Executions(Admission admission, Recorder recorder, QueryService.Observer observer) {
     this.recorder = recorder;

@@ -7,10 +7,12 @@ import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.QueryVersions;
+import io.spinecut.cluster.storage.PooledCaches;
 import io.spinecut.query.Query;
 import io.spinecut.tree.DocumentName;
 import io.spinecut.tree.DocumentSet;
 import io.spinecut.tree.Layout;
+import io.spinecut.tree.memory.MemoryUse;
 import io.spinecut.tree.spine.Manifest;
 import java.time.Duration;
 import java.util.Comparator;
@@ -34,17 +36,18 @@ public final class NamedDocuments {
 
   /** Plans and tasks are kept by the identity of their layout. */
   private final Cache<Files, DocumentSet> sets =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .expireAfterAccess(Duration.ofMinutes(10))
-          .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
-          .weigher((Files _, DocumentSet set) ->
-              Math.clamp(
-                  (long) BYTES_PER_CHUNK * set.chunkCount()
-                      + (long) BYTES_PER_MEMBER * set.members().size(),
-                  0,
-                  Integer.MAX_VALUE))
-          .build();
+      PooledCaches.of(
+          Caffeine.newBuilder()
+              .executor(Runnable::run)
+              .expireAfterAccess(Duration.ofMinutes(10))
+              .maximumWeight(MemoryUse.DOCUMENT_SETS.limit())
+              .weigher((Files _, DocumentSet set) ->
+                  Math.clamp(
+                      (long) BYTES_PER_CHUNK * set.chunkCount()
+                          + (long) BYTES_PER_MEMBER * set.members().size(),
+                      0,
+                      Integer.MAX_VALUE))
+              .build());
 
   private final Function<Version, Manifest> manifests;
 

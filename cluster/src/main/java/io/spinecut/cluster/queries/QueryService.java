@@ -7,7 +7,6 @@ import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.queries.Execution.Key;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
-import io.spinecut.cluster.results.Room;
 import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.query.Query;
@@ -15,6 +14,8 @@ import io.spinecut.query.model.Page;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
+import io.spinecut.tree.memory.MemoryUse;
+import io.spinecut.tree.memory.Room;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -72,8 +73,7 @@ public final class QueryService implements AutoCloseable {
   private static final int MOST_SPECULATED_OPTION_BYTES = 64 << 10;
 
   /** Of the queries that run or wait. The catalog's log and every worker get them whole. */
-  private static final long MOST_ADMITTED_BYTES =
-      Math.max(16 << 20, Runtime.getRuntime().maxMemory() / 128);
+  private static final long MOST_ADMITTED_BYTES = MemoryUse.ADMITTED_QUERIES.limit();
 
   /** A query that waits no longer for its turn costs the catalog nothing until then. */
   private static final Duration LONGEST_UNPINNED = Duration.ofSeconds(1);

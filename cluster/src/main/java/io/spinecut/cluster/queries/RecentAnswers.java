@@ -11,7 +11,9 @@ import io.spinecut.cluster.queries.proto.RecentAnswersGrpc;
 import io.spinecut.cluster.queries.proto.Settlement;
 import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.rpc.RpcServer;
+import io.spinecut.cluster.storage.PooledCaches;
 import io.spinecut.tree.error.Tunings;
+import io.spinecut.tree.memory.MemoryUse;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
@@ -46,15 +48,16 @@ public final class RecentAnswers extends RecentAnswersGrpc.RecentAnswersImplBase
 
   RecentAnswers(long bytes, Ticker clock) {
     answers =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .ticker(clock)
-            // No longer than the ledger has it, so that a removed version leaves no trace.
-            .expireAfterWrite(Leases.KEEP_ANSWER)
-            .maximumWeight(bytes)
-            .weigher((ByteString _, ClaimReply answer) ->
-                answer.getSerializedSize() + BYTES_BESIDE_AN_ANSWER)
-            .build();
+        PooledCaches.of(
+            Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .ticker(clock)
+                // No longer than the ledger has it, so that a removed version leaves no trace.
+                .expireAfterWrite(Leases.KEEP_ANSWER)
+                .maximumWeight(bytes)
+                .weigher((ByteString _, ClaimReply answer) ->
+                    answer.getSerializedSize() + BYTES_BESIDE_AN_ANSWER)
+                .build());
     runs =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -66,7 +69,7 @@ public final class RecentAnswers extends RecentAnswersGrpc.RecentAnswersImplBase
 
   /** What a catalog node keeps. With 0, a coordinator reuses nothing either. */
   public static long configuredBytes() {
-    return Tunings.number("spinecut.reuse.bytes", Runtime.getRuntime().maxMemory() / 32);
+    return Tunings.number("spinecut.reuse.bytes", MemoryUse.RECENT_ANSWERS.limit());
   }
 
   @Override

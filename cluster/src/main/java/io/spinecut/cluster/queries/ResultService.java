@@ -7,12 +7,13 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.results.ResultName;
-import io.spinecut.cluster.results.Room;
 import io.spinecut.cluster.results.StoredResult;
 import io.spinecut.cluster.results.StoredResults;
+import io.spinecut.cluster.results.WaitingLine;
 import io.spinecut.query.model.Page;
 import io.spinecut.results.rows.Column;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.MemoryUse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +53,7 @@ public final class ResultService {
 
   private final QueryService queries;
   private final StoredResults results;
-  private final Room lookups = new Room(Runtime.getRuntime().maxMemory() / 16);
+  private final WaitingLine lookups = new WaitingLine(MemoryUse.LOOKUPS.room());
   private final Cache<ResultName, Paging> pagings =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(1_000).build();
 
@@ -209,7 +210,7 @@ public final class ResultService {
       try {
         return storedPage(done, page, wait);
       } catch (SpinecutException e) {
-        if (e.code().equals(Room.FULL)) {
+        if (e.code().equals(WaitingLine.FULL)) {
           throw e; // Computing the page would take more of the heap.
         }
         paging.failure = e;

@@ -11,8 +11,9 @@ import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.queries.proto.QueryOutcome;
-import io.spinecut.cluster.results.Room;
+import io.spinecut.cluster.results.WaitingLine;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.Room;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +47,8 @@ final class Speculation {
   private static final int SMALL_PIN_BYTES = 64 << 10;
 
   /** Every other query's entry waits behind these in the log. */
-  private final Room largePins = new Room(1 << 20, () -> Admission.full("large queries"));
+  private final WaitingLine largePins =
+      new WaitingLine(Room.apart(1 << 20), () -> Admission.full("large queries"));
 
   private final Catalog catalog;
   private final Cache<Name, QueryVersions> resolved =

@@ -1,6 +1,9 @@
 package io.spinecut.cluster.results;
 
 import io.spinecut.results.store.StoredTable;
+import io.spinecut.tree.memory.MemoryPool;
+import io.spinecut.tree.memory.MemoryUse;
+import io.spinecut.tree.memory.Room;
 
 /**
  * Shares a coordinator's heap among those who read stored results. A page waits for its turn, and a
@@ -29,14 +32,14 @@ final class Readers {
     }
   }
 
-  private final Room pages;
-  private final long budget;
+  private final WaitingLine pages;
+  private final Room downloading;
   private final Shares downloads;
 
-  Readers(long heapBytes) {
-    pages = new Room(heapBytes / 8);
-    budget = heapBytes / 4;
-    downloads = new Shares(budget);
+  Readers(MemoryPool pool) {
+    pages = new WaitingLine(pool.room(MemoryUse.PAGES));
+    downloading = pool.room(MemoryUse.DOWNLOADS);
+    downloads = new Shares(downloading);
   }
 
   /** {@code blockBytes} is what a block takes while it is read. */
@@ -46,7 +49,7 @@ final class Readers {
 
   /** Only the first few read far ahead, which leaves room for many more. */
   synchronized Download download(String user, long blockBytes) {
-    long spareBlocks = (budget / 4 - downloads.taken()) / Math.max(1, blockBytes);
+    long spareBlocks = (downloading.size() / 4 - downloading.taken()) / Math.max(1, blockBytes);
     int ahead = Math.clamp(spareBlocks - 1, 1, StoredTable.BLOCKS_AHEAD);
     return new Download(ahead, downloads.enter(user, DOWNLOAD_BYTES + (ahead + 1) * blockBytes));
   }

@@ -13,6 +13,7 @@ import io.spinecut.cluster.results.proto.ResultsGrpc;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.Replies;
 import io.spinecut.cluster.rpc.RpcErrors;
+import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.WorkerStore;
@@ -23,6 +24,8 @@ import io.spinecut.results.store.Run;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.Sieve;
 import io.spinecut.tree.memory.Heap;
+import io.spinecut.tree.memory.MemoryUse;
+import io.spinecut.tree.memory.Room;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -30,8 +33,7 @@ import java.util.concurrent.Executors;
 
 /** A worker's part in results: it keeps their files, and merges their runs. */
 public final class ResultWorker implements Keeping, BindableService, AutoCloseable {
-  /** A merge takes about a third of this. */
-  private static final long HEAP_BYTES_PER_MERGE = 96 << 20;
+  private static final long MERGE_BYTES = 32 << 20;
 
   private final WorkerStore store;
   private final ResultSpace space;
@@ -39,7 +41,9 @@ public final class ResultWorker implements Keeping, BindableService, AutoCloseab
   private final ExecutorService mergers;
 
   /** A reply waits outside the heap until its caller reads it, and the JVM limits that as well. */
-  private final Room replies = new Room(Runtime.getRuntime().maxMemory() / 8);
+  private final WaitingLine replies = new WaitingLine(MemoryUse.RESULT_REPLIES.room());
+
+  private final Room merging = MemoryUse.RESULT_MERGES.room();
 
   /** The channels must not give way to queries: tasks wait for what goes through them. */
   public ResultWorker(WorkerStore store, Channels channels, int threads) {
@@ -48,7 +52,7 @@ public final class ResultWorker implements Keeping, BindableService, AutoCloseab
     shelves = new Shelves(channels::get, store.diskId(), this);
     mergers =
         Executors.newFixedThreadPool(
-            Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_MERGE, 1, threads),
+            Math.clamp(merging.size() / MERGE_BYTES, 1, threads),
             Thread.ofPlatform().daemon().name("merge-", 0).factory());
   }
 
@@ -81,11 +85,18 @@ public final class ResultWorker implements Keeping, BindableService, AutoCloseab
     Shelf shelf = shelves.open(request.getShelf().toByteArray());
     Merge merge = Wire.decode(request.getMerge().toByteArray(), Merge::read);
     try {
-      Run run =
-          CompletableFuture.supplyAsync(() -> Heap.within(() -> merge.run(shelf)), mergers).join();
+      Run run = CompletableFuture.supplyAsync(() -> run(merge, shelf), mergers).join();
       return Wire.encode(run::write);
     } catch (CompletionException e) {
       throw RpcErrors.fromStatus(e);
+    }
+  }
+
+  private Run run(Merge merge, Shelf shelf) {
+    try (var _ = merging.enter(MERGE_BYTES)) {
+      return Heap.within(() -> merge.run(shelf));
+    } catch (InterruptedException e) {
+      throw Concurrency.interrupted();
     }
   }
 

@@ -11,6 +11,7 @@ import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.Room;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -52,7 +53,7 @@ final class Shelves implements Shelf.Opener {
   /** Since when each worker has been out of reach, for as long as it keeps being called. */
   private final Cache<Life, Long> unreachedSinceNanos;
 
-  private final Map<Long, Room> readingByDisk = new ConcurrentHashMap<>();
+  private final Map<Long, WaitingLine> readingByDisk = new ConcurrentHashMap<>();
   private final Function<String, Channel> channels;
   private final long ownDisk;
   private final @Nullable Keeping own;
@@ -98,7 +99,7 @@ final class Shelves implements Shelf.Opener {
   /** Waits until a worker may be asked for so many more bytes. */
   Room.Place turnToRead(Keeper keeper, int bytes) {
     return readingByDisk
-        .computeIfAbsent(keeper.getDisk(), _ -> new Room(READING_BYTES))
+        .computeIfAbsent(keeper.getDisk(), _ -> new WaitingLine(Room.apart(READING_BYTES)))
         .enter(bytes);
   }
 

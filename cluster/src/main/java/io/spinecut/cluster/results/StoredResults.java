@@ -20,6 +20,7 @@ import io.spinecut.query.Query;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.MemoryPool;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -48,7 +49,7 @@ public final class StoredResults {
   private final Catalog catalog;
   private final CatalogView view;
   private final Shelves shelves;
-  private final Readers readers = new Readers(Runtime.getRuntime().maxMemory());
+  private final Readers readers = new Readers(MemoryPool.PROCESS);
   private final Duration scratchKept = ResultSettings.fromSystemProperties().scratchLease();
 
   /** Loading a result renews its lease, so this is also how often that happens. */

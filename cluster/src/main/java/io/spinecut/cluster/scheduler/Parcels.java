@@ -8,6 +8,8 @@ import io.spinecut.cluster.scheduler.proto.Part;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
 import io.spinecut.cluster.scheduler.proto.TasksGrpc;
 import io.spinecut.tree.memory.Heap;
+import io.spinecut.tree.memory.MemoryUse;
+import io.spinecut.tree.memory.Room;
 import java.time.Duration;
 
 /**
@@ -25,8 +27,8 @@ final class Parcels {
   private static final Duration PART_TIMEOUT = Duration.ofSeconds(10);
 
   // Apart, since a worker that waits for its request holds up others until it has run.
-  private final Allowance sending = new Allowance(32);
-  private final Allowance fetching = new Allowance(16);
+  private final Room sending = MemoryUse.PARCELS_SENT.room();
+  private final Room fetching = MemoryUse.PARCELS_FETCHED.room();
 
   /** Gives a worker the rest of its request, as if the arrays were one. */
   void supply(Channel worker, CallName call, byte[]... arrays) throws InterruptedException {
@@ -34,7 +36,7 @@ final class Parcels {
     for (byte[] array : arrays) {
       for (int from = 0; from < array.length; from += PART_BYTES) {
         Part.Builder part = Part.newBuilder().setCall(call).setOffset(offset + from);
-        try (var _ = sending.take(PART_BYTES)) {
+        try (var _ = sending.enter(PART_BYTES)) {
           var _ = stub(worker).supply(part.setBytes(part(array, from)).build());
         }
       }
@@ -45,7 +47,7 @@ final class Parcels {
   /** The result with the output that it announced. */
   TaskResults.Result fetch(Channel worker, CallName call, TaskResults.Result announced)
       throws InterruptedException {
-    try (var _ = fetching.take(announced.getParcelBytes())) {
+    try (var _ = fetching.enter(announced.getParcelBytes())) {
       byte[] output = Heap.within(() -> Heap.bytes(announced.getParcelBytes()));
       Part.Builder wanted = Part.newBuilder().setCall(call).setSlot(announced.getSlot());
       for (int from = 0; from < output.length; from += PART_BYTES) {

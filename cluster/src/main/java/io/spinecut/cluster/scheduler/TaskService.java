@@ -15,6 +15,8 @@ import io.spinecut.cluster.scheduler.proto.TasksGrpc;
 import io.spinecut.query.TaskRunner;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
+import io.spinecut.tree.memory.MemoryUse;
+import io.spinecut.tree.memory.Room;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -70,7 +72,7 @@ public final class TaskService extends TasksGrpc.TasksImplBase
   private final Merger merger;
   private final Runnable dropCaches;
   private final TaskPool pool;
-  private final Allowance largeRequests = new Allowance(16);
+  private final Room largeRequests = MemoryUse.LARGE_REQUESTS.room();
   private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
   private final Thread batches;
   private volatile boolean batchesAreIdle;
@@ -117,7 +119,7 @@ public final class TaskService extends TasksGrpc.TasksImplBase
     }
   }
 
-  /** Does what may have to wait. A large request keeps its allowance until the call is over. */
+  /** Does what may have to wait. A large request keeps its place until the call is over. */
   private void prepare(ServedCall call, long sinceNanos) {
     TaskRequest request = call.request;
     try {
@@ -127,7 +129,7 @@ public final class TaskService extends TasksGrpc.TasksImplBase
         call.enqueue(request.getShared().toByteArray(), request.getTasksList(), sinceNanos);
         return;
       }
-      Allowance.Held held = largeRequests.take(LargeRequest.bytes(request.getRest()));
+      Room.Place held = largeRequests.enter(LargeRequest.bytes(request.getRest()));
       var _ = call.over.thenRun(held::close);
       LargeRequest rest = LargeRequest.reserve(request.getRest(), dropCaches);
       call.arriving = rest;

@@ -8,6 +8,7 @@ import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.storage.Concurrency.Pending;
 import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.MemoryUse;
 import io.spinecut.tree.spine.Manifest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,14 +28,15 @@ public final class Manifests {
   private final Copies copies;
   private final Concurrency concurrency;
   private final Cache<String, Manifest> cache =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(Runtime.getRuntime().maxMemory() / 4)
-          .weigher((String _, Manifest manifest) ->
-              BYTES_PER_MANIFEST
-                  + BYTES_PER_CHUNK * manifest.chunkCount()
-                  + manifest.ranges().bytes())
-          .build();
+      PooledCaches.of(
+          Caffeine.newBuilder()
+              .executor(Runnable::run)
+              .maximumWeight(MemoryUse.MANIFESTS.limit())
+              .weigher((String _, Manifest manifest) ->
+                  BYTES_PER_MANIFEST
+                      + BYTES_PER_CHUNK * manifest.chunkCount()
+                      + manifest.ranges().bytes())
+              .build());
 
   public Manifests(CatalogView view, StorageService.Network network, Concurrency concurrency) {
     this.view = view;

@@ -8,6 +8,7 @@ import io.spinecut.cluster.security.AuditLog;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.MemoryUse;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -96,7 +97,7 @@ class IntakeTest {
 
   @Test
   void soAreTheBytesOfBodies() throws Exception {
-    long budget = Intake.MOST_BODY_BYTES * 3 / 4;
+    long budget = MemoryUse.REQUEST_BODIES.limit() * 3 / 4;
     for (long sent = 0; sent < budget / LARGE.length(); sent++) {
       send("batch", "/stall", LARGE);
       stalled.acquire();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.spinecut.formats.source.Compression;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.Room;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,7 +19,7 @@ import org.tukaani.xz.XZOutputStream;
 class DecoderMemoryTest {
   private static final int MB = 1 << 20;
 
-  private final DecoderMemory memory = new DecoderMemory(3 * MB, 3 * MB);
+  private final DecoderMemory memory = new DecoderMemory(Room.apart(3 * MB), Room.apart(3 * MB));
 
   @Test
   void aLongWindowCountsAsItFills() throws IOException {

@@ -2,12 +2,13 @@ package io.spinecut.cluster.ingest;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spinecut.tree.memory.Room;
 import org.junit.jupiter.api.Test;
 
 class MarkupMemoryTest {
   private static final long MB = 1 << 20;
 
-  private final MarkupMemory memory = new MarkupMemory(10 * MB);
+  private final MarkupMemory memory = new MarkupMemory(Room.apart(10 * MB));
 
   @Test
   void aLargeDtdWaitsForOthersAndASmallOneNeverDoes() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.MemoryPool;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,7 +13,7 @@ class ReadersTest {
   private static final long HEAP_BYTES = 512 << 20;
   private static final long BLOCK_BYTES = 1 << 20;
 
-  private final Readers readers = new Readers(HEAP_BYTES);
+  private final Readers readers = new Readers(new MemoryPool(HEAP_BYTES));
 
   @Test
   void oneUsersDownloadsLeaveRoomForAnothersAndGiveAllOfItBack() {

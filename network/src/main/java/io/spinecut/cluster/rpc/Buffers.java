@@ -1,5 +1,7 @@
 package io.spinecut.cluster.rpc;
 
+import io.spinecut.tree.memory.MemoryPool;
+import io.spinecut.tree.memory.MemoryUse;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,7 +17,8 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Buffers {
   public static final Buffers SHARED =
-      new Buffers(Runtime.getRuntime().maxMemory() / 8, Duration.ofSeconds(10));
+      MemoryPool.PROCESS.manage(
+          new Buffers(0, Duration.ofSeconds(10)), MemoryUse.IDLE_BUFFERS.limit(), Buffers::resize);
 
   /** Smaller arrays die young, at no cost. */
   private static final int SMALLEST_BYTES = 64 << 10;
@@ -25,7 +28,7 @@ public final class Buffers {
 
   private record Idle(byte[] array, long sinceNanos) {}
 
-  private final long mostIdleBytes;
+  private long mostIdleBytes;
   private final long lifeNanos;
 
   /** The latest first. */
@@ -90,6 +93,13 @@ public final class Buffers {
 
   synchronized long idleBytes() {
     return idleBytes;
+  }
+
+  private synchronized long resize(long bytes) {
+    long before = idleBytes;
+    mostIdleBytes = bytes;
+    trim();
+    return before - idleBytes;
   }
 
   private synchronized void sweep() {

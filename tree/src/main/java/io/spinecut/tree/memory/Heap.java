@@ -58,7 +58,7 @@ public final class Heap {
 
   /** The same for an array that may be copied as it grows, and then needs {@code room} at once. */
   public static void expect(long bytes, long room) {
-    if (isDue(bytes) && !reserve(room)) {
+    if (isDue(bytes) && !reserve(room) && !(emptiesCaches() && reserve(room))) {
       WANTED.set(room);
       throw full();
     }
@@ -87,7 +87,12 @@ public final class Heap {
 
   /** Like {@link #expect}, for a caller that decides for itself which query to stop. */
   public static boolean admits(long bytes) {
-    return !isDue(bytes) || hasRoom(bytes);
+    return !isDue(bytes) || hasRoom(bytes) || (emptiesCaches() && hasRoom(bytes));
+  }
+
+  /** Returns whether that is worth another collection. */
+  private static boolean emptiesCaches() {
+    return MemoryPool.PROCESS.emptyCaches() >= LARGE_BYTES;
   }
 
   /** The retryable error of work that found the heap full, through its own fault or another's. */

@@ -28,6 +28,7 @@ import io.spinecut.cluster.storage.proto.Inventory;
 import io.spinecut.formats.source.Bytes;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.MemoryPool;
 import java.io.ByteArrayOutputStream;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -308,7 +309,7 @@ public final class SimulatedCluster implements AutoCloseable {
               manifests,
               (_, _, _) -> Appends.INNER,
               new Random(scheduler.random.nextLong()),
-              64 << 20);
+              new MemoryPool(160 << 20));
       this.peers = peers;
       healer = new Healer(id, peers, manifests);
       conversions = uploads.conversions(id);

@@ -1,0 +1,28 @@
+# One memory pool
+
+**The problem.** Each use of memory had a private fraction of the heap, and knew nothing of the others. Added up, a coordinator's reservations could take 1.3 times its heap, and its caches 0.6 times more.
+Each fraction had been chosen after a flood of one kind, and nothing bounded several at once. Seven classes counted bytes, each in its own way: `Room`, `Allowance`, `Shares`, `MarkupMemory`, `DecoderMemory`, `SliceMemory` and `IngestEndpoint`.
+And a query could be refused for a full heap while a quarter of that was cached manifests, and an eighth idle buffers. We knew all this from reading the code: no failure had been traced to it.
+
+The options were compared on paper.
+
+| Option | Verdict |
+|---|---|
+| One semaphore for everything | Uses nest. A worker holds a large request while its task waits for room to reply, and a coordinator holds an upload's buffers while it waits for room for a slice. With one queue those deadlock, and downloads that nobody reads would shut queries out |
+| Count each query's bytes exactly, as Trino does | [Rejected before](running-out-of-heap.md), and the reason stands: every structure needs a release, and one that is forgotten still ends the process |
+| Smaller fractions, which add up to one | Each use would be refused at a half of today's load, with the heap empty |
+| **One bound over the present limits, with a floor for each use** | Chosen. A single kind of load meets the limits that it did. Only mixed loads see a change |
+
+**No deadlock is new.** Every use already let one request in whatever its size, so each already had to make progress one request at a time. The pool never takes that away.
+
+**Caches have four sizes,** so a reservation as a rule resizes none. They are resized outside the pool's lock, and emptied outside `Heap`'s, since a cache's loader may itself be announcing memory. A thread that finds another resizing them doesn't wait.
+
+**The pool is not a static of each class,** since the storage simulation kills threads without releasing what they hold, and must repeat by its seed. Each simulated coordinator has its own.
+
+## What stays outside
+
+| What | Why |
+|---|---|
+| The largest message, a stream's window, a task's scratch | They are sizes of one thing, with nothing to reserve |
+| The numbers of threads that tokenize and fetch | Their buffers outlast each use. If the 80 MB of two tokenizers were reserved beside 64 MB of slices, a worker of 256 MB would have 9 MB of its pool left |
+| The outputs that wait for one query's merging | It is a limit for each query, at which tasks are sent in waves |
