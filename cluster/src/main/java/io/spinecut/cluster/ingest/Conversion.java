@@ -47,6 +47,9 @@ final class Conversion {
   private static final Logger LOG = LoggerFactory.getLogger(Conversion.class);
   private static final int CONFIRM_WIDTH = 64;
 
+  /** A note sends the whole placement to every coordinator, so a large one gets fewer. */
+  private static final int GROUPS_PER_NOTE = 400;
+
   /** New chunks are expected to take at most this many times the space of the old. */
   private static final double GROWTH = 1.5;
 
@@ -255,7 +258,8 @@ final class Conversion {
     }
     long now = peers.concurrency().nanoTime();
     long last = notedNanos.get();
-    if (now - last >= peers.settings().healInterval().toNanos()
+    long intervals = Math.ceilDiv(old.getGroupsCount(), GROUPS_PER_NOTE);
+    if (now - last >= intervals * peers.settings().healInterval().toNanos()
         && notedNanos.compareAndSet(last, now)) {
       unlessLost(() -> {
         note();
@@ -264,9 +268,12 @@ final class Conversion {
     }
   }
 
-  /** Shows the progress. It throws if the version is gone, or the catalog can't switch yet. */
+  /**
+   * Shows that it has begun, and its progress. It throws if the version is gone, or the catalog
+   * can't switch yet.
+   */
   private void note() {
-    peers.catalog().noteConversion(version.getUploadId(), converted.get());
+    peers.catalog().noteConversion(version.getUploadId(), Math.max(1, converted.get()));
   }
 
   private Version commit(List<Pile> piles, FileName file, Manifest manifest) {

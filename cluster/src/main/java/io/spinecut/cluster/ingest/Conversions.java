@@ -56,6 +56,9 @@ public final class Conversions implements AutoCloseable {
   /** Where the catalog was at the start of the last pass that left nothing to do. */
   private volatile List<Long> settledAt = List.of();
 
+  /** The catalog's last epoch in which this node has looked for every forgotten switch. */
+  private volatile long searchedEpoch = -1;
+
   /** The uploads of the versions that were the latest at the last pass. */
   private volatile Set<String> wereLatest = Set.of();
 
@@ -117,6 +120,7 @@ public final class Conversions implements AutoCloseable {
   }
 
   private final class Pass {
+    private final long epoch = peers.view().position().epoch();
     private final Backlog backlog = Backlog.of(peers.view());
 
     /** By the upload of their latest version. */
@@ -125,6 +129,7 @@ public final class Conversions implements AutoCloseable {
             .collect(Collectors.toMap(it -> it.getLatest().getUploadId(), it -> it));
 
     private final Set<String> switched = new HashSet<>();
+    private final Set<String> unfinished = new HashSet<>();
     private boolean hasFailed;
     private boolean isWaiting;
 
@@ -132,17 +137,12 @@ public final class Conversions implements AutoCloseable {
       List<Placement> old = mostWantedFirst(backlog.placements().stream());
       List<Placement> appended =
           mostWantedFirst(Backlog.versions(peers.view()).stream().filter(Placement::getAppended));
-      List<Placement> all = Stream.concat(old.stream(), appended.stream()).toList();
-      ConvertedFiles found = ConvertedFiles.survey(peers, all);
-      isWaiting = found.unheard() > 0;
-      if (found.workers().stream().map(Member::getId).noneMatch(backlog.olderNodes()::contains)) {
-        all.stream().filter(found::isBegun).forEachOrdered(placement -> adopt(placement, found));
-      }
+      adopt(Stream.concat(old.stream(), appended.stream()));
       if (peers.settings().converts() && backlog.olderNodes().isEmpty()) {
         old.forEach(this::convert);
         Set<String> namingOld = namingReplacedChunks();
         for (Placement placement : appended) {
-          boolean isDue = found.isBegun(placement) || namingOld.contains(placement.getUploadId());
+          boolean isDue = isBegun(placement) || namingOld.contains(placement.getUploadId());
           compact(placement, isDue);
         }
       }
@@ -160,7 +160,31 @@ public final class Conversions implements AutoCloseable {
           .toList();
     }
 
+    /** Asking every worker is dear. It is done at the start, and after a failure or a restore. */
+    private void adopt(Stream<Placement> candidates) {
+      List<Placement> suspects =
+          candidates.filter(it -> epoch != searchedEpoch || isBegun(it)).toList();
+      if (suspects.isEmpty()) {
+        return;
+      }
+      ConvertedFiles found = ConvertedFiles.survey(peers, suspects);
+      boolean hasOlder =
+          found.workers().stream().map(Member::getId).anyMatch(backlog.olderNodes()::contains);
+      isWaiting = hasOlder || (epoch > 0 && found.unheard() > 0);
+      if (!hasOlder) {
+        suspects.stream().filter(found::isBegun).forEachOrdered(it -> adopt(it, found));
+      }
+      if (!isWaiting && !hasFailed) {
+        searchedEpoch = epoch;
+      }
+    }
+
+    private boolean isBegun(Placement placement) {
+      return placement.getConvertedChunks() > 0 || unfinished.contains(placement.getUploadId());
+    }
+
     private void adopt(Placement placement, ConvertedFiles found) {
+      unfinished.add(placement.getUploadId());
       for (int format : Backlog.laterFormats(placement)) {
         attempt(
             placement,

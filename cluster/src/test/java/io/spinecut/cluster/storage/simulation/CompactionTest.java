@@ -106,28 +106,35 @@ final class CompactionTest {
     restore.run();
     catalog.members();
     cluster.sleep(Duration.ofSeconds(1));
-    Client client = client(Sample.xml("<w><late/></w>"), Optional.of("/r/s"));
+    Client client = client(Sample.xml("<w><late/></w>"), Optional.of(""));
     var append = client.start(Duration.ZERO);
     cluster.sleep(Duration.ofSeconds(2));
+
     assertThat(pass()).isTrue();
     append.join();
     settle();
     invariants.exact(latest(), grown("<late/>"));
   }
 
-  /** Returns the first version, a third of which the second has replaced. */
+  /** Returns the first version, over a third of which appends have replaced. */
   private Version grow() {
     send(
         Sample.xml("<r><s>" + RECORDS.repeat(2) + "</s>" + RECORDS.repeat(5) + "</r>"),
         Optional.empty());
     Version first = latest();
     send(Sample.xml("<w><new/></w>"), Optional.of("/r/s"));
+    send(Sample.xml("<w>" + RECORDS.repeat(8) + "</w>"), Optional.of(""));
     return first;
   }
 
   private static Sample grown(String more) {
     return Sample.xml(
-        "<r><s>" + RECORDS.repeat(2) + "<new/>" + more + "</s>" + RECORDS.repeat(5) + "</r>");
+        "<r><s>"
+            + RECORDS.repeat(2)
+            + "<new/></s>"
+            + RECORDS.repeat(13)
+            + more
+            + "</r>");
   }
 
   private void send(Sample source, Optional<String> under) {
