@@ -7,6 +7,8 @@ import io.spinecut.tree.Slice;
 import io.spinecut.tree.Tags;
 import io.spinecut.tree.bits.ByteWriter;
 import io.spinecut.tree.format.v2.RowVisitor;
+import io.spinecut.tree.write.NodesAsRows;
+import io.spinecut.tree.write.PieceRows;
 import java.lang.foreign.MemorySegment;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;

@@ -6,7 +6,6 @@ import io.spinecut.tree.Slice;
 import io.spinecut.tree.Tags;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.census.Census;
-import io.spinecut.tree.format.PieceRows;
 import io.spinecut.tree.format.v2.RowVisitor;
 import io.spinecut.tree.spine.ChunkReport;
 import java.io.OutputStream;

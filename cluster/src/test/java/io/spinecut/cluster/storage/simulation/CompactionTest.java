@@ -129,12 +129,7 @@ final class CompactionTest {
 
   private static Sample grown(String more) {
     return Sample.xml(
-        "<r><s>"
-            + RECORDS.repeat(2)
-            + "<new/></s>"
-            + RECORDS.repeat(13)
-            + more
-            + "</r>");
+        "<r><s>" + RECORDS.repeat(2) + "<new/></s>" + RECORDS.repeat(13) + more + "</r>");
   }
 
   private void send(Sample source, Optional<String> under) {

@@ -1,4 +1,4 @@
-package io.spinecut.tree.format;
+package io.spinecut.tree.write;
 
 import io.spinecut.tree.DocumentVisitor;
 import io.spinecut.tree.JsonType;
@@ -8,7 +8,7 @@ import io.spinecut.tree.Slice;
 import io.spinecut.tree.format.v2.RowVisitor;
 
 /** Passes on each node, and each fragment of a long one, as a row. */
-record NodesAsRows(RowVisitor rows) implements DocumentVisitor {
+public record NodesAsRows(RowVisitor rows) implements DocumentVisitor {
   @Override
   public void open(Label label) {
     rows.open(label.kind(), label.type(), Slice.of(label.name()));

@@ -1,4 +1,4 @@
-package io.spinecut.tree.format;
+package io.spinecut.tree.write;
 
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.format.v2.OldChunk;
