@@ -4,7 +4,7 @@
 One host can't tell: the nine documents have about 150 GB, its workers share one page cache, and it has no network. The target is 250 ms, and 1 s in a burst.
 
 **Setting it up,** with `--seed 23 --size 30GB`: nine machines of 8 cores prepared a document each, in 1 to 6 minutes. Nine uploaders with `--parts 9` stored the two largest in about 2.5 minutes each.
-The deep JSON Lines of 21 GB took up to 9 minutes, in which one uploader filled gaps (`Uploader.fill`) and the others waited. We didn't find why, and it would stop a run at full size. One uploader for each of the other six, side by side, took under 5 minutes.
+The deep JSON Lines of 21 GB took up to 9 minutes, in which one uploader filled gaps (`Uploader.fill`) and the others waited. [Long lines were the cause](bugs/sources-01-long-lines-refute-ranges.md). One uploader for each of the other six, side by side, took under 5 minutes.
 
 **The answer.** Without joins, beside an ingest, with `reuse=false`, for 150 s. Every answer was right. The builds ran on the same machines, but not in turn.
 

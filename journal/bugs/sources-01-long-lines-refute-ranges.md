@@ -13,4 +13,6 @@ Our guess, that no boundary could be guessed in a long line, was wrong.
 **Fix.** While a splitter doesn't know its depth, it looks ahead for a line feed between two records, and counts back from there (`Splitter.learnDepth`). `SliceChain` checks that depth like any other.
 An unproven error now ends only its own range. `DifferentialTest.aGuessInsideALongRecordHoldsPastItsEnd` fails without the first change.
 
+Six uploaders of two connections each stored those 620 MB in 15.4, 15.6 and 13.5 s, on 3 shared cores. At a5670f57 they took 85.9, 36.8 and 41.6 s, but on colder nodes and beside a build, so the ratio means little. The 21 GB run wasn't repeated.
+
 **Left.** Long records with no line feed between them, or with a comma, are still refuted at their ends.

@@ -258,7 +258,7 @@ final class ObjectStoreTest {
       assertThat(trial.text("d")).isEqualTo(days[0] + String.join("", days));
       var _ = put("r/3.jsonl", days[3].replace('n', 'm'));
       assertThat(trial.refusal(URL + "r/", "--append", "--id=k"))
-          .contains("its files have changed");
+          .contains("made version 2", "its files have changed");
     }
   }
 

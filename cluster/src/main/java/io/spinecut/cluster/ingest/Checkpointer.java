@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * newest. So consensus sees one small write for each interval, however large the document.
  */
 final class Checkpointer {
+  private static final int WRITES_PER_INTERVAL = 64;
+
   private final Services services;
   private final OpenUpload upload;
   private final String part;
@@ -31,6 +33,7 @@ final class Checkpointer {
   private UploadStatus.Check readSoFar = new UploadStatus.Check(0, 0, 0);
   private @Nullable SavedFile newest;
   private @Nullable Pending<SavedFile> writing;
+  private int intervals = 1;
   private int writingSlices;
   private long startedNanos;
   private volatile boolean startsSeries;
@@ -57,11 +60,17 @@ final class Checkpointer {
     return this;
   }
 
+  /** Records less often, for one of so many at once that the catalog would feel it. */
+  Checkpointer oneOf(int requests) {
+    intervals = Math.ceilDiv(requests, WRITES_PER_INTERVAL);
+    return this;
+  }
+
   /** Throws if the upload turns out to be closed. */
   void add(SavedSlice slice, UploadStatus.Check check) {
     unrecorded.add(slice);
     readSoFar = check;
-    long interval = services.peers().settings().checkpointInterval().toNanos();
+    long interval = intervals * services.peers().settings().checkpointInterval().toNanos();
     if (concurrency.nanoTime() - startedNanos >= interval
         && (writing == null || writing.isDone())) {
       settle();

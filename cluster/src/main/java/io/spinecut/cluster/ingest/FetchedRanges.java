@@ -134,7 +134,9 @@ final class FetchedRanges {
             reply -> {
               if (!reply.getProlog().isEmpty()) {
                 Prolog prolog = Prolog.fromBytes(reply.getProlog().toByteArray());
-                checkpointer.set(new Checkpointer(services, upload, partNames.get(), 0, prolog));
+                checkpointer.set(
+                    new Checkpointer(services, upload, partNames.get(), 0, prolog)
+                        .oneOf(tasks.width()));
               }
             },
             slice ->

@@ -23,11 +23,14 @@ import io.spinecut.formats.source.Compression;
 import io.spinecut.formats.source.SourceDigest;
 import io.spinecut.tree.error.SpinecutException;
 import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +87,7 @@ public final class Fetches {
   private final Services services;
   private final Checkpoints checkpoints;
   private final FetchService network;
+  private final AtomicInteger listings = new AtomicInteger();
 
   Fetches(Uploads uploads, Services services, Checkpoints checkpoints, FetchService network) {
     this.uploads = uploads;
@@ -117,8 +121,10 @@ public final class Fetches {
           "sources are fetched once every node runs this release; see 'spinecut status'");
     }
     for (int tries = 1; ; tries++) {
-      List<Member> workers = services.roster().workers();
+      List<Member> workers = new ArrayList<>(services.roster().workers());
       Spread.requireMachines(workers);
+      // One that can't reach the server isn't asked again by the client's retry.
+      Collections.rotate(workers, listings.getAndIncrement());
       Member worker = services.roster().idlest(workers);
       try {
         var all = FetchReply.newBuilder();

@@ -401,7 +401,10 @@ public final class Uploads {
     }
     if (!first.listing().equals(listing)) {
       throw sourceChanged(
-          "this ID was begun with other sources or options, or its files have changed since");
+          (record.hasVersion()
+                  ? "this ID made version " + record.getVersion().getNumber()
+                  : "this ID was begun")
+              + " with other sources or options, or its files have changed since");
     }
     if (fingerprint != 0 && first.fingerprint() != 0 && first.fingerprint() != fingerprint) {
       throw sourceChanged("another uploader began this ID with a different file");
