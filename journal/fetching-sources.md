@@ -28,7 +28,7 @@ a file of nothing but text, a text of over 64 KiB at a seam, a run of only bad l
 - **A worker lists too,** so coordinators hold no keys. The settings are a file that is read at each use, since session tokens end sooner than a large ingest.
 - **Each reply's ETag and length are compared,** and `If-Match` isn't sent: a server that ignored it would go unnoticed.
 - **One retry loop** covers listing, throttling and broken reads for both protocols, so the SDK's own is off. It can't resume a body anyway. The SDK runs on the JDK's `HttpURLConnection`, which adds no second Netty.
-- **Ranges are guessed once.** The first version split whatever was missing in every round. Where all guesses fail, as with commas between lines, each round then read all the rest to prove one range.
+- **Ranges are guessed once.** The first version split whatever was missing in every round. Inside a long text, which gives no guess, each round then read all the rest to prove one range. We first expected that of wrong guesses too, but those are refuted one at a time.
 
 ## Speed
 

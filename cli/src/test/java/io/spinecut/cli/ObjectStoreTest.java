@@ -83,8 +83,8 @@ final class ObjectStoreTest {
         return FaultyRelay.Fault.NONE;
       });
       trial.assertSame(
-          "commas.jsonl", List.of(put("commas.jsonl", rows(0, 200_000).replace("\n", ",\n"))));
-      // It has 15 ranges. Each is read twice, and may leave a gap.
+          "text.xml", List.of(put("text.xml", "<r>" + "words ".repeat(1_200_000) + "</r>")));
+      // It has 15 ranges. Trying all the rest again after each would take over 100.
       assertThat(requests).hasValueLessThan(55);
     }
   }
