@@ -13,10 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -245,9 +243,9 @@ final class ObjectStoreTest {
           head -> head.contains("r/9.jsonl") ? FaultyRelay.Fault.DENY : FaultyRelay.Fault.NONE);
       assertThat(trial.refusal(URL + "r/", "--append", "--id=k"))
           .contains("r/9.jsonl: the server answered 403");
-      Queue<String> reads = new ConcurrentLinkedQueue<>();
+      Set<String> reads = ConcurrentHashMap.newKeySet();
       trial.relay.spoil(head -> {
-        reads.add(head);
+        head.lines().limit(1).forEach(reads::add);
         return FaultyRelay.Fault.NONE;
       });
       for (int i = 0; i < 2; i++) {
