@@ -1,9 +1,10 @@
 package io.spinecut.query.rows;
 
+import io.spinecut.tree.bits.ExactVectors;
 import io.spinecut.tree.bits.PlaneKernels;
+import io.spinecut.tree.bits.PlaneWriter;
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.Vector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
@@ -51,17 +52,14 @@ public final class FewBytes {
   }
 
   private static final class Vectors {
-    private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Byte> BYTES = PlaneWriter.BYTES;
     private static final int LENGTH = BYTES.length();
 
     /** Narrower vectors have no instruction that stores some of their bytes. */
     static final boolean HAS_MASKS = LENGTH == Long.SIZE;
 
-    private static final Class<? extends Vector<Byte>> TYPE = BYTES.vectorType();
-
-    /** Without the cast, the compiler learns the class too late, and allocates each vector. */
     private static ByteVector load(byte[] from, int start) {
-      return (ByteVector) TYPE.cast(ByteVector.fromArray(BYTES, from, start));
+      return ExactVectors.of(ByteVector.fromArray(BYTES, from, start));
     }
 
     static boolean fits(byte[] one, int start, byte[] other, int at, int length) {

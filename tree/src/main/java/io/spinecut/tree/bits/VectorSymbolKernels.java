@@ -56,7 +56,7 @@ final class VectorSymbolKernels extends ScalarSymbolKernels {
           BYTES.length() == Long.SIZE
               ? Vectors.codesOfWord(bytes, start + eighth, stride, bits)
               : Vectors.codesOfHalf(bytes, start + eighth, stride, bits);
-      Vectors.lookUp(codes, byteOf, 1 << bits).intoArray(into, at + 8 * eighth);
+      ExactVectors.of(Vectors.lookUp(codes, byteOf, 1 << bits)).intoArray(into, at + 8 * eighth);
     }
   }
 

@@ -6,8 +6,10 @@ import io.spinecut.tree.TextRange;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.Bytes;
+import io.spinecut.tree.bits.PlaneKernels;
 import io.spinecut.tree.bits.PlaneSieve;
 import io.spinecut.tree.bits.Planes;
+import io.spinecut.tree.bits.Processor;
 import io.spinecut.tree.bits.Scratch;
 import io.spinecut.tree.bits.SymbolKernels;
 import java.util.Arrays;
@@ -25,9 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class GridStrings extends StringList {
   private static final int BLOCK_WORDS = 8;
   private static final int BLOCK_STRINGS = 64 * BLOCK_WORDS;
-
   private static final long LOW_SHORTS = 0x0000FFFF0000FFFFL;
   private static final long LOW_BYTES = 0x00FF00FF00FF00FFL;
+
+  /** With one chosen string in so many, it is quicker to spell all than to take out their bits. */
+  private static final int DENSE = 64;
+
   private static final int MOST_LONE_READS = BLOCK_STRINGS / 4;
   private static final int LONE_BYTES = 4 << 10;
   private static final byte[] NOTHING = {};
@@ -155,15 +160,21 @@ final class GridStrings extends StringList {
         planes, block * BLOCK_WORDS, words, byteOf, into, position * BLOCK_STRINGS);
   }
 
-  /** Only the chosen strings are spelled, and a short one is never anything but a word. */
+  /** A short string is never anything but a word. */
   @Override
   public void list(long[] chosen, StringSink into) {
     int width = Math.min(this.width, into.bytesRead());
     Scratch.Pool pool = scratch.temporary;
     int mark = pool.mark();
     PlaneSieve sieve = new PlaneSieve(chosen, size, pool);
-    Planes[] sifted = new Planes[width];
+    boolean spellsAll =
+        PlaneKernels.HAS_VECTORS
+            && Processor.COMPRESSES_SHORTS
+            && sieve.kept() < size
+            && sieve.kept() > size / DENSE;
+    Planes[] sifted = new Planes[spellsAll ? 0 : width];
     Arrays.setAll(sifted, position -> sieve.sift(codes(position)));
+    byte[][] listed = spellsAll ? spellChosen(width, chosen, sieve.kept()) : null;
     int eights = Math.max(1, Math.ceilDiv(width, 8));
     byte[] spelled = pool.bytes(8 * eights * BLOCK_STRINGS);
     long[] words = pool.longs(eights * BLOCK_STRINGS);
@@ -177,7 +188,12 @@ final class GridStrings extends StringList {
     for (int block = 0; block * BLOCK_STRINGS < sieve.kept(); block++) {
       int count = Math.min(BLOCK_STRINGS, sieve.kept() - block * BLOCK_STRINGS);
       for (int position = 0; position < width; position++) {
-        spell(sifted[position], position, block, spelled);
+        if (listed == null) {
+          spell(sifted[position], position, block, spelled);
+        } else {
+          System.arraycopy(
+              listed[position], block * BLOCK_STRINGS, spelled, position * BLOCK_STRINGS, count);
+        }
       }
       for (int eight = 0; eight < eights; eight++) {
         transpose(spelled, eight * BLOCK_STRINGS, count, words);
@@ -194,6 +210,20 @@ final class GridStrings extends StringList {
       into.addAll(text, starts, lengths, count);
     }
     pool.release(mark);
+  }
+
+  /** The bytes of so many chosen strings, at each of the first positions. */
+  private byte[][] spellChosen(int positions, long[] chosen, int count) {
+    int words = Bits.words(size);
+    byte[] all = scratch.temporary.bytes(64 * words);
+    byte[][] listed = new byte[positions][];
+    for (int position = 0; position < positions; position++) {
+      System.arraycopy(directory, symbolsAt[position], byteOf, 0, symbolCounts[position]);
+      SymbolKernels.BEST.spell(codes(position), 0, words, byteOf, all, 0);
+      listed[position] = scratch.temporary.bytes(count + 64);
+      var _ = SymbolKernels.BEST.list(all, 0, chosen, words, listed[position], 0);
+    }
+    return listed;
   }
 
   private static void handOver(long[] words, int count, StringSink into) {
