@@ -10,7 +10,8 @@ import io.spinecut.tree.error.Tunings;
  *     distinct ones than this
  * @param runBytes a task's table is put away once it takes this much heap, or a few times as much
  *     if its keys repeat
- * @param partitionBytes about what one partition's table is to take
+ * @param partitionBytes about what one partition's table is to take, or twice as much on many
+ *     workers
  * @param broadcastBytes a larger table is not sent to every worker: tasks ask for their keys
  * @param mostHolders a table on more workers than this is forwarded before it is read, and one on
  *     fewer only if that should save time

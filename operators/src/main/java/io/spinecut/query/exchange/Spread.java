@@ -21,7 +21,7 @@ public final class Spread {
   /** A partition is worth a task of its own from about this many groups. */
   private static final int GROUPS_WORTH_A_REDUCER = 16_000;
 
-  /** So is one that gets as many rows, if each of its calls brings this many. */
+  /** So is one that gets as many rows, if a call can bring this many, at least after a hop. */
   private static final int ROWS_WORTH_A_CALL = 1_500;
 
   /**
@@ -121,7 +121,7 @@ public final class Spread {
     long byRows =
         Math.min(
             sentByOne * sketchesByHolder.size() / GROUPS_WORTH_A_REDUCER,
-            sentByOne / ROWS_WORTH_A_CALL);
+            estimate() / ROWS_WORTH_A_CALL);
     return Math.max(byRows, Math.max(estimate(), ofOneHolder) / GROUPS_WORTH_A_REDUCER);
   }
 

@@ -8,6 +8,7 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,9 @@ public final class Brackets {
   private final int round;
   private final IntFunction<Bracket> byGroup;
 
+  /** Knows of some groups at little cost that they are settled. */
+  private IntPredicate isSettled = _ -> false;
+
   private Brackets(GroupTable keys, int keyCount, int round, IntFunction<Bracket> byGroup) {
     this.keys = keys;
     this.keyCount = keyCount;
@@ -81,11 +85,14 @@ public final class Brackets {
   /** Those of the first round. */
   public static Brackets ofDigests(GroupTable digests, int keyCount, Target target) {
     GroupObjects<Digest> objects = digests.objects();
-    return new Brackets(
-        noQuantiles(keyCount).withKeysOf(digests),
-        keyCount,
-        0,
-        group -> requireNonNull(objects.get(group)).find(target));
+    Brackets brackets =
+        new Brackets(
+            noQuantiles(keyCount).withKeysOf(digests),
+            keyCount,
+            0,
+            group -> requireNonNull(objects.get(group)).find(target));
+    brackets.isSettled = group -> requireNonNull(objects.get(group)).isExact();
+    return brackets;
   }
 
   /** Those of a later round, given a histogram that isn't empty and what was open before it. */
@@ -175,8 +182,9 @@ public final class Brackets {
     List<Bracket> brackets = new ArrayList<>();
     IntStream.Builder groups = IntStream.builder();
     for (int group = 0; group < keys.size(); group++) {
-      Bracket bracket = byGroup.apply(group);
-      if (!bracket.isSettled()) {
+      if (!isSettled.test(group)
+          && byGroup.apply(group) instanceof Bracket bracket
+          && !bracket.isSettled()) {
         Heap.expect(Bracket.BYTES);
         brackets.add(bracket);
         groups.add(group);

@@ -178,6 +178,15 @@ public final class Digest {
     return this;
   }
 
+  /** Whether it has each of its numbers in full, and so settles any target. */
+  boolean isExact() {
+    long lastBits = 0;
+    for (int at = 0; at < size; at++) {
+      lastBits |= kept[at];
+    }
+    return counted == null && (lastBits & 1) == 0;
+  }
+
   /** Where the numbers that a target seeks lie. This changes nothing. */
   Bracket find(Brackets.Target target) {
     if (counted == null && size == 1) {
@@ -201,6 +210,7 @@ public final class Digest {
       next = Math.min(next, magnitude > lower ? magnitude : Long.MAX_VALUE);
     }
     long upper = upperRank <= reached ? lower : next;
+    BigDecimal atLower = Magnitudes.onlyNumber(lower, lower, ANY_PLACES);
     return new Bracket(
         lower,
         upper,
@@ -209,8 +219,8 @@ public final class Digest {
         size,
         size,
         0,
-        Magnitudes.onlyNumber(lower, lower, ANY_PLACES),
-        Magnitudes.onlyNumber(upper, upper, ANY_PLACES));
+        atLower,
+        upper == lower ? atLower : Magnitudes.onlyNumber(upper, upper, ANY_PLACES));
   }
 
   /** Quickselect with no branch on a comparison. The rank counts from 1. It spoils the array. */

@@ -71,6 +71,9 @@ final class Exchange implements AutoCloseable {
   /** Groups that take more than this each count as several of those that a worker may return. */
   private static final long USUAL_GROUP_BYTES = 200;
 
+  /** From here on a partition's calls cost more than a larger table's misses in the cache. */
+  private static final int MANY_REDUCERS = 24;
+
   /** Reads what a task gave, unless it lost an input. */
   @FunctionalInterface
   interface Outputs {
@@ -345,10 +348,11 @@ final class Exchange implements AutoCloseable {
   private int partitions(List<Spread> parted) {
     long footprint = parted.stream().mapToLong(Spread::footprint).sum();
     long useful = parted.stream().mapToLong(Spread::usefulReducers).sum();
-    long small = Math.ceilDiv(footprint, executor().settings().partitionBytes());
+    int reducers = executor().reducers();
+    long bytes = executor().settings().partitionBytes();
+    long small = Math.ceilDiv(footprint, reducers < MANY_REDUCERS ? bytes : 2 * bytes);
     // A few large sets can't be cut up any further.
     small = Math.min(small, 4 * parted.stream().mapToLong(Spread::estimate).sum());
-    int reducers = executor().reducers();
     long wanted = small > reducers ? Math.ceilDiv(small, reducers) * reducers : small;
     return Math.clamp(Math.max(wanted, Math.min(useful, reducers)), 1, Buckets.COUNT);
   }
