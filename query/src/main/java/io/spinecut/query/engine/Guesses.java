@@ -263,11 +263,16 @@ final class Guesses {
   }
 
   /**
-   * Adds a tile's outcome in every world that it may be in, with limits if the tile can be visited
-   * again.
+   * Adds a tile's outcome in those of some worlds that it may be in, with limits if the tile can be
+   * visited again.
    */
   void add(
-      TileFrame frame, Object[][][] outcomes, int part, IntPredicate hasWork, boolean mayPutOff) {
+      TileFrame frame,
+      Object[][][] outcomes,
+      int part,
+      IntPredicate hasWork,
+      IntPredicate worlds,
+      boolean mayPutOff) {
     int relevant = frame.tile().hole() < 0 ? ~insideBits : -1;
     // Sinks first: they evaluate on all rows at once what a summary would on some of them.
     for (int at = scans.length + sinks.length - 1; at >= 0; at--) {
@@ -277,7 +282,7 @@ final class Guesses {
       }
       int telling = relevant & tellingBits(id);
       for (int world = 0, done = 0; world < outcomes.length; world++) {
-        if (!frame.mayBeIn(world) || (done >>> world & 1) != 0) {
+        if (!worlds.test(world) || !frame.mayBeIn(world) || (done >>> world & 1) != 0) {
           continue;
         }
         frame.enter(world & relevant);
@@ -337,13 +342,16 @@ final class Guesses {
         : frame.collect(sink, graph.sink(sink).start());
   }
 
+  /** Adds a part's outcome in one world again, with no limits. */
+  interface Revisit {
+    void visit(int part, int world);
+  }
+
   /**
    * Writes the outcome of a whole skeleton in every world, from those of its parts. What a world
    * shares with an earlier one is left out.
-   *
-   * @param revisit adds a part's outcome again, with no limits
    */
-  void write(Skeleton skeleton, Object[][][] parts, IntConsumer revisit, DataOutput out)
+  void write(Skeleton skeleton, Object[][][] parts, Revisit revisit, DataOutput out)
       throws IOException {
     for (int world = 0; world < worlds(); world++) {
       Object[][] summaries = new Object[scans.length][skeleton.size()];
@@ -386,7 +394,7 @@ final class Guesses {
   /** Stores the sinks' results for the whole document, by operator. */
   void storeResults(Skeleton skeleton, Object[][][] parts, BiConsumer<Integer, Object> results) {
     Object[] totals =
-        resolve(skeleton, parts, 0, new Object[scans.length][skeleton.size()], _ -> {});
+        resolve(skeleton, parts, 0, new Object[scans.length][skeleton.size()], (_, _) -> {});
     for (int at = 0; at < sinks.length; at++) {
       results.accept(sinks[at], totals[at] == NOTHING ? graph.sink(sinks[at]).start() : totals[at]);
     }
@@ -394,7 +402,7 @@ final class Guesses {
 
   /** Each sink's result if the whole is in this world. It fills in the parts' true summaries. */
   private Object[] resolve(
-      Skeleton skeleton, Object[][][] parts, int world, Object[][] summaries, IntConsumer revisit) {
+      Skeleton skeleton, Object[][][] parts, int world, Object[][] summaries, Revisit revisit) {
     int size = skeleton.size();
     int[] worlds = new int[size];
     BigDecimal[][] shifts = new BigDecimal[sinks.length][];
@@ -419,7 +427,7 @@ final class Guesses {
               size,
               part -> part == skeleton.hole() ? NOTHING : parts[worlds[part]][index][part],
               shifts[at],
-              revisit);
+              part -> revisit.visit(part, worlds[part]));
     }
     return totals;
   }

@@ -289,9 +289,15 @@ final class PieceSweep {
     guesses.write(
         skeleton,
         outcomes,
-        part -> {
+        (part, world) -> {
           Tile tile = open(part, work.on(part, pass.targets()));
-          guesses.add(frame, outcomes, part, id -> work.of(id).get(part), /* mayPutOff= */ false);
+          guesses.add(
+              frame,
+              outcomes,
+              part,
+              id -> work.of(id).get(part),
+              it -> it == world,
+              /* mayPutOff= */ false);
           close(tile);
         },
         out);
@@ -320,7 +326,7 @@ final class PieceSweep {
       return;
     }
     IntPredicate hasWork = id -> work.of(id).get(part);
-    guesses.add(frame, outcomes, part, hasWork, /* mayPutOff= */ skeleton.size() > 1);
+    guesses.add(frame, outcomes, part, hasWork, _ -> true, /* mayPutOff= */ skeleton.size() > 1);
     guesses.addIdle(skeleton, outcomes, part, hasWork.negate());
     if (skeleton.hasChildren(part) && guesses.worlds() > 1) {
       worlds[part + 1] = guesses.worldsBelow(outcomes, part, worldsOf(part));
