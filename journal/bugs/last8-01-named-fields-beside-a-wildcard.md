@@ -1,4 +1,4 @@
-# last8/01: many named fields beside a wildcard run out of memory (open)
+# last8/01: many named fields beside a wildcard run out of memory
 
 **Found by** a model testing the fixes of clients7/05 and engine8/01, which caused it.
 
@@ -7,6 +7,6 @@ Without the wildcard, or before those fixes, it is right with 60.
 
 **Cause** (by reading). The wildcard has the tile unfolded, and each named field's operators then take arrays as long as all its nodes.
 
-**Not fixed,** and no fix was tried. The choice of view would have to weigh the plan's other operators too. We kept the fixes, since clients7/05 took only a sum by key.
+**Fix.** The choice of view weighs those too: an unfolded row counts once for each name of the plan that the tile has (`TileFrame.isSparse`). So this tile stays folded.
 
-**Test.** `ManyKeysTest.manyNamedFieldsBesideAWildcard` is expected to fail.
+**Test.** `ManyKeysTest.manyNamedFieldsBesideAWildcard`, which was expected to fail until then.

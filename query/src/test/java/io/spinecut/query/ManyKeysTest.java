@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A wildcard takes memory in proportion to a tile's nodes, and not to its rows times its keys. */
 class ManyKeysTest {
@@ -86,7 +85,6 @@ class ManyKeysTest {
   }
 
   @Test
-  @ExpectedToFail("last8/01: in an unfolded tile, each named field takes arrays for all nodes")
   void manyNamedFieldsBesideAWildcard() {
     String terms =
         IntStream.range(0, 40).mapToObj(key -> "2 * sum(k" + key + ")").collect(joining(" + "));

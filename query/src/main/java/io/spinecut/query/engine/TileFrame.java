@@ -41,6 +41,9 @@ final class TileFrame extends MemoFrame {
    */
   private static final long MAX_IDLE_CELLS = 1 << 18;
 
+  /** And so many for each node, since unfolding takes longer than those do. */
+  private static final int CELLS_PER_NODE = 4;
+
   private final Guesses guesses;
   private final @Nullable Object[] results;
   private final List<@Nullable IntFunction<Boundary<Object>>> boundaries;
@@ -265,9 +268,18 @@ final class TileFrame extends MemoFrame {
     return most;
   }
 
-  /** Whether so many cells are far more than the tile has rows once it is unfolded. */
+  /**
+   * Whether so many cells are far more than the tile has rows once it is unfolded. There the
+   * operators of each name that the plan has take a cell for every row.
+   */
   private boolean isSparse(long cells) {
-    return cells > MAX_IDLE_CELLS && cells > 2L * tile().unfolded().rows();
+    if (cells <= MAX_IDLE_CELLS) {
+      return false;
+    }
+    Tile unfolded = tile().unfolded();
+    return cells
+        > Math.max(CELLS_PER_NODE, relevance.named().stream().filter(unfolded::mayHave).count())
+            * unfolded.rows();
   }
 
   /** The most fields on which a target, or an operator that it needs here, is evaluated. */
