@@ -1,4 +1,4 @@
-# queries2/02: an inherited attribute with a default can't be listed inside a `for` (partly open)
+# queries2/02: an inherited attribute with a default can't be listed inside a `for`
 
 **Found by** a model trying to break the second fix for compose/12, which caused it.
 
@@ -15,7 +15,7 @@ are now one sorted path (`Lists.alongOnePath`), and any other rearranged list of
 
 **Cost.** Such a list is grouped by owner and node, to find the repeats.
 
-**Still refused,** though the release gave the list: a table of such a step whose *left* side rows share too, as in `for $p in //p return data($p/../p/(../@lang, '?')[1])`.
-The set and the list are then two kinds of parts. `string-join` of it works, and `!` gives the list.
+**Second fix.** Where rows share the step's *left* side too, as in `for $p in //p return data($p/../p/(../@lang, '?')[1])`, the set and the list were two kinds of parts.
+No row has both, so their strings now go into one set, which gives one kind (`Borrowed.values`). With a number as the default the two have different types, and that is still refused: `!` gives the list.
 
-**Tests.** `MixedStepsTest`, and the rule `mixed` in `composed.grammar`. `OpenBugsTest` has the open case.
+**Tests.** `MixedStepsTest`, and the rule `mixed` in `composed.grammar`.

@@ -95,4 +95,12 @@ class MixedStepsTest {
   void aSumWithADefaultTakesNoMorePassesThanOneWithout() {
     assertThat(passes("sum(//p/(w, v, 0)[1])")).isEqualTo(passes("sum(//p ! (w, v, 0)[1])"));
   }
+
+  @Test
+  void aStepWithADefaultIsListedFromSiblings() {
+    String query = "for $p in //p[@k < 3] return data($p/../p/(%s, '?')[1])";
+    assertThat(Answers.of(query.formatted("../p[1]/@k"), ChosenValuesTest.LONG)).isEqualTo("1; 1");
+    assertThat(Answers.of(query.formatted("title"), ChosenValuesTest.LONG))
+        .isEqualTo("t; END; ?; t; END; ?");
+  }
 }

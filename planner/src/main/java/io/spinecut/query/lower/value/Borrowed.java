@@ -13,6 +13,7 @@ import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -54,17 +55,48 @@ final class Borrowed {
     return parts(context, references(inner.wanted(), shown, nodes.route(), ItemSets.DISTINCT));
   }
 
-  /** A value of each node of a field, on rows of their own. */
-  static Parted values(Context context, Each each) {
-    Context inner = context.enter(each.over());
-    Atom value = Singles.anyOne(inner, each.body()).here();
-    Tagging tagging = new Tagging(value);
-    ItemSets sets =
-        ItemSets.singletons(
-            inner.where(value.present()),
-            new ItemSet.Union(Ordering.ASCENDING, 2, 0),
-            List.of(SortKey.DOCUMENT_ORDER.value(), tagging.tagged(inner, value)));
-    PartRows rows = parts(context, sets.along(each.over().route()));
+  /** Whether each of several choices is a string of each node of a field that rows share. */
+  static boolean canListAny(Context context, List<Value> choices) {
+    return choices.stream()
+        .allMatch(it ->
+            it instanceof Each each
+                && ItemTypes.isAtoms(each)
+                && canList(context, each)
+                && !each.over().route().hasJoin()
+                && !Singles.isAtMostOne(each)
+                && !context.focus().leadsBack(each.over().route())
+                && valueOf(context, each) instanceof Atom.Textual);
+  }
+
+  private static Atom valueOf(Context context, Each each) {
+    return Singles.anyOne(context.enter(each.over()), each.body()).here();
+  }
+
+  /**
+   * A value of each node of a field, on rows of their own. No row has nodes in two of the fields.
+   */
+  static Parted values(Context context, List<Each> fields) {
+    List<Atom> values = fields.stream().map(each -> valueOf(context, each)).toList();
+    Tagging tagging =
+        new Tagging(
+            values.size() == 1
+                ? values.getFirst()
+                : Keys.model(context, new Value.Items(List.copyOf(values), true)));
+    ItemSet.Union union = new ItemSet.Union(Ordering.ASCENDING, 2, 0);
+    List<Operator<Cells<ItemSet>>> sets = new ArrayList<>();
+    for (int at = 0; at < fields.size(); at++) {
+      Nodes nodes = fields.get(at).over();
+      Context inner = context.enter(nodes);
+      Atom value = values.get(at);
+      List<Atom> item = List.of(SortKey.DOCUMENT_ORDER.value(), tagging.tagged(inner, value));
+      sets.add(
+          ItemSets.singletons(inner.where(value.present()), union, item)
+              .along(nodes.route())
+              .cells());
+    }
+    var all =
+        sets.stream().reduce((left, right) -> Carrying.join(union, left, right)).orElseThrow();
+    PartRows rows = parts(context, new ItemSets(union, all));
     return new Parted(rows, Mask.ALL, tagging.untagged(rows.value(tagging.taggedModel())));
   }
 

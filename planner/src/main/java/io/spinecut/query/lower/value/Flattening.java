@@ -129,6 +129,13 @@ public final class Flattening {
           items.forEach(item -> add(context, order, item, backward));
       case Value one when Singles.isAtMostOne(one) && ItemTypes.isAtoms(one) ->
           parts.add(new Flat(context.where(Sequences.exists(context, one)), order, one));
+      case Items(List<Value> choices, boolean exclusive)
+          when exclusive && !context.wanted().isNone() && Borrowed.canListAny(context, choices) ->
+          add(
+              context,
+              order,
+              Borrowed.values(context, choices.stream().map(Each.class::cast).toList()),
+              backward);
       case Items(List<Value> items, _) -> {
         interleaves = true;
         List<SortKey> byRow = SortKey.then(order, context.naturalOrder());
@@ -169,7 +176,7 @@ public final class Flattening {
               nodes,
               Borrowed.reference(Mask.ALL, rows.values())));
     } else {
-      add(context, order, Borrowed.values(context, each), backward);
+      add(context, order, Borrowed.values(context, List.of(each)), backward);
     }
   }
 
