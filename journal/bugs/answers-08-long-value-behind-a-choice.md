@@ -1,4 +1,4 @@
-# answers/08: a long value couldn't be searched or measured once it had been chosen (partly open)
+# answers/08: a long value couldn't be searched or measured once it had been chosen
 
 **Found by** a model testing the answers.
 
@@ -15,6 +15,6 @@ reads a `Remote`'s JSON types from its first link. A group has no route to its m
 **Second fix.** `Sequences.choose` chains up to eight strings of nodes as `Remote`s, each as the `otherwise` of the one before, so that an `if` is still known to have a value.
 In a group, a measure of `lower-case`, `upper-case` or `string` goes to the members together with that function (`Library.measureAfter`).
 
-**Still open.** A long string that a sort or a position has chosen after `string()`, and in a group `eq`, or a changed case that is bound to a variable first. Choose the node, or search first.
+**Third fix.** That left a long string that a sort or a position had chosen after `string()`, and some uses in a group. Those need the value whole, and [a whole value may now have 16 million characters](../limits-of-ordinary-data.md).
 
-**Tests.** `ChosenValuesTest`, and the rule `chosen` in `composed.grammar`. `OpenBugsTest` has an open case.
+**Tests.** `ChosenValuesTest`, and the rule `chosen` in `composed.grammar`.

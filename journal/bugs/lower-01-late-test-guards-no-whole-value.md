@@ -1,4 +1,4 @@
-# engine4/01: from about the eighth test on, a condition no longer guarded a whole string value (partly open)
+# engine4/01: from about the eighth test on, a condition no longer guarded a whole string value
 
 **Found by** a model testing the engine.
 
@@ -18,7 +18,8 @@ A higher threshold for whole values alone was considered. It would have left out
 **Cost.** A long condition may be planned three times for a document; an attempt stops at the first guard that no plan has room for. With 100 tests of fields that have markup, planning and running
 on a small document took about 0.4 s, where it took 0.3 s. The engine's version is 14.
 
-**Still open.** If so many tests need *whole* values of elements with children, as `a = b` does, that they can't all wait for one another, the later ones guard errors but not the limit on overlap.
-The release refused a query with three such comparisons.
+**Second fix.** If so many tests need *whole* values of elements with children, as `a = b` does, that they can't all wait for one another, the later ones guarded errors but not the limit on overlap.
+Such a query now [runs again](../limits-of-ordinary-data.md), and there the values of the context item and of variables wait for every guard, if they overlap too much without (`Context.essential`).
+Fields still don't, which keeps the plan low. So thirty such tests before the whole value of a *child* that itself nests deeply can still fail.
 
-**Tests.** `LongConditionsTest.aLateTestGuardsAWholeValue`, and the random `LongSeriesTest`. `OpenBugsTest` has the open case.
+**Tests.** `LongConditionsTest.aLateTestGuardsAWholeValue`, and the random `LongSeriesTest`.

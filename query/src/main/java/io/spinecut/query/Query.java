@@ -15,6 +15,7 @@ import io.spinecut.query.lower.DeepStack;
 import io.spinecut.query.lower.value.Guarding;
 import io.spinecut.query.lower.value.ItemSets;
 import io.spinecut.query.lower.value.SetPlan;
+import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Reading;
@@ -191,6 +192,10 @@ public final class Query {
           && gatheringByKey() instanceof Query other) {
         return other.run(layout, page, executor, driver.supersteps(), general, settles);
       }
+      if (driver.hasFailed(Text.TOO_LONG::equals)
+          && withLongStrings(layout, page, general) instanceof Query other) {
+        return other.run(layout, page, executor, driver.supersteps(), general, settles);
+      }
       // An error about a text node without a row would name its element, and whether it has a row
       // can depend on the cut.
       if (driver.hasFailed(_ -> true)
@@ -215,6 +220,24 @@ public final class Query {
     } catch (Driver.Mistaken _) {
       return run(layout, page, executor, driver.supersteps(), general, false);
     }
+  }
+
+  /** Null if this one takes them already, or that plan would be past the limits. */
+  private @Nullable Query withLongStrings(Layout layout, Page page, boolean general) {
+    if (sets == SetPlan.BY_KEY_WITH_LONG_STRINGS) {
+      return null;
+    }
+    try {
+      var _ = withLongStrings().prepare(layout, page, general);
+      return withLongStrings();
+    } catch (SpinecutException _) {
+      return null;
+    }
+  }
+
+  /** The same query as it runs once a string has been too long. */
+  public Query withLongStrings() {
+    return new Query(this, SetPlan.BY_KEY_WITH_LONG_STRINGS, kept);
   }
 
   public boolean givesScalar() {

@@ -135,10 +135,11 @@ class CellsTest {
   }
 
   @Test
-  void aLeafThatIsTooLongToHoldIsAnError() {
-    String xml = "<r><a>" + "x".repeat(Text.MAX_BYTES + 1) + "</a></r>";
-    assertThatThrownBy(() -> cells("//a", ingest("d.xml", xml, 1 << 20), true))
-        .hasMessageContaining("can't be used whole");
+  void aLeafOfSeveralFragmentsIsHeldWhole() {
+    String text = "x".repeat(Text.MAX_BYTES + 1);
+    assertThat(nodes("//a", ingest("d.xml", "<r><a>" + text + "</a></r>", 1 << 20), true))
+        .extracting(Node::text)
+        .containsExactly(text);
   }
 
   @ParameterizedTest

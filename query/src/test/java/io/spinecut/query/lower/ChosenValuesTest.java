@@ -83,4 +83,21 @@ class ChosenValuesTest {
                 query.formatted("if (not(body)) then string(title) else string(body)"), LONG))
         .isEqualTo("2");
   }
+
+  @Test
+  void aLongStringIsMeasuredOnceASortHasChosenIt() {
+    String longest =
+        "(for $p in //p order by string-length($p/body) descending return string($p/body))[1]";
+    assertThat(Answers.of("contains(" + longest + ", 'END')", LONG)).isEqualTo("true");
+  }
+
+  @Test
+  void aLongLeafIsUsedWhole() {
+    assertThat(Answers.of("for $p in //p return count(tokenize($p/body, 'x'))", LONG))
+        .isEqualTo("300001; 0; 0");
+    assertThat(Answers.of("//p/substring-after(replace(body, 'x+', '-'), '-')", LONG))
+        .isEqualTo("END; ; ");
+    assertThat(Answers.of("count(distinct-values(//p/*))", LONG)).isEqualTo("3");
+    assertThat(Answers.of("count(//p[title = preceding-sibling::p/body])", LONG)).isEqualTo("0");
+  }
 }

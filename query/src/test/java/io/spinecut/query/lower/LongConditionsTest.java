@@ -142,4 +142,12 @@ class LongConditionsTest {
     String query = "count(/json/_[%s])".formatted(each(50, "f%1$d = g%1$d", " and "));
     assertThat(Answers.of(query, RECORDS)).isEqualTo("1");
   }
+
+  @Test
+  void theLastOfManyTestsOfWholeValuesGuardsAnother() {
+    String query =
+        "count(//p[%s and concat(k, '!') = '999!' and count(tokenize(.)) > 0])"
+            .formatted(each(30, "not(x%d = t)", " and "));
+    assertThat(Answers.of(query, THREAD)).isEqualTo("1");
+  }
 }

@@ -224,7 +224,7 @@ class PlansTest {
   }
 
   @Test
-  void aLongValueCanBeSearchedButNotUsedWhole() {
+  void aLongValueIsSearchedAndUsedWhole() {
     String half = "<t>" + "x".repeat(Text.MAX_BYTES / 2) + "</t>";
     LocalDocument document = xml("<r><fits>" + half + half + "</fits>y</r>");
     assertThat(
@@ -232,7 +232,7 @@ class PlansTest {
                 "contains(/r, 'xy'), string-length(/r) - string-length(lower-case(//fits))",
                 document))
         .isEqualTo("true; 1");
-    assertThat(Answers.of("lower-case(/r)", document)).isEqualTo("error STRING_TOO_LONG");
+    assertThat(Answers.of("upper-case(/r)", document)).isEqualTo("X".repeat(Text.MAX_BYTES) + "Y");
   }
 
   @Test

@@ -87,9 +87,17 @@ class QueryLimitsTest {
     Stream.of(leaf, parent)
         .forEach(document -> {
           assertThat(Answers.of(query, document.apply(256 << 10))).isEqualTo("262144");
-          assertThat(Answers.of(query, document.apply((256 << 10) + 1)))
-              .isEqualTo("error STRING_TOO_LONG");
+          assertThat(Answers.of(query, document.apply((256 << 10) + 1))).isEqualTo("262145");
         });
+  }
+
+  @Test
+  void theLongestStringValue() {
+    LocalDocument document = ingest("<r><a>" + "x".repeat(16_000_000) + "</a>y</r>", 1 << 20);
+    assertThat(Answers.of("string-length(translate(/r/a, 'x', 'y'))", document))
+        .isEqualTo("16000000");
+    assertThat(Answers.of("string-length(translate(/r, 'x', 'y'))", document))
+        .isEqualTo("error STRING_TOO_LONG");
   }
 
   @Test

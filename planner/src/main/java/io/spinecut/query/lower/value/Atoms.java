@@ -40,7 +40,8 @@ public final class Atoms {
                 context.searched(),
                 profile,
                 context.focus().isApart(),
-                /* ofScalars= */ false);
+                /* ofScalars= */ false,
+                context.compilation().takesLongStrings() ? context.essential() : null);
     JsonTypes types =
         text instanceof Text.Attribute
             ? JsonTypes.NONE

@@ -172,14 +172,18 @@ public final class Compilation {
     return form == AnswerForm.WHOLE_TABLE;
   }
 
+  boolean takesLongStrings() {
+    return sets == SetPlan.BY_KEY_WITH_LONG_STRINGS;
+  }
+
   public boolean mayGatherByKey() {
-    return sets == SetPlan.BY_KEY;
+    return sets != SetPlan.IN_PLACE;
   }
 
   /** Decides how to gather a sequence that can be gathered by key. */
   public boolean choosesToGatherByKey() {
-    gathersByKey |= sets == SetPlan.BY_KEY;
-    return sets == SetPlan.BY_KEY;
+    gathersByKey |= mayGatherByKey();
+    return mayGatherByKey();
   }
 
   /**

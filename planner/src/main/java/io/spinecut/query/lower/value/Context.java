@@ -200,6 +200,17 @@ public record Context(
     return compilation.guarding() == Guarding.EXACT ? wanted : wanted.belowATest();
   }
 
+  /**
+   * The rows that need their whole string values, where those of all the wanted ones overlap too
+   * much. Only the nodes in hand wait for every guard: their fields are many, and seldom overlap.
+   */
+  Mask essential() {
+    boolean inHand =
+        (item != null && focus.isOnRowsOf(item.binding.focus))
+            || variables.values().stream().anyMatch(it -> focus.isOnRowsOf(it.focus));
+    return inHand && compilation.guarding() == Guarding.SHORT_GUARDS ? wanted.and(live) : wanted;
+  }
+
   private Context at(Focus place, Mask liveRows, Mask wantedRows, @Nullable Groups groups) {
     return new Context(compilation, place, liveRows, wantedRows, groups, item, variables);
   }

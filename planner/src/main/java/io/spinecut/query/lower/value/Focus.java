@@ -29,6 +29,9 @@ public final class Focus {
   private final UnaryOperator<Value> inward;
   private final Rows rows;
 
+  /** Whether they are some of the outer ones. */
+  private boolean stays;
+
   /** The context of the groups, if these rows are their members. */
   private final @Nullable Context groups;
 
@@ -47,12 +50,18 @@ public final class Focus {
 
   /** The targets of some rows of this focus. */
   Focus enter(Mask starts, Route route) {
+    Focus inner =
+        new Focus(
+            this,
+            value -> route.moves().isEmpty() ? value : value.via(back(starts, route)),
+            targets(route),
+            null);
+    inner.stays = route.moves().isEmpty();
+    return inner;
+  }
 
-    return new Focus(
-        this,
-        value -> route.moves().isEmpty() ? value : value.via(back(starts, route)),
-        targets(route),
-        null);
+  boolean isOnRowsOf(Focus other) {
+    return equals(other) || (stays && outer != null && outer.isOnRowsOf(other));
   }
 
   private Rows targets(Route route) {

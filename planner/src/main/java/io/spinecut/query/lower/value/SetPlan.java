@@ -9,5 +9,10 @@ public enum SetPlan {
    * As groups, keyed by the node, wherever each value has only one such node. It takes more passes
    * and an exchange, so a query comes to it only once a set has overflowed.
    */
-  BY_KEY
+  BY_KEY,
+  /**
+   * The same, and a string value may be long. Each is first measured, so a query comes to this only
+   * once one has been too long.
+   */
+  BY_KEY_WITH_LONG_STRINGS
 }

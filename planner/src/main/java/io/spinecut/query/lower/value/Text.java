@@ -33,8 +33,14 @@ import org.jspecify.annotations.Nullable;
  * how much of it it needs, and a use that needs all of it fails where it is past the limit.
  */
 public sealed interface Text {
-  /** The most bytes of a string value that can be used whole. */
+  /** The code of the error when a string is past its limits. */
+  String TOO_LONG = "STRING_TOO_LONG";
+
+  /** The most bytes of a string value that a query's first plan uses whole. */
   int MAX_BYTES = TileLimits.DEFAULT.fragmentBytes();
+
+  /** The most characters of one in {@linkplain SetPlan#BY_KEY_WITH_LONG_STRINGS its last}. */
+  int MAX_CHARACTERS = 16_000_000;
 
   /** How many times longer than its longest part a string may be made. */
   int MAX_GROWTH = 256;
@@ -84,10 +90,12 @@ public sealed interface Text {
     Column column = column();
     context.check(
         column.tooLong,
-        "STRING_TOO_LONG",
+        TOO_LONG,
         ("a string value can't be used whole if it has more than "
-                + MAX_BYTES
-                + " bytes, or if the")
+                + (context.compilation().takesLongStrings()
+                    ? MAX_CHARACTERS + " characters"
+                    : MAX_BYTES + " bytes")
+                + ", or if the")
             + (" same text would be read for more than "
                 + StringValues.MAX_READS
                 + " elements above it.")
@@ -256,14 +264,22 @@ public sealed interface Text {
    * @param apart whether none of the rows is inside another, so that no text is read twice
    * @param ofScalars whether only JSON scalars are read, which have child rows only if they are
    *     long
+   * @param essential see {@link Context#essential}. Null unless the plan takes long strings
    */
-  record StringValue(Mask wanted, Mask searched, Profile profile, boolean apart, boolean ofScalars)
+  record StringValue(
+      Mask wanted,
+      Mask searched,
+      Profile profile,
+      boolean apart,
+      boolean ofScalars,
+      @Nullable Mask essential)
       implements Text {
     /** Only elements have the type of their JSON value on their own label. */
     @Override
     public Text forScalars() {
       return Labels.ELEMENTS.includes(searched.labels())
-          ? new StringValue(wanted, searched, profile, /* apart= */ true, /* ofScalars= */ true)
+          ? new StringValue(
+              wanted, searched, profile, /* apart= */ true, /* ofScalars= */ true, essential)
           : this;
     }
 
@@ -289,9 +305,18 @@ public sealed interface Text {
 
     @Override
     public Column column() {
-      return isStored() || apart || !StringValues.mayOverlap(profile)
-          ? forShowing()
-          : within(StringValues.overlapping(test(wanted), wanted.operator()));
+      if (isStored() || apart || !StringValues.mayOverlap(profile)) {
+        return forShowing();
+      }
+      Mask refused = overlapping(wanted);
+      return within(
+          essential == null || essential.equals(wanted)
+              ? refused
+              : refused.and(essential.not().or(overlapping(essential))));
+    }
+
+    private Mask overlapping(Mask rows) {
+      return Mask.of(StringValues.overlapping(test(wanted), rows.operator()));
     }
 
     /** For a few of the wanted rows, as much of their values as a node shows. */
@@ -302,15 +327,30 @@ public sealed interface Text {
 
     @Override
     public Column forShowing() {
-      return within(Mask.NONE.operator());
+      return within(Mask.NONE);
     }
 
-    private Column within(Operator<long[]> refused) {
+    private Column within(Mask refused) {
       if (isStored()) {
         return Text.of(Nodes.ownValue(test(wanted))).column();
       }
-      TextUse.Bounded whole = use(wanted, TextUse.upTo(MAX_BYTES, refused));
+      TextUse.Bounded whole =
+          essential != null
+              ? measured(refused)
+              : use(wanted, TextUse.upTo(MAX_BYTES, refused.operator()));
       return new Column(whole.text(), Mask.of(whole.tooLong()), 1, null);
+    }
+
+    /** No text is gathered for a row that fails, which may have the whole document below it. */
+    private TextUse.Bounded measured(Mask refused) {
+      Mask parents = wanted.and(Mask.of(Nodes.parents(test(wanted))));
+      Mask failing =
+          Amounts.of(StringValues.length(test(wanted), parents.operator(), profile))
+              .atLeast(MAX_CHARACTERS + 1)
+              .or(refused);
+      return use(
+          wanted.and(failing.not()),
+          TextUse.upTo(TextUse.LONGEST_CHARACTER * MAX_CHARACTERS, failing.operator()));
     }
 
     @Override
