@@ -25,6 +25,7 @@ import io.spinecut.query.lower.value.NodeSets;
 import io.spinecut.query.lower.value.PairedNodes;
 import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Text;
+import io.spinecut.query.lower.value.TextChildren;
 import io.spinecut.query.lower.value.Translation;
 import io.spinecut.query.lower.value.Truths;
 import io.spinecut.query.lower.value.Value;
@@ -304,6 +305,9 @@ final class Translator implements Translation {
   private Value call(Context context, Expr.Call call) {
     if (context.groupOf(call) instanceof Context groups) {
       return context.adopt(call(groups, call), groups.focus());
+    }
+    if (call.name().equals(TextChildren.FUNCTION)) {
+      return TextChildren.of(context, translate(context, call.arguments().getFirst()));
     }
     FunctionDeclaration function =
         program.function(call.name(), call.arguments().size()).orElse(null);

@@ -10,7 +10,11 @@ import java.util.function.UnaryOperator;
 public final class Rewrites {
   /** Each gives back an expression that it doesn't apply to. */
   private static final List<UnaryOperator<Expr>> RULES =
-      List.of(CountAsExistence::apply, SubstringAsPrefix::apply, SumsAlongOnePath::apply);
+      List.of(
+          CountAsExistence::apply,
+          SubstringAsPrefix::apply,
+          SumsAlongOnePath::apply,
+          TextSearches::apply);
 
   private Rewrites() {}
 

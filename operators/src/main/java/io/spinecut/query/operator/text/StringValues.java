@@ -11,13 +11,16 @@ import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.scan.Scans;
 import io.spinecut.query.operator.scan.Totals;
+import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Support;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.Slice;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,20 @@ public final class StringValues {
   private static final LabelTest NOTE_HOLDERS = LabelTest.of(NodeKind.NOTE_FRAGMENT);
   private static final LabelTest NOTES =
       LabelTest.of(NodeKind.COMMENT, NodeKind.PROCESSING_INSTRUCTION);
+
+  /** All rows but the folded nodes, and so other rows in another view. */
+  public static final Operator<long[]> STORED_ROWS =
+      new Operator<>(Operator.Scope.DOCUMENT, "stored", List.of(), List.of()) {
+        @Override
+        public long[] evaluate(Frame frame) {
+          return frame.owner() == null ? frame.real() : frame.scratch().none();
+        }
+
+        @Override
+        public Support support() {
+          return Support.STORED_ROWS;
+        }
+      };
 
   private StringValues() {}
 
