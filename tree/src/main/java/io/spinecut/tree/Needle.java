@@ -19,6 +19,9 @@ public final class Needle implements WordTest {
    */
   private static final int MOST_WASTE = 64;
 
+  /** A word of so many bytes has had all of them compared in vectors. */
+  private static final int VECTOR_TESTS = 3;
+
   private final byte[] word;
   private final byte[] part;
   private final byte ignored;
@@ -107,7 +110,7 @@ public final class Needle implements WordTest {
               .and(Vectors.equal(bytes, at + last, ignored, part[last]));
       for (long candidates = alike.toLong(); candidates != 0; candidates &= candidates - 1) {
         int start = at + Long.numberOfTrailingZeros(candidates);
-        if (start >= starts || occursAt(bytes, start)) {
+        if (start >= starts || part.length <= VECTOR_TESTS || occursAt(bytes, start)) {
           return start < starts ? start : -1;
         }
         wasted += part.length;
@@ -148,7 +151,7 @@ public final class Needle implements WordTest {
   }
 
   private boolean occursAt(byte[] bytes, int start) {
-    if (ignored == 0) {
+    if (ignored == 0 && part.length > VECTOR_TESTS) {
       return Arrays.equals(bytes, start, start + part.length, part, 0, part.length);
     }
     int same = 0;

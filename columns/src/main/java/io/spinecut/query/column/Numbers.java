@@ -5,6 +5,7 @@ import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -77,14 +78,26 @@ public abstract sealed class Numbers permits Narrow, Limbs, Wide {
    * the codes; rows with the same code have the same number or none. Otherwise returns -1.
    */
   public final int codes(long[] rows, int[] into) {
-    if (!(this instanceof Narrow narrow) || narrow.bound() > scratch.rows()) {
+    if (!(this instanceof Narrow narrow)) {
       return -1;
     }
-    int bound = (int) narrow.bound();
-    for (int row = scratch.next(rows, 0); row >= 0; row = scratch.next(rows, row + 1)) {
-      into[row] = Bits.get(valid, row) ? (int) narrow.unscaled(row) + bound + 1 : 0;
+    int[] listed = scratch.ints();
+    int count = Bits.list(scratch.and(rows, valid), scratch.rows(), listed);
+    long[] values = count == 0 ? new long[0] : narrow.values();
+    long least = count == 0 ? 0 : values[listed[0]];
+    long most = least;
+    for (int at = 0; at < count; at++) {
+      least = Math.min(least, values[listed[at]]);
+      most = Math.max(most, values[listed[at]]);
     }
-    return 2 * bound + 2;
+    if (most - least > 2L * scratch.rows()) {
+      return -1;
+    }
+    Arrays.fill(into, 0, scratch.rows(), 0);
+    for (int at = 0; at < count; at++) {
+      into[listed[at]] = (int) (values[listed[at]] - least) + 1;
+    }
+    return (int) (most - least) + 2;
   }
 
   /**

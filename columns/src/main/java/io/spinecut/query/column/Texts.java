@@ -8,7 +8,6 @@ import io.spinecut.tree.Needle;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
-import io.spinecut.tree.WordTest;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
@@ -153,91 +152,7 @@ public abstract class Texts {
 
   /** A function of each string. Tests and codes go through to this column. */
   public final Texts map(TextChange change) {
-    Texts source = this;
-    return new Texts(scratch) {
-      private final Slice last = new Slice();
-      private int lastRow = -1;
-
-      @Override
-      public void read(int row, Slice into) {
-        if (row != lastRow) {
-          source.read(row, last);
-          apply(last);
-          lastRow = row;
-        }
-        into.set(last.bytes(), last.start(), last.end());
-      }
-
-      @Override
-      public boolean isConstant() {
-        return source.isConstant();
-      }
-
-      @Override
-      public void retain(Predicate<Slice> test, long[] rows) {
-        Slice changed = new Slice();
-        source.retain(
-            WordTest.of(
-                change.wordsBefore(WordTest.wordsOf(test)),
-                value -> {
-                  apply(changed.set(value.bytes(), value.start(), value.end()));
-                  return test.test(changed);
-                }),
-            rows);
-      }
-
-      @Override
-      public int codes(long[] rows, int[] into) {
-        return source.codes(rows, into);
-      }
-
-      @Override
-      public Numbers numbers(long[] rows) {
-        return change.keepsNumbers() ? source.numbers(rows) : super.numbers(rows);
-      }
-
-      @Override
-      public @Nullable Joined joinAtOnce(long[] rows, int gapRow, int gapBytes) {
-        Joined joined = source.joinAtOnce(rows, gapRow, gapBytes);
-        return joined != null && change.applyInPlace(joined.slice(0, scratch.rows(), new Slice()))
-            ? joined
-            : null;
-      }
-
-      @Override
-      public @Nullable Coded coded(long[] rows) {
-        return source.coded(rows) instanceof Coded own
-            ? new Coded(
-                own.codes(),
-                own.bound(),
-                (wanted, into) -> own.entries().accept(wanted, changing(into)))
-            : null;
-      }
-
-      @Override
-      public void forEachSource(long[] rows, BiConsumer<Texts, long[]> reader) {
-        source.forEachSource(rows, (part, own) -> reader.accept(part.map(change), own));
-      }
-
-      @Override
-      public void list(long[] rows, StringSink into) {
-        source.list(rows, changing(into));
-      }
-
-      private void apply(Slice text) {
-        int before = text.length();
-        change.apply(text);
-        Cancellation.pollIfLong(Math.max(before, text.length()));
-      }
-
-      private StringSink changing(StringSink into) {
-        Slice changed = new Slice();
-        return value -> {
-          apply(changed.set(value.bytes(), value.start(), value.end()));
-          into.add(changed);
-        };
-      }
-    };
+    return new ChangedTexts(this, change);
   }
 
   /** Clears from the mask the rows whose string fails a pure test. */
@@ -303,13 +218,29 @@ public abstract class Texts {
     if (isConstant()) {
       return Numbers.constant(scratch, BigDecimal.valueOf(ofRow.applyAsInt(0))).where(rows);
     }
-    return representatives(rows) instanceof Representatives few
-        ? few.spread(NumberMath.counts(scratch, few.mask(), ofRow))
-        : NumberMath.counts(scratch, rows, ofRow);
+    if (representatives(rows) instanceof Representatives few) {
+      return few.spread(NumberMath.counts(scratch, few.mask(), ofRow));
+    }
+    int[] counts = scratch.ints();
+    int[] last = {-1};
+    list(
+        rows,
+        text -> {
+          Cancellation.pollIfLong(text.length());
+          last[0] = scratch.next(rows, last[0] + 1);
+          counts[last[0]] = counter.applyAsInt(text);
+        });
+    return NumberMath.counts(scratch, rows, row -> counts[row]);
   }
 
   /** The numbers that the strings of these rows spell. */
   public Numbers numbers(long[] rows) {
+    if (!isConstant() && !scratch.isEmpty(rows)) {
+      Representatives few = representatives(rows);
+      if (ParsedNumbers.of(this, few == null ? rows : few.mask()) instanceof Numbers parsed) {
+        return few == null ? parsed : few.spread(parsed);
+      }
+    }
     return parse(Numeral::parse, rows);
   }
 

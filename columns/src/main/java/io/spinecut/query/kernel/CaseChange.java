@@ -20,8 +20,13 @@ enum CaseChange implements TextChange {
 
   @Override
   public void apply(Slice text) {
+    apply(text, TextChanges.NO_ROOM);
+  }
+
+  @Override
+  public void apply(Slice text, byte[] room) {
     Slice copy = new Slice().set(text.bytes(), text.start(), text.end());
-    var _ = TextChanges.detach(copy);
+    var _ = TextChanges.detach(copy, room);
     if (changeInPlace(copy, /* heedsSigma= */ this == LOWER)) {
       text.set(copy.bytes(), copy.start(), copy.end());
       return;

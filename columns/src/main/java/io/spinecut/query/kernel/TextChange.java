@@ -10,6 +10,11 @@ public interface TextChange {
   /** Points the slice at the result: a part of what it shows, or new bytes. It changes no bytes. */
   void apply(Slice text);
 
+  /** The same, but the result may be put in some room, of which the text is no part. */
+  default void apply(Slice text, byte[] room) {
+    apply(text);
+  }
+
   /**
    * Changes the bytes of many strings that are joined, if each character can be replaced by one as
    * long. Whether a capital sigma is final isn't heeded. If it says no, the bytes may be anything.

@@ -29,6 +29,7 @@ public final class TextChanges {
 
   private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
 
+  static final byte[] NO_ROOM = {};
   private static final byte CASE_BIT = 0x20;
   private static final int DELETED = -1;
 
@@ -46,10 +47,10 @@ public final class TextChanges {
     text.set(result, 0, result.length);
   }
 
-  /** Moves the text to a new array, which has room for the last vector. */
-  static byte[] detach(Slice text) {
-    Heap.expect(text.length());
-    byte[] copy = new byte[text.length() + 2 * BYTES.length()];
+  /** Moves the text to some room, or else a new array, so that the last vector fits. */
+  static byte[] detach(Slice text, byte[] room) {
+    int needed = text.length() + 2 * BYTES.length();
+    byte[] copy = needed <= room.length ? room : Heap.bytes(needed);
     System.arraycopy(text.bytes(), text.start(), copy, 0, text.length());
     text.set(copy, 0, text.length());
     return copy;
@@ -202,7 +203,7 @@ public final class TextChanges {
 
   /** Moves the text to a new array, with each byte of ASCII replaced by its entry. */
   private static void lookUp(Slice text, byte[] table) {
-    byte[] bytes = detach(text);
+    byte[] bytes = detach(text, NO_ROOM);
     for (int at = 0; at < text.end(); at += BYTES.length()) {
       ByteVector some = ByteVector.fromArray(BYTES, bytes, at);
       for (int first = 0; first < ASCII; first += BYTES.length()) {

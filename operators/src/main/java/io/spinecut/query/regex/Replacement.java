@@ -76,6 +76,9 @@ public final class Replacement implements TextChange {
     if (!find(searcher, text, text.start())) {
       return;
     }
+    if (keepsOnePart(searcher, text)) {
+      return;
+    }
     GrowingBytes result = searcher.result;
     result.reset();
     int from = text.start();
@@ -92,6 +95,26 @@ public final class Replacement implements TextChange {
     } while (result.size() <= most && find(searcher, text, from));
     result.write(text.bytes(), from, text.end() - from);
     text.set(result.toByteArray(), 0, result.size());
+  }
+
+  /** Narrows the text, if its first match is its last, and leaves just one part of it. */
+  private boolean keepsOnePart(Searcher searcher, Slice text) {
+    if (searcher.matchEnd() < text.end()
+        || texts.getFirst().length() + texts.getLast().length() > 0) {
+      return false;
+    }
+    if (groups.length == 0) {
+      text.set(text.bytes(), text.start(), searcher.matchStart());
+      return true;
+    }
+    boolean isGroup =
+        groups.length == 1
+            && searcher.matchStart() == text.start()
+            && searcher.groupStart(groups[0]) >= 0;
+    if (isGroup) {
+      text.set(text.bytes(), searcher.groupStart(groups[0]), searcher.groupEnd(groups[0]));
+    }
+    return isGroup;
   }
 
   private boolean find(Searcher searcher, Slice text, int from) {

@@ -129,7 +129,9 @@ class StatedLimitsTest {
   @Test
   void valuesInTheSetOfANodeThatMayNest() {
     check("sum(//*[*]/count(distinct-values(.//a[@w <= %d]/@w)))", 4_096, "4096", MANY);
-    check("count(//a[@w = 1][@w = following::a[@w <= %d + 1]/(@w - 1, 1)])", 4_096, "1", MANY);
+    check(
+        "count(//a[@w = 1][@w = following::a[@w <= %d + 1]/ancestor-or-self::a/(@w - 1)])",
+        4_096, "1", MANY);
   }
 
   @Test

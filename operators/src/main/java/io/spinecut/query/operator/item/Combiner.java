@@ -62,6 +62,13 @@ public interface Combiner<V> extends Codec<V> {
     return work.apply(cells, visitors);
   }
 
+  /**
+   * A test of a valid row and a total, which fails only if the row would leave the total as it is.
+   */
+  default CodedCells.Pairing<V, Boolean> mayChange(Cells<V> cells) {
+    return (_, _) -> true;
+  }
+
   /** The same cells, for a caller that wants only a few. */
   default Cells<V> oneByOne(Cells<V> cells) {
     return cells;

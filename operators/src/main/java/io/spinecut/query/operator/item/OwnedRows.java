@@ -17,10 +17,15 @@ public record OwnedRows(long[] owners, List<Members.Found> found) {
   public static OwnedRows of(Frame frame, Operator<? extends Cells<?>> totals) {
     Scratch scratch = frame.scratch();
     Cells<?> cells = frame.get(totals);
-    if (totals.scope() == Operator.Scope.DOCUMENT
-        && !scratch.isEmpty(cells.valid())
-        && cells.members() instanceof Members members) {
-      long[] rows = scratch.and(cells.valid(), frame.real());
+    return totals.scope() == Operator.Scope.DOCUMENT && !scratch.isEmpty(cells.valid())
+        ? of(scratch, cells.on(scratch.and(cells.valid(), frame.real())))
+        : new OwnedRows(scratch.none(), List.of());
+  }
+
+  /** The same for cells that are valid only on real rows of the document. */
+  public static OwnedRows of(Scratch scratch, Cells<?> cells) {
+    if (cells.members() instanceof Members members) {
+      long[] rows = cells.valid();
       int[] owners = scratch.ints();
       for (int row = 0; row < scratch.rows(); row++) {
         owners[row] = row;

@@ -4,8 +4,10 @@ import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.model.Answer;
+import io.spinecut.query.operator.item.CodedCells;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.item.FirstValues;
 import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.physical.Field;
@@ -18,17 +20,19 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.SequencedCollection;
 import org.pcollections.TreePSet;
 
 /**
  * An immutable sorted set of items, each a list of values. Sets that are made from one another
  * share their structure, so every row of a chain can have its own.
  *
+ * @param items a plain list if there are fewer than two, and otherwise a tree
  * @param characters in all the items' values
  * @param tooLarge whether it went past the limits, and so has let go of its items
  */
-public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooLarge) {
+public record ItemSet(
+    Ordering order, SequencedCollection<List<Datum>> items, long characters, boolean tooLarge) {
   /** The most items in a set. */
   public static final int MAX_ITEMS = 4_096;
 
@@ -63,7 +67,7 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
       if (set.tooLarge) {
         return set;
       }
-      List<Datum> item = new ArrayList<>(set.items.first());
+      List<Datum> item = new ArrayList<>(set.items.getFirst());
       item.set(width - 1, new Datum.Plain(Answer.Type.STRING, set.text()));
       return add(empty(), item);
     }
@@ -75,11 +79,11 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
     }
 
     private ItemSet empty() {
-      return new ItemSet(TreePSet.empty(order), 0, false);
+      return new ItemSet(order, List.of(), 0, false);
     }
 
     private ItemSet overflow() {
-      return new ItemSet(TreePSet.empty(order), 0, true);
+      return new ItemSet(order, List.of(), 0, true);
     }
 
     @Override
@@ -88,7 +92,7 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
         return left.tooLarge ? left : right;
       }
       if (keep == 1) {
-        return order.compare(left.items.first(), right.items.first()) <= 0 ? left : right;
+        return order.compare(left.items.getFirst(), right.items.getFirst()) <= 0 ? left : right;
       }
       boolean leftIsLarger = left.items.size() >= right.items.size();
       ItemSet union = leftIsLarger ? left : right;
@@ -101,25 +105,33 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
       return union;
     }
 
+    @Override
+    public CodedCells.Pairing<ItemSet, Boolean> mayChange(Cells<ItemSet> cells) {
+      return keep > 0 && FirstValues.of(cells, cells.valid()) instanceof FirstValues values
+          ? (row, total) -> total.items.size() < keep || !total.precedes(values, row)
+          : Combiner.super.mayChange(cells);
+    }
+
     private boolean isBeaten(ItemSet set, List<Datum> item) {
-      return set.items.size() == keep && order.compare(item, set.items.last()) >= 0;
+      return set.items.size() == keep && order.compare(item, set.items.getLast()) >= 0;
     }
 
     private ItemSet add(ItemSet set, List<Datum> item) {
       if (set.items.contains(item)) {
         return set;
       }
-      TreePSet<List<Datum>> items = set.items.plus(item);
+      SequencedCollection<List<Datum>> items =
+          set.items.isEmpty() ? List.of(item) : set.tree().plus(item);
       long added = characters(item);
       long characters = set.characters + added;
       Heap.expect(BYTES_PER_ADDITION + 2 * added);
       if (keep == 0) {
         boolean fits = items.size() <= most && characters - spare <= MAX_CHARACTERS;
-        return fits ? new ItemSet(items, characters, false) : overflow();
+        return fits ? new ItemSet(order, items, characters, false) : overflow();
       }
-      return items.size() > keep
-          ? new ItemSet(items.minusLast(), characters - characters(items.last()), false)
-          : new ItemSet(items, characters, false);
+      return items.size() > keep && items instanceof TreePSet<List<Datum>> tree
+          ? new ItemSet(order, tree.minusLast(), characters - characters(tree.last()), false)
+          : new ItemSet(order, items, characters, false);
     }
 
     /** Only the last value counts: any before it are there to order the items. */
@@ -168,13 +180,40 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
 
   /** The last values of its items, one after another. */
   public String text() {
-    return items.stream().map(item -> item.getLast().text()).collect(Collectors.joining());
+    StringBuilder text = new StringBuilder();
+    items.forEach(item -> text.append(item.getLast().text()));
+    return text.toString();
   }
 
   /** The rows on which two sets have an item in common. */
   public static Operator<long[]> meet(
       Operator<Cells<ItemSet>> left, Operator<Cells<ItemSet>> right) {
-    return Carrying.test("meet", List.of(), left, right, ItemSet::meets);
+    return Carrying.test(
+        "meet",
+        List.of(),
+        left,
+        right,
+        ItemSet::meets,
+        (scratch, own, sets, rows) -> {
+          if (!(FirstValues.of(own, rows) instanceof FirstValues values)) {
+            return null;
+          }
+          long[] meeting = scratch.copy(rows);
+          scratch.retain(
+              meeting,
+              row -> {
+                ItemSet set = sets.values().apply(row);
+                return !set.precedes(values, row) && own.values().apply(row).meets(set);
+              });
+          return meeting;
+        });
+  }
+
+  /** Whether all of its items are known to come before a row's one. */
+  private boolean precedes(FirstValues values, int row) {
+    int sign = items.isEmpty() ? 0 : values.compare(row, items.getLast().getFirst());
+    List<Ordering.Direction> directions = order.directions();
+    return !directions.isEmpty() && directions.getFirst().descending() ? sign < 0 : sign > 0;
   }
 
   /** The rows whose one item is the first of those in their set that start with the same values. */
@@ -185,7 +224,7 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
         List.of(values),
         own,
         sets,
-        (one, set) -> set.startsRun(one.items.first(), values));
+        (one, set) -> set.startsRun(one.items.getFirst(), values));
   }
 
   /** How many items of each row's set come before its own one. */
@@ -206,18 +245,24 @@ public record ItemSet(TreePSet<List<Datum>> items, long characters, boolean tooL
         });
   }
 
+  private TreePSet<List<Datum>> tree() {
+    return items instanceof TreePSet<List<Datum>> tree ? tree : TreePSet.from(order, items);
+  }
+
   private int countBefore(ItemSet one) {
-    return one.tooLarge ? 0 : items.headSet(one.items.first()).size();
+    return one.tooLarge ? 0 : tree().headSet(one.items.getFirst()).size();
   }
 
   private boolean startsRun(List<Datum> item, int values) {
-    List<Datum> before = items.lower(item);
+    List<Datum> before = tree().lower(item);
     return before == null || !before.subList(0, values).equals(item.subList(0, values));
   }
 
   private boolean meets(ItemSet other) {
     return items.size() > other.items.size()
         ? other.meets(this)
-        : items.stream().anyMatch(other.items::contains);
+        : items.size() == 1
+            ? other.items.contains(items.getFirst())
+            : items.stream().anyMatch(other.items::contains);
   }
 }

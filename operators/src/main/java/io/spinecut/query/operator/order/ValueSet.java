@@ -92,7 +92,7 @@ public final class ValueSet {
     this.unmerged = unmerged;
   }
 
-  private int mostCharacters() {
+  public int mostCharacters() {
     return unmerged != null ? unmerged.characters : trie().characters();
   }
 
@@ -210,7 +210,7 @@ public final class ValueSet {
                 : SlidingSet.meeting(scratch, other, one, rows));
   }
 
-  private boolean meets(ValueSet other) {
+  public boolean meets(ValueSet other) {
     if (tooLarge() || other.tooLarge()) {
       return false;
     }

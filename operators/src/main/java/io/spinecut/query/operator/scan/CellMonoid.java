@@ -14,6 +14,7 @@ import io.spinecut.query.kernel.Shape;
 import io.spinecut.query.operator.item.CodedCells;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.NumberCells;
+import io.spinecut.query.operator.item.ScannedCells;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.tree.bits.Bits;
@@ -84,8 +85,7 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
                 : sweep(shape, axis, cells, outside, inside).values());
     // A summary often asks about the hole's parent or a root, and about no other row.
     int[] alone = {axis == Axis.PARENT || axis == Axis.CHILD ? FEW_ROWS : 0};
-    return new Cells<>(
-        scratch.or(shape.seeing(axis, given), scratch.or(seeingOutside, seeingInside)),
+    IntFunction<V> totals =
         row -> {
           if (alone[0] == 0) {
             return all.get().apply(row);
@@ -98,7 +98,11 @@ record CellMonoid<V>(Combiner<V> combiner) implements Monoid.Joining<Cells<V>, O
                   : Bits.get(seeingInside, row) ? inside.orElseThrow() : null;
           return Objects.requireNonNull(
               combiner.merge(combiner.total(scratch, cells, seen), beyond));
-        },
+        };
+    return new Cells<>(
+        scratch.or(shape.seeing(axis, given), scratch.or(seeingOutside, seeingInside)),
+        new ScannedCells<>(
+            shape, axis, cells.on(given), outside.orElse(null), inside.orElse(null), totals),
         members);
   }
 

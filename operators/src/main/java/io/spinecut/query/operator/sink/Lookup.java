@@ -13,6 +13,7 @@ import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +62,9 @@ public final class Lookup<V> extends Partitioned {
           for (int at = 0; at < asked.count(); at++) {
             groupOf[asked.rows()[at]] = found.groups()[at];
           }
-          return Cells.<V>compute(frame.scratch(), rows, row -> objects.get(groupOf[row]));
+          long[] valid = frame.scratch().copy(rows);
+          frame.scratch().retain(valid, row -> objects.get(groupOf[row]) != null);
+          return new Cells<V>(valid, row -> Objects.requireNonNull(objects.get(groupOf[row])));
         });
   }
 
@@ -86,9 +89,16 @@ public final class Lookup<V> extends Partitioned {
     Cells<V> cells = frame.get(input);
     RowKeys members = new RowKeys(frame, keys, frame.scratch().and(cells.valid(), frame.real()));
     int[] groups = totals.add(members.count(), members);
-    totals
-        .<V>objects()
-        .add(groups, members.count(), at -> cells.values().apply(members.rows()[at]));
+    GroupObjects<V> objects = totals.objects();
+    var mayChange = combiner.mayChange(cells);
+    int[] rows = members.rows();
+    objects.add(
+        groups,
+        members.count(),
+        at ->
+            objects.get(groups[at]) instanceof V total && !mayChange.apply(rows[at], total)
+                ? null
+                : cells.values().apply(rows[at]));
     return totals;
   }
 }

@@ -1,6 +1,7 @@
 package io.spinecut.query.operator.text;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.CopiedTexts;
 import io.spinecut.query.column.Joined;
 import io.spinecut.query.column.Members;
 import io.spinecut.query.column.Narrow;
@@ -10,6 +11,7 @@ import io.spinecut.query.operator.item.FieldMembers;
 import io.spinecut.query.operator.item.OwnedRows;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.physical.Field;
+import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
 import io.spinecut.tree.Slice;
@@ -61,11 +63,11 @@ public final class JoinsWithinTile {
   }
 
   private static Done join(Scratch scratch, OwnedRows members) {
-    List<Texts> columns = new ArrayList<>();
+    List<Texts.Reader> columns = new ArrayList<>();
     for (Members.Found some : members.found()) {
       var source = (FieldMembers) some.source();
       if (source.fields().getLast().cases().getFirst() instanceof Field.StringCase strings) {
-        columns.add(source.frame().get(strings.column()));
+        columns.add(reader(source.frame(), source.frame().get(strings.column()), some.rows()));
       }
     }
     if (columns.isEmpty() || columns.size() < members.found().size()) {
@@ -94,6 +96,18 @@ public final class JoinsWithinTile {
     Joined joined = new Joined(text.toByteArray(), starts);
     return new Done(
         rows, Texts.of(scratch, (row, into) -> joined.slice(row, row + 1, into), false));
+  }
+
+  private static Texts.Reader reader(Frame frame, Texts texts, long[] rows) {
+    if (!(CopiedTexts.of(texts, rows) instanceof CopiedTexts copied)) {
+      return texts::read;
+    }
+    int[] listed = frame.scratch().ints();
+    int[] places = frame.scratch().ints();
+    for (int at = Bits.list(rows, frame.scratch().rows(), listed) - 1; at >= 0; at--) {
+      places[listed[at]] = at;
+    }
+    return (row, into) -> copied.read(places[row], into);
   }
 
   /**

@@ -39,6 +39,12 @@ final class DatePicture {
           "s", ChronoField.SECOND_OF_MINUTE);
 
   private final List<Function<LocalDateTime, String>> parts = new ArrayList<>();
+
+  private record Printed(long steps, String text) {}
+
+  /** Most tiles have the same days. Threads share this without a lock, since no entry changes. */
+  private final @Nullable Printed[] recent = new Printed[1 << 13];
+
   private long step = Dates.DAY;
 
   DatePicture(String picture) {
@@ -63,6 +69,16 @@ final class DatePicture {
 
   /** For a count of such steps since 1970, on a date's own clock. */
   String print(long steps) {
+    int place = (int) steps & recent.length - 1;
+    Printed known = recent[place];
+    if (known == null || known.steps != steps) {
+      known = new Printed(steps, spell(steps));
+      recent[place] = known;
+    }
+    return known.text;
+  }
+
+  private String spell(long steps) {
     LocalDateTime time = LocalDateTime.ofEpochSecond(steps * step, 0, ZoneOffset.UTC);
     StringBuilder text = new StringBuilder();
     parts.forEach(part -> text.append(part.apply(time)));

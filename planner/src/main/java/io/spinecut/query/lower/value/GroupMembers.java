@@ -14,6 +14,7 @@ import io.spinecut.query.lower.value.Value.Each;
 import io.spinecut.query.lower.value.Value.Members;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.operator.item.Combiner;
+import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.scan.Carrying;
@@ -57,11 +58,18 @@ public final class GroupMembers {
               + " aggregate first, as in let $top := max($p/@w) return $p[@w = $top]");
     }
     Atom atom = Singles.anyOne(context, value).here();
+    Context members = groups.members();
+    if (atom instanceof Atom.Numeric(Amounts amounts, Mask nan, Atom.Unit unit)
+        && nan.isNone()
+        && !amounts.valid().isNone()) {
+      Groups sent = new Groups(context.where(amounts.valid()), groups.keys());
+      return new Atom.Numeric(
+          sent.totalAt(members, groups.memberKeys(), NumberCombiner.MAX, amounts), nan, unit);
+    }
     ItemSet.Union one = ItemSets.ONE;
     Tagging tagging = new Tagging(atom);
     Context rows = context.where(atom.present());
     ItemSets own = ItemSets.singletons(rows, one, List.of(tagging.tagged(rows, atom)));
-    Context members = groups.members();
     var sent =
         byKey(context, groups.keys(), one, own.cells())
             .at(members.wanted().operator(), fields(members, groups.memberKeys()), null);
@@ -130,6 +138,14 @@ public final class GroupMembers {
   /** The rows of a context whose position among those with the same keys is in a range. */
   private static Mask inRange(
       Context rows, List<Atom> keys, List<SortKey> order, PositionRange range) {
+    if (range.high() == 1
+        && rows.isInDocument()
+        && order.getFirst().value().equals(SortKey.DOCUMENT_ORDER.value())) {
+      boolean last = range.fromEnd() != order.getFirst().descending();
+      return new Groups(rows, keys)
+          .onMembers(last ? NumberCombiner.MAX : NumberCombiner.MIN, Amounts.RANK)
+          .equalTo(Amounts.RANK);
+    }
     return Leaders.inRange(
         rows,
         order,

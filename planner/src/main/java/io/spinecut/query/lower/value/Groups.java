@@ -130,7 +130,7 @@ public final class Groups implements Membership {
     return Mask.of(new Grouping(groups.operator(), kept, List.of()).contains(fields));
   }
 
-  /** On the members' rows, their group's total of some integers that don't depend on the groups. */
+  /** On the members' rows, their group's total of some numbers that don't depend on the groups. */
   Amounts onMembers(NumberCombiner kind, Amounts values) {
     return totalAt(members, keys, kind, values);
   }

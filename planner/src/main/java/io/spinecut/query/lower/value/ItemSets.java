@@ -123,7 +123,7 @@ public record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
   }
 
   Operator<Cells<Datum>> firstValues() {
-    return Carrying.map("first", cells, set -> set.items().first().getLast());
+    return Carrying.map("first", cells, set -> set.items().getFirst().getLast());
   }
 
   /** A part for the last value of each item. */

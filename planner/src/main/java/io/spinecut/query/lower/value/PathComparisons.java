@@ -8,6 +8,7 @@ import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Value.Each;
 import io.spinecut.query.lower.value.Value.Members;
 import io.spinecut.query.lower.value.Value.Nodes;
+import io.spinecut.query.operator.sink.SetMatches;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -168,6 +169,15 @@ final class PathComparisons {
   private Mask inPlace(Value left, Value right) {
     ValueSets first = sets(left);
     ValueSets second = sets(right);
+    if (!context.isInDocument()) {
+      return meet(first, second);
+    }
+    SetMatches near = new SetMatches(first.cells(), second.cells());
+    Mask others = Mask.of(near.settled()).not();
+    return Mask.of(near.meeting()).or(meet(first.where(others), second.where(others)));
+  }
+
+  private Mask meet(ValueSets first, ValueSets second) {
     String advice = "compare with one node, as in ancestor::a[1]/@id, or use 'group by'";
     first.checked(context.where(second.present()), "'=' with a path", advice);
     second.checked(context.where(first.present()), "'=' with a path", advice);

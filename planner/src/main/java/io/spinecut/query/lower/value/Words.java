@@ -79,7 +79,11 @@ public record Words(Textual source, Regex separator) implements Value {
                 select(
                     value,
                     position.fromEnd() ? count(value) - position.low() : position.low() - 1));
-    return new Textual(text.derived(part), count(context).atLeast(position.low()), false);
+    Mask present =
+        position.low() == 1
+            ? Mask.of(Strings.compare(text.whole(context), Relation.NOT_EQUAL, Strings.EMPTY))
+            : count(context).atLeast(position.low());
+    return new Textual(text.derived(part), present, false);
   }
 
   /** The rows where some part compares so with one of a list of single values. */
