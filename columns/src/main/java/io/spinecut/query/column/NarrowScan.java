@@ -179,6 +179,14 @@ final class NarrowScan {
   /** The maximum of one number is its sum, and where there is none the result isn't valid. */
   private Integers ofParents(Selection rows) {
     long[] wanted = rows.mask();
+    if (!rows.isEveryRow() && shape.pairsOff(wanted)) {
+      long[] children = scratch.andNot(wanted, shape.roots());
+      Integers handed =
+          rows.repack(
+              numbers.values(scratch.exactly(shape.seeing(Axis.CHILD, wanted))),
+              scratch.exactly(children));
+      return outside == identity ? handed : handed.where(rows.pack(children), outside);
+    }
     Selection both =
         rows.isEveryRow()
             ? rows

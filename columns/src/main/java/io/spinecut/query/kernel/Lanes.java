@@ -6,9 +6,9 @@ import static io.spinecut.query.kernel.LongVectors.lanes;
 import static io.spinecut.query.kernel.LongVectors.load;
 
 import io.spinecut.tree.bits.Bits;
+import io.spinecut.tree.bits.Bytes;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -130,10 +130,8 @@ public final class Lanes {
   /** A byte of 1 for each row of the mask, and of 0 for the others. */
   public static byte[] toBytes(long[] mask, byte[] into, int rows) {
     for (int word = 0, words = Bits.words(rows); word < words; word++) {
-      for (int lane = 0; lane < 64; lane += BYTES.length()) {
-        ByteVector.zero(BYTES)
-            .blend((byte) 1, VectorMask.fromLong(BYTES, mask[word] >>> lane))
-            .intoArray(into, word * 64 + lane);
+      for (int row = 0; row < 64; row += Long.BYTES) {
+        Bytes.setLong(into, word * 64 + row, Long.expand(mask[word] >>> row, 0x0101010101010101L));
       }
     }
     return into;

@@ -420,10 +420,13 @@ final class TileFrame extends MemoFrame {
 
   /**
    * The prerequisites to ask before the paths. A name may have a filter for each of those, of which
-   * a look-up needs one.
+   * a look-up needs one. But a wildcard would open every path.
    */
   private long askableFirst(int sink) {
     long askable = needs()[sink];
+    if ((relevance.present(sink) & Relevance.ELEMENTS) == Relevance.ELEMENTS) {
+      return askable;
+    }
     for (long left = askable & ~(met | unmet); left != 0; left &= left - 1) {
       long classes = relevance.wanted(graph.prerequisites().test(Long.numberOfTrailingZeros(left)));
       if (relevance.soleName(classes) instanceof LabelTest name && tile().hasColumnsByPath(name)) {

@@ -106,6 +106,12 @@ public final class WindowScan<V> extends Homomorphism<WindowScan.Summary<V>, Cel
       return Carrying.fromAbove(
           combiner, path, Objects.requireNonNullElse(sources(path), List.of()), values);
     }
+    // The values that a comparison keeps for repeated members are mostly none.
+    if (outside.far.totals().isEmpty()
+        && inside.near.totals().isEmpty()
+        && frame.scratch().isEmpty(frame.get(values).valid())) {
+      return new Cells.Builder<V>(frame.scratch()).build();
+    }
     WindowTile<V> tile = tile(frame, window);
     return reversed
         ? tile.totalsBack(outside.far, inside.near)

@@ -115,6 +115,10 @@ public final class NearestAncestor extends Homomorphism<NearestAncestor.Above, l
 
   private static void retainWithinTile(Shape shape, long[] candidates, long[] marks, long[] rows) {
     Scratch scratch = shape.scratch();
+    if (scratch.isEmpty(marks) || scratch.isSame(marks, candidates)) {
+      Bits.and(shape.seeing(Axis.ANCESTOR, marks), rows, scratch.rows());
+      return;
+    }
     Selection needed = scratch.atLeast(shape.needed(Axis.ANCESTOR, scratch.or(candidates, rows)));
     Forest forest = shape.forest(needed);
     char[] depths = forest.depths();

@@ -17,6 +17,7 @@ import io.spinecut.tree.StringKind;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.Timestamps;
 import io.spinecut.tree.ValueColumn;
+import io.spinecut.tree.ZonedTimes;
 import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -151,6 +152,14 @@ public final class StringSurvey extends Sink<Sightings> {
     if (times != null && texts instanceof StoredTexts stored) {
       Bits.and(left, stored.present(), left, scratch.rows());
     }
+    if (names != null
+        && times == null
+        && texts instanceof StoredTexts stored
+        && column != null
+        && column.zonedTimes() instanceof ZonedTimes zoned
+        && frame.tile().isInDocumentOrder()) {
+      keepFirstOfEachForm(scratch, zoned, stored.present(), left);
+    }
     if (names != null && (times != null || aim == Aim.NUMBERS)) {
       keepEarliest(frame, left);
     } else if (aim != Aim.NUMBERS) {
@@ -183,6 +192,14 @@ public final class StringSurvey extends Sink<Sightings> {
 
   private boolean takesAnyWord() {
     return aim == Aim.ANY_KIND || aim == Aim.UNTIL_A_WORD;
+  }
+
+  private static void keepFirstOfEachForm(
+      Scratch scratch, ZonedTimes times, long[] present, long[] rows) {
+    int[] forms = scratch.ints();
+    times.forms(forms);
+    int[] seen = new int[times.zones().size()];
+    scratch.retain(rows, row -> !Bits.get(present, row) || seen[forms[row]]++ == 0);
   }
 
   private static void keepEarliest(Frame frame, long[] rows) {
