@@ -380,6 +380,58 @@ describe("the console, on a real cluster", () => {
     await tab.card("Result").getByText("$n := (1, 2, 3, 4, 5, … 6 in all)").waitFor();
   });
 
+  test("parameters are sent with every digit", async () => {
+    await tab.page.getByLabel("Parameters").fill(`{"n": ${LONG}}`);
+    await tab.run("forum", "declare variable $n external; count(/forum[@big = $n])");
+    assert.equal(await tab.scalar(), "1");
+  });
+
+  test("paging goes to any row, and back from there", async () => {
+    await tab.run("forum", "//post/number(@n)");
+    await tab.page.getByLabel("Go to row").fill("10201");
+    await tab.page.getByLabel("Go to row").press("Enter");
+    await tab.page.getByText("Rows 10,201 to 10,250 of 10,250").waitFor();
+    await tab.press("Previous");
+    await tab.page.getByText("Rows 10,101 to 10,200 of 10,250").waitFor();
+    assert.equal(await tab.card("Result").locator("td").first().textContent(), "10100");
+  });
+
+  test("a refused text leaves nothing to be labelled as shown", async () => {
+    await tab.run("forum", "count(");
+    await tab.page.locator("mark").waitFor({ state: "attached" });
+    await tab.editor.fill("count(//post)");
+    assert.equal(await tab.page.getByText("Shown below").count(), 0);
+  });
+
+  test("a node opens to its children and ancestors, at any depth", async () => {
+    /** @param {string} name */
+    const list = (name) => tab.page.getByRole("list", { name });
+    await tab.run("chain", "(//v)[900]");
+    await tab.press("Ancestors");
+    await list("Ancestors").getByText("depth 899").waitFor();
+    await tab.press("More");
+    const far = list("Ancestors").getByRole("listitem").filter({ hasText: "depth 700" });
+    await far.getByRole("button", { name: "Children" }).click();
+    await list("Children").getByText("depth 701").waitFor();
+    await tab.run("markup", "//a[@t]");
+    await tab.card("Result").getByText("markup v1").waitFor();
+    await tab.press("Children");
+    await list("Children").getByText("@t").waitFor();
+    assert.deepEqual(await list("Children").locator(".value").allTextContents(), [MARKUP, MARKUP]);
+    await tab.photograph("node");
+  });
+
+  test("an outline folds a recursion, and shows samples as text", async () => {
+    await tab.go("Documents");
+    await tab.go("chain");
+    await tab.card("Outline").getByText("(as above)").waitFor();
+    assert.deepEqual(await tab.card("Outline").locator("td.number").allTextContents(), ["1", "1", "998"]);
+    await tab.go("markup");
+    await tab.card("Outline").getByText("@t").waitFor();
+    assert.deepEqual(await tab.card("Outline").locator(".value").allTextContents(), ["", MARKUP, MARKUP]);
+    await tab.photograph("outline");
+  });
+
   test("a reload keeps a recorded error", async () => {
     await tab.run("forum", "sum(//post)");
     await tab.card("History").getByText("failed").waitFor();

@@ -7,6 +7,9 @@
  *   chunks: number, sourceBytes: number, storedBytes: number, created: string}} Version
  * @typedef {{name: string, kind: string, count: number, complete: boolean, values: number,
  *   numbers: number, minimum: string | null, maximum: string | null}} Name
+ * @typedef {{level: number, name: string | null, count: number, types: string[], sample: string,
+ *   repeatsLevel?: number}} OutlineEntry
+ * @typedef {{nodes: number, complete: boolean, entries: OutlineEntry[]}} Outline
  * @typedef {{from: number, to: number, elements: number}} DepthBand
  * @typedef {Version & {versions: number[], names: Name[], unlistedNodes: number,
  *   depths: DepthBand[]}} Description

@@ -4,6 +4,7 @@ import { link } from "../links.js";
 import { card, figures, note, placeholder } from "../widgets.js";
 import { depthPlot } from "./depth-plot.js";
 import { namesCard } from "./names.js";
+import { outlineCard } from "./outline.js";
 
 /** @import { Description, PageContext, Version } from "../types.js" */
 
@@ -26,7 +27,7 @@ export async function documentsPage({ api, parameters, signal }) {
   );
   const entries = documents.map((each) => entry(each, each.document === name));
   const list = card("Documents", null, element("div", { class: "list" }, ...entries));
-  return element("div", { class: "columns list-first" }, list, details(described));
+  return element("div", { class: "columns list-first" }, list, details(described, outlineCard({ api, signal }, described)));
 }
 
 export function noDocuments() {
@@ -47,8 +48,11 @@ function entry({ document, format, nodes, depth }, current) {
   );
 }
 
-/** @param {Description} described */
-function details(described) {
+/**
+ * @param {Description} described
+ * @param {HTMLElement} outline
+ */
+function details(described, outline) {
   const { document, version } = described;
   const options = described.versions.map((each) =>
     element("option", { value: each, selected: each === version }, `version ${each}`),
@@ -76,6 +80,7 @@ function details(described) {
     "div",
     { class: "stack" },
     card(document, actions, sizes),
+    outline,
     card("Depth profile", note("elements per level, by depth"), depthPlot(described.depths)),
     namesCard(described),
   );

@@ -1,7 +1,7 @@
 import { element, show } from "../dom.js";
 import { button, notice } from "../widgets.js";
 
-/** @typedef {{document: string, version: string, query: string}} Form */
+/** @typedef {{document: string, version: string, query: string, parameters: string}} Form */
 
 const STORE = "spinecut.drafts";
 

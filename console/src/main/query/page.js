@@ -6,6 +6,7 @@ import { DocumentChoice } from "./document-choice.js";
 import { Drafts } from "./drafts.js";
 import { Editor } from "./editor.js";
 import { QueryHistory } from "./history.js";
+import { faultIn, parametersIn } from "./parameters.js";
 import { answerOf, newQueryId } from "./requests.js";
 import { resultCard } from "./result.js";
 import { finishedTimeline, liveTimeline } from "./timeline.js";
@@ -48,6 +49,12 @@ class QueryPage {
     "aria-label": "Version",
     input: () => this.#edited(),
   });
+  #parameters = element("input", {
+    placeholder: 'For external variables: {"least": 10}',
+    spellcheck: "false",
+    "aria-label": "Parameters",
+    input: () => this.#edited(),
+  });
   #runButton = button("Run", () => this.#run(), { class: "primary", title: "Ctrl+Enter" });
   #cancelButton = button("Cancel", () => this.#cancel(), { hidden: true });
   #plan = element("div", { class: "stack" });
@@ -82,6 +89,7 @@ class QueryPage {
       document: parameters.get("document") ?? kept?.document ?? this.#document.name,
       version: (named ? parameters.get("version") : kept?.version) ?? "",
       query: kept?.query ?? "",
+      parameters: kept?.parameters ?? "",
     });
     const controls = element(
       "div",
@@ -92,7 +100,8 @@ class QueryPage {
       this.#cancelButton,
       this.#runButton,
     );
-    const editing = card("Query", controls, this.#editor.element);
+    const given = element("label", { class: "row parameters" }, note("parameters"), this.#parameters);
+    const editing = card("Query", controls, this.#editor.element, given);
     const work = element(
       "div",
       { class: "stack" },
@@ -115,11 +124,13 @@ class QueryPage {
       document: this.#document.name,
       version: this.#version.value,
       query: this.#editor.text,
+      parameters: this.#parameters.value,
     };
   }
 
   /** @param {Form} form */
-  #fill({ document, version, query }) {
+  #fill({ document, version, query, parameters }) {
+    this.#parameters.value = parameters;
     this.#document.name = document;
     this.#version.value = version;
     this.#editor.text = query;
@@ -155,8 +166,12 @@ class QueryPage {
   #keep(unrun) {
     clearTimeout(this.#checkTimer);
     this.#drafts.keep(this.#form, unrun);
+    this.#label();
+  }
+
+  #label() {
     const shown = this.#shown;
-    const differs = shown && JSON.stringify(shown) !== JSON.stringify(this.#form);
+    const differs = shown && this.#output.hasChildNodes() && JSON.stringify(shown) !== JSON.stringify(this.#form);
     const source = shown?.version ? `${shown.document} v${shown.version}` : shown?.document;
     show(
       this.#caption,
@@ -166,7 +181,7 @@ class QueryPage {
 
   /** @param {string} query */
   async #planOf(query) {
-    const request = { query, document: this.#document.name };
+    const request = { query, document: this.#document.name, parameters: parametersIn(this.#parameters.value) };
     return (await this.#api.call("POST", "explain", this.#signal, request)).plan;
   }
 
@@ -189,12 +204,14 @@ class QueryPage {
   }
 
   #run() {
-    if (this.#runButton.disabled || !this.#version.reportValidity()) return;
-    const { document, version, query } = this.#form;
+    const { document, version, query, parameters } = this.#form;
+    this.#parameters.setCustomValidity(faultIn(parameters));
+    const fields = [this.#version, this.#parameters];
+    if (this.#runButton.disabled || !fields.every((field) => field.reportValidity())) return;
     this.#shown = this.#form;
     this.#keep(true);
     this.#editor.clearError();
-    this.#follow(newQueryId(), { document, query, version: version ? Number(version) : undefined });
+    this.#follow(newQueryId(), { document, query, version: version ? Number(version) : undefined, parameters: parametersIn(parameters) });
   }
 
   async #cancel() {
@@ -223,7 +240,9 @@ class QueryPage {
    * @param {string} version as the user chose it, which may be none
    */
   #load({ document, query }, version) {
-    this.#shown = { document, version, query };
+    // A past query's own parameters are listed with its answer.
+    const parameters = query === this.#editor.text ? this.#parameters.value : "";
+    this.#shown = { document, version, query, parameters };
     this.#drafts.makeWayFor(this.#shown);
     this.#fill(this.#shown);
     this.#keep(false);
@@ -261,6 +280,7 @@ class QueryPage {
         this.#history.refresh(id);
       }
       show(this.#output, liveTimeline(running.progress));
+      this.#label();
     };
     /** @param {Error} cause */
     const onRetry = (cause) => show(this.#output, retrying(cause));
@@ -282,6 +302,7 @@ class QueryPage {
       const inPlace = this.#editor.showError(error, request?.query ?? "");
       show(this.#output, !inPlace && problem(error));
     }
+    if (this.#shown) this.#label();
     this.#runButton.disabled = false;
     this.#cancelButton.hidden = true;
     this.#history.refresh(id);

@@ -25,8 +25,8 @@ export function newQueryId() {
  *
  * @param {Api} api
  * @param {string} id
- * @param {{document: string, query: string, version?: number} | null} request null for a query
- *   that was submitted earlier
+ * @param {{document: string, query: string, version?: number, parameters?: object} | null} request
+ *   null for a query that was submitted earlier
  * @param {(running: Running) => void} onProgress
  * @param {AbortSignal} signal
  * @param {(cause: Error) => void} [onRetry]

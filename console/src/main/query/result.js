@@ -1,7 +1,7 @@
 import { element, show } from "../dom.js";
 import { count } from "../format.js";
 import { button, card, note, placeholder, problem, retrying, table } from "../widgets.js";
-import { shownValue, startTag } from "./cells.js";
+import { nodeView } from "./node.js";
 import { PAGE_ROWS, pageOf } from "./requests.js";
 
 /** @import { Api } from "../api.js" */
@@ -37,16 +37,18 @@ export function resultCard(api, done, downloads, signal) {
     );
   }
   const actions = element("div", { class: "row" }, source, ...downloads.buttons(done));
-  return card("Result", actions, pager(api, done.id, answer, signal), ...hints);
+  return card("Result", actions, pager(api, done, answer, signal), ...hints);
 }
 
 /**
  * @param {Api} api
- * @param {string} id
+ * @param {Done} done
  * @param {Table} first
  * @param {AbortSignal} signal
  */
-function pager(api, id, first, signal) {
+function pager(api, { id, document, version, query }, first, signal) {
+  // A node doesn't say which of several documents it is from.
+  const source = /\b(doc|collection)\s*\(/.test(query) ? null : { api, document, version, signal };
   const view = element("div");
   /**
    * Pages of large rows come short, so the way back is remembered and not worked out.
@@ -57,26 +59,40 @@ function pager(api, id, first, signal) {
   const draw = (page, earlier) => {
     const end = page.offset + page.rows.length;
     const previous = earlier.at(-1);
-    const goBack = () => previous && draw(previous, earlier.slice(0, -1));
-    const goOn = async () => {
-      back.disabled = next.disabled = true;
+    const goBack = () =>
+      previous ? draw(previous, earlier.slice(0, -1)) : goTo(Math.max(0, page.offset - PAGE_ROWS), []);
+    const goOn = () => goTo(end, page.rows.length > 0 ? [...earlier, page] : earlier);
+    /** @type {(offset: number, before: Table[]) => Promise<void>} */
+    const goTo = async (offset, before) => {
+      back.disabled = wanted.disabled = next.disabled = true;
       const trouble = view.appendChild(element("div"));
       try {
-        const rows = { offset: end, limit: PAGE_ROWS };
+        const rows = { offset, limit: PAGE_ROWS };
         const more = await pageOf(api, id, rows, signal, (cause) => show(trouble, retrying(cause)));
-        draw(more, page.rows.length > 0 ? [...earlier, page] : earlier);
+        draw(more, before);
       } catch (error) {
         draw(page, earlier);
         view.append(problem(error));
       }
     };
-    const back = button("Previous", goBack, { disabled: !previous });
+    const back = button("Previous", goBack, { disabled: page.offset === 0 });
     const next = button("Next", goOn, { disabled: end >= page.total });
+    const wanted = element("input", {
+      type: "number",
+      min: 1,
+      max: page.total,
+      placeholder: "Go to row",
+      "aria-label": "Go to row",
+      hidden: page.rows.length === page.total,
+    });
+    wanted.addEventListener("keydown", ({ key }) => {
+      if (key === "Enter" && wanted.value && wanted.reportValidity()) goTo(Number(wanted.value) - 1, []);
+    });
     const range = `Rows ${count(page.offset + 1)} to ${count(end)}`;
     const place = note(`${page.rows.length > 0 ? range : "No rows yet"} of ${count(page.total)}`);
     const numeric = page.types.flatMap((type, i) => (type === "number" ? [i] : []));
-    const rows = page.rows.map((row) => row.map(cellView));
-    show(view, table(page.columns, numeric, rows), element("footer", {}, place, back, next));
+    const rows = page.rows.map((row) => row.map((cell) => cellView(cell, source)));
+    show(view, table(page.columns, numeric, rows), element("footer", {}, place, wanted, back, next));
     return goOn;
   };
   // A query from another client may have a first page of any size.
@@ -85,15 +101,12 @@ function pager(api, id, first, signal) {
   return view;
 }
 
-/** @param {Cell} cell */
-function cellView(cell) {
+/**
+ * @param {Cell} cell
+ * @param {import("./node.js").Source | null} source
+ */
+function cellView(cell, source) {
   if (cell === null) return note("–");
   if (typeof cell === "string") return element("span", { class: "value" }, cell);
-  return element(
-    "div",
-    { class: "node" },
-    element("code", {}, startTag(cell)),
-    note(`position ${count(cell.position)} · depth ${count(cell.depth)}`),
-    element("span", { class: "value" }, shownValue(cell)),
-  );
+  return nodeView(cell, source);
 }

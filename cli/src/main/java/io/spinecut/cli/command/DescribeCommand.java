@@ -1,5 +1,7 @@
 package io.spinecut.cli.command;
 
+import io.spinecut.client.ApiException;
+import io.spinecut.client.Request;
 import io.spinecut.cli.option.ByteSize;
 import io.spinecut.cli.output.Counts;
 import io.spinecut.cli.output.SkippedReport;
@@ -18,7 +20,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    description = "Show a document's names, counts, value ranges and depth.",
+    description = "Show a document's outline, names, counts, value ranges and depth.",
     footer = "  spinecut describe forum")
 final class DescribeCommand extends ClientCommand {
   private static final int LONGEST_NUMBER = 30;
@@ -64,6 +66,33 @@ final class DescribeCommand extends ClientCommand {
     printNames(facts);
     terminal.println("");
     printDepths(facts.objects("depths"));
+    terminal.println("");
+    printOutline(facts.count("version"));
+  }
+
+  /** It alone needs the workers, so it is asked for once, and the rest stands without it. */
+  private void printOutline(long number) throws IOException {
+    JsonObject outline;
+    try {
+      outline = client().call(new Request("GET", "documents", document, "outline").parameter("version", number).once());
+    } catch (ApiException e) {
+      terminal.hint("the outline can't be read now: " + e.getMessage());
+      return;
+    }
+    var table = new TextTable("outline", "count", "JSON types", "sample");
+    for (JsonObject entry : outline.objects("entries")) {
+      table.row(
+          "  ".repeat((int) entry.count("level"))
+              + entry.optionalText("name").orElse("(other names)")
+              + (entry.optionalText("repeatsLevel").isPresent() ? " (as above)" : ""),
+          entry.text("count"),
+          String.join(" ", entry.texts("types")),
+          entry.text("sample"));
+    }
+    table.print(terminal);
+    if (!outline.flag("complete")) {
+      terminal.println("The outline is of the first " + outline.count("nodes") + " nodes.");
+    }
   }
 
   private void printNames(JsonObject facts) throws IOException {

@@ -72,6 +72,7 @@ public final class Library {
     Library library = new Library();
     SequenceFunctions.register(library);
     NodeFunctions.register(library);
+    library.add("has-position", 2, 2, Positioned::test);
     NumberFunctions.register(library);
     MathFunctions.register(library);
     StringFunctions.register(library);

@@ -1,0 +1,88 @@
+// A node in a result. An element opens to its attributes and children, and to its ancestors.
+
+import { element, show } from "../dom.js";
+import { count } from "../format.js";
+import { button, note, problem } from "../widgets.js";
+import { shownValue, startTag } from "./cells.js";
+import { answerOf, newQueryId, PAGE_ROWS, pageOf } from "./requests.js";
+
+/** @import { NodeCell, Table } from "../types.js" */
+
+/**
+ * The version that a node is from.
+ *
+ * @typedef {{api: import("../api.js").Api, document: string, version: number,
+ *   signal: AbortSignal}} Source
+ */
+
+/** @type {Record<string, (self: string) => string>} */
+const RELATIVES = {
+  Children: (self) => `${self}/(@* | * | text()[normalize-space()])`,
+  Ancestors: (self) => `reverse(${self}/ancestor::*)`,
+};
+
+/**
+ * @param {NodeCell} node
+ * @param {Source | null} source null if it can't be opened
+ * @returns {HTMLElement}
+ */
+export function nodeView(node, source) {
+  const view = element(
+    "div",
+    { class: "node" },
+    element("code", {}, startTag(node)),
+    note(`position ${count(node.position)} · depth ${count(node.depth)}`),
+    element("span", { class: "value" }, shownValue(node)),
+  );
+  if (!source || node.kind !== "element") return view;
+  const buttons = view.appendChild(element("div", { class: "row" }));
+  for (const [label, queryOf] of Object.entries(RELATIVES)) {
+    const list = element("ul", { "aria-label": label, hidden: true });
+    const query = queryOf(`//*[has-position(., ${node.position})]`);
+    const flip = () => {
+      list.hidden = !list.hidden;
+      toggle.setAttribute("aria-expanded", String(!list.hidden));
+      if (list.childElementCount === 0) extend(list, source, query, newQueryId(), 0);
+    };
+    const toggle = buttons.appendChild(button(label, flip, { "aria-expanded": "false" }));
+    view.append(list);
+  }
+  return view;
+}
+
+/**
+ * Adds the next page of a query's nodes to a list.
+ *
+ * @param {HTMLElement} list
+ * @param {Source} source
+ * @param {string} query
+ * @param {string} id
+ * @param {number} offset
+ */
+async function extend(list, source, query, id, offset) {
+  const { api, document, version, signal } = source;
+  const last = list.appendChild(element("li", {}, note("Loading…")));
+  /** @type {(label: string, from: number) => HTMLElement} */
+  const goOn = (label, from) =>
+    button(label, () => {
+      last.remove();
+      extend(list, source, query, id, from);
+    });
+  const ignore = () => undefined;
+  try {
+    const page = /** @type {Table} */ (
+      offset === 0
+        ? (await answerOf(api, id, { document, version, query }, ignore, signal)).answer
+        : await pageOf(api, id, { offset, limit: PAGE_ROWS }, signal, ignore)
+    );
+    for (const [cell] of page.rows) {
+      last.before(element("li", {}, nodeView(/** @type {NodeCell} */ (cell), source)));
+    }
+    const end = offset + page.rows.length;
+    if (end < page.total) show(last, goOn("More", end), note(` of ${count(page.total)}`));
+    else if (end === 0) show(last, note("None."));
+    else last.remove();
+  } catch (error) {
+    show(last, problem(error), goOn("Try again", offset));
+  }
+}
