@@ -62,13 +62,21 @@ final class Guests {
       observe(
           reply.status() == 403 || (guest.isRevoked() && reply.status() == 401),
           guest.id + ", which may only read, asks for the tokens: " + reply.status());
+    } else if (choice == 3) {
+      Reply reply = client.persist(url -> guest.api.call(url, "GET", "/documents", Map.of()));
+      observe(
+          reply.succeeded()
+              ? reply.body().path("documents").isEmpty()
+              : guest.isRevoked() && reply.status() == 401,
+          guest.id + ", which is for none of the documents, lists them: " + reply);
+      visit(client, guest);
     } else {
       visit(client, guest);
     }
   }
 
   private void invite(Client client) throws InterruptedException {
-    Reply reply = client.administer("POST", "/tokens", Map.of("user", "guest", "role", "read"));
+    Reply reply = client.administer("POST", "/tokens", Map.of("user", "guest", "role", "read", "documents", "guest-*"));
     if (observe(reply.succeeded(), "making a token: " + reply.status() + " " + reply.code())) {
       String id = reply.body().path("id").asText();
       guests.add(new Guest(id, admin.as(reply.body().path("token").asText())));

@@ -21,11 +21,12 @@ final class Automaton {
   /** A pseudo-thread, alone in the list: a match ended before the last symbol. */
   static final int MATCHED = -1;
 
-  /** What can precede a thread: nothing special, the start of a line, or that of the text. */
-  private static final int CONTEXTS = 3;
+  /** What can precede a thread: nothing special, the start of a line or of the text, or a word. */
+  private static final int CONTEXTS = 4;
 
   private static final int LINE_START = 1;
   private static final int TEXT_START = 2;
+  private static final int AFTER_WORD = 3;
   static final int ASCII = 128;
   private static final int MAX_STATES = 2_000;
   private static final int MAX_CACHED_INTS = 500_000;
@@ -105,7 +106,7 @@ final class Automaton {
             .mapToObj(program::get)
             .filter(
                 it -> it.action() == Program.Action.TAKE || it.action() == Program.Action.TAKE_ANY)
-            .flatMapToInt(it -> IntStream.of(thread(it.next(), 0), thread(it.next(), LINE_START)));
+            .flatMapToInt(it -> IntStream.of(0, LINE_START, AFTER_WORD).map(before -> thread(it.next(), before)));
     return IntStream.concat(afterCharacters, IntStream.of(thread(program.start, TEXT_START)))
         .distinct();
   }
@@ -116,7 +117,7 @@ final class Automaton {
   }
 
   private int thread(int instruction, int context) {
-    boolean matters = program.looksBehind && (context == TEXT_START || program.multiline);
+    boolean matters = context == AFTER_WORD ? program.asksForEdges() : program.looksBehind && (context == TEXT_START || program.multiline);
     return instruction * CONTEXTS + (matters ? context : 0);
   }
 
@@ -224,7 +225,8 @@ final class Automaton {
       Arrays.fill(reached, 0);
       visit = 1;
     }
-    int nextContext = symbol == Alphabet.NEWLINE ? LINE_START : 0;
+    boolean isInWord = program.isInWord(symbol, alphabet);
+    int nextContext = symbol == Alphabet.NEWLINE ? LINE_START : isInWord ? AFTER_WORD : 0;
     int count = 0;
     for (int thread : threads) {
       // No line starts after a newline that ends the text.
@@ -250,6 +252,10 @@ final class Automaton {
                 instruction.action() == Program.Action.AT_END ? program.isEnd(symbol) : atStart;
             stack[top] = next;
             top += holds ? 1 : 0;
+          }
+          case AT_EDGE -> {
+            stack[top] = next;
+            top += instruction.passesBetween(context == AFTER_WORD, isInWord) ? 1 : 0;
           }
           case TAKE, TAKE_ANY -> {
             if (reached[next] != visit && instruction.takes(symbol, alphabet)) {

@@ -16,10 +16,16 @@ final class Program {
     MARK,
     AT_START,
     AT_END,
+    /** At the edge of a word if {@code other} is 1, and anywhere else if it is 0. */
+    AT_EDGE,
     MATCH
   }
 
   record Instruction(Action action, int next, int other) {
+    boolean passesBetween(boolean afterWord, boolean beforeWord) {
+      return (afterWord != beforeWord) == (other == 1);
+    }
+
     boolean takes(int symbol, Alphabet alphabet) {
       return action == Action.TAKE
           ? alphabet.isIn(symbol, other)
@@ -31,6 +37,9 @@ final class Program {
   final boolean multiline;
   final boolean looksBehind;
   final int start;
+
+  /** The set of a word's characters, if the pattern asks for edges of words. */
+  private int words = -1;
 
   private Program(Term term, boolean multiline, boolean isAnchored) {
     this.multiline = multiline;
@@ -56,6 +65,14 @@ final class Program {
     return symbol == Alphabet.END || (multiline && symbol == Alphabet.NEWLINE);
   }
 
+  boolean asksForEdges() {
+    return words >= 0;
+  }
+
+  boolean isInWord(int symbol, Alphabet alphabet) {
+    return asksForEdges() && alphabet.isIn(symbol, words);
+  }
+
   int size() {
     return instructions.size();
   }
@@ -69,6 +86,10 @@ final class Program {
     return switch (term) {
       case Term.One one -> add(Action.TAKE, next, one.set());
       case Term.Anchor(boolean atStart) -> add(atStart ? Action.AT_START : Action.AT_END, next, 0);
+      case Term.WordEdge edge -> {
+        words = edge.words();
+        yield add(Action.AT_EDGE, next, edge.negated() ? 0 : 1);
+      }
       case Term.Group(int number, Term inner) ->
           add(Action.MARK, compile(inner, add(Action.MARK, next, 2 * number + 1)), 2 * number);
       case Term.Sequence(List<Term> terms) -> {

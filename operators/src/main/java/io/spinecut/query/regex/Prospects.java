@@ -41,7 +41,7 @@ final class Prospects {
     final BitSet live;
     final boolean startsMatch;
 
-    /** By the symbol before it, and whether {@code ^} holds before that. */
+    /** By the symbol before it, and whether {@code ^} holds or a word ends before that. */
     @Nullable State[] earlier = UNKNOWN;
 
     boolean isRemembered;
@@ -123,7 +123,7 @@ final class Prospects {
       starts = new int[2 * room];
     }
     boolean isEmpty = text.length() == 0;
-    var end = new Checkpoint(text.end(), before(afterEnd, Alphabet.END, isEmpty));
+    var end = new Checkpoint(text.end(), before(afterEnd, Alphabet.END, isEmpty, isAfterWord(text.end())));
     for (Checkpoint start = fill(end); start.offset > text.start(); start = fill(end)) {
       later.push(end);
       end = start;
@@ -143,11 +143,11 @@ final class Prospects {
     for (int stop = Math.max(text.start(), at - blockBytes); at > stop; ) {
       at = Utf8.startBefore(bytes, at);
       boolean atStart = at == text.start() || (program.multiline && bytes[at - 1] == '\n');
-      State earlier = before(state, alphabet.symbol(Utf8.characterAt(bytes, at)), atStart);
+      State earlier = before(state, alphabet.symbol(Utf8.characterAt(bytes, at)), atStart, isAfterWord(at));
       if (!earlier.equals(state)) {
         state = earlier;
         states[++top] = state;
-      } else if (bytes[at] >= 0 && !atStart && !program.multiline) {
+      } else if (bytes[at] >= 0 && !atStart && !program.multiline && !program.asksForEdges()) {
         Bits.set(state.loops, bytes[at]);
       }
       long[] loops = state.loops;
@@ -179,11 +179,19 @@ final class Prospects {
     return states[top];
   }
 
-  private State before(State state, int symbol, boolean atStart) {
-    int step = 2 * symbol + (atStart ? 1 : 0);
+  private boolean isAfterWord(int offset) {
+    if (!program.asksForEdges() || offset == text.start()) {
+      return false;
+    }
+    int last = Utf8.characterAt(text.bytes(), Utf8.startBefore(text.bytes(), offset));
+    return program.isInWord(alphabet.symbol(last), alphabet);
+  }
+
+  private State before(State state, int symbol, boolean atStart, boolean afterWord) {
+    int step = 3 * symbol + (atStart ? 1 : afterWord ? 2 : 0);
     State earlier = step < state.earlier.length ? state.earlier[step] : null;
     if (earlier == null) {
-      earlier = remembered(retreat(state.live, symbol, atStart));
+      earlier = remembered(retreat(state.live, symbol, atStart, afterWord));
       remember(state, step, earlier);
     }
     return earlier;
@@ -228,7 +236,7 @@ final class Prospects {
   }
 
   /** The instructions that are live before a symbol, given those after it. */
-  private BitSet retreat(BitSet after, int symbol, boolean atStart) {
+  private BitSet retreat(BitSet after, int symbol, boolean atStart, boolean afterWord) {
     Cancellation.poll();
     BitSet live = new BitSet(program.size());
     int height = 0;
@@ -247,6 +255,7 @@ final class Prospects {
               case FORK, MARK -> true;
               case AT_START -> atStart;
               case AT_END -> program.isEnd(symbol);
+              case AT_EDGE -> program.get(source).passesBetween(afterWord, program.isInWord(symbol, alphabet));
               case TAKE, TAKE_ANY, MATCH -> false;
             };
         if (passes && !live.get(source)) {

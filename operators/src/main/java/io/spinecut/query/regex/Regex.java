@@ -96,6 +96,11 @@ public final class Regex implements WordTest {
     return mayMatch(text) && searcher().hasMatch(text);
   }
 
+  /** Whether it can match, somewhere, without taking a character. */
+  public boolean mayBeEmpty() {
+    return term.mayBeEmpty();
+  }
+
   /** False only for a text without a match. */
   private boolean mayMatch(Slice text) {
     for (Needle word : words) {

@@ -33,7 +33,7 @@ final class RequiredWords {
   private List<String> find(Term term) {
     return switch (term) {
       case Term.One one -> inSequence(List.of(one));
-      case Term.Anchor _ -> List.of();
+      case Term.Anchor _, Term.WordEdge _ -> List.of();
       case Term.Group group -> find(group.term());
       case Term.Sequence(List<Term> terms) -> inSequence(terms);
       case Term.Repeat repeat -> repeat.least() == 0 ? List.of() : find(repeat.term());

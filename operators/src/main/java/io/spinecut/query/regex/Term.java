@@ -17,6 +17,9 @@ sealed interface Term {
 
   record Anchor(boolean atStart) implements Term {}
 
+  /** Where one side has a character of the set {@code words} and the other hasn't, or the opposite. */
+  record WordEdge(int words, boolean negated) implements Term {}
+
   record Sequence(List<Term> terms) implements Term {}
 
   /** Earlier terms are preferred. */
@@ -35,7 +38,7 @@ sealed interface Term {
   default long shortest() {
     return switch (this) {
       case One _ -> 1;
-      case Anchor _ -> 0;
+      case Anchor _, WordEdge _ -> 0;
       case Group group -> group.term.shortest();
       case Sequence(List<Term> terms) -> terms.stream().mapToLong(it -> it.shortest()).sum();
       case Choice(List<Term> terms) ->
@@ -47,7 +50,7 @@ sealed interface Term {
   /** The same matches, with nothing captured. */
   default Term withoutGroups() {
     return switch (this) {
-      case One _, Anchor _ -> this;
+      case One _, Anchor _, WordEdge _ -> this;
       case Group group -> group.term.withoutGroups();
       case Sequence(List<Term> terms) -> new Sequence(withoutGroups(terms));
       case Choice(List<Term> terms) -> new Choice(withoutGroups(terms));
@@ -63,7 +66,7 @@ sealed interface Term {
   /** How often its most repeated part comes once the counted repeats are written out. */
   default double copies() {
     return switch (this) {
-      case One _, Anchor _ -> 1;
+      case One _, Anchor _, WordEdge _ -> 1;
       case Group group -> group.term.copies();
       case Sequence(List<Term> terms) -> copies(terms);
       case Choice(List<Term> terms) -> copies(terms);

@@ -109,6 +109,9 @@ final class TermReader {
     if (skip("^") || skip("$")) {
       return new Term.Anchor(text.charAt(start) == '^');
     }
+    if (skip("\\b") || skip("\\B")) {
+      return new Term.WordEdge(one(start, CharacterSets.WITHIN_WORD, -1).set(), text.charAt(start + 1) == 'B');
+    }
     IntPredicate set;
     if (skip(".")) {
       set = flags.dotAll() ? CharacterSets.ALL : CharacterSets.WITHIN_LINE;
@@ -222,14 +225,14 @@ final class TermReader {
     if (Character.isDigit(escaped)) {
       return ": a back-reference can't be matched in linear time";
     }
-    return escaped == 'b' ? ": for a whole word write (^|\\W)word(\\W|$)" : "";
+    return "";
   }
 
   private Term literal(int start, int character) {
     return one(start, CharacterSets.range(character, character, flags.anyCase()), character);
   }
 
-  private Term one(int start, IntPredicate set, int literal) {
+  private Term.One one(int start, IntPredicate set, int literal) {
     int number = setsByText.computeIfAbsent(text.substring(start, at), _ -> sets.size());
     if (number == sets.size()) {
       sets.add(set);

@@ -116,7 +116,7 @@ final class Tracer {
             stack[top++] = ~instruction.other();
             bounds[instruction.other()] = offset;
           }
-          case AT_START, AT_END -> {}
+          case AT_START, AT_END, AT_EDGE -> {}
         }
         stack[top++] = instruction.next();
       }

@@ -79,6 +79,11 @@ class PatternsTest {
           aab;                 replace(/t, '((a?){999}){5}b', '[$0$2]');   [aab]
           ab;                  replace(/t, '(a)|(b)', '[$2\\$]');          [$][b$]
           a.b;                 replace(/t, '.', '$1\\', 'q');              a$1\\b
+          é ab a_b a€ ba;      replace(/t, '\\ba\\b|\\Bb|\\bé', '-');       - a- a_- -€ ba
+          ab cd;               replace(/t, '\\b(\\w)', '[$1]');             [a]b [c]d
+          a b;                 tokenize(/t, '\\b');                        error BAD_PATTERN
+          x a<i>b</i>c;        matches(/t, '\\bab\\b|\\bbc');               false
+          x <i>a</i><i>b</i>.; matches(/t, '\\bab\\b');                     true
           a;                   replace(/t, '(a)', '$2');                   error BAD_PATTERN
           a;                   matches(/t, '[\\t-\\s]');                   error BAD_PATTERN
           a;                   matches(/t, '\\p{Latn}|\\p{Lx}');           error BAD_PATTERN

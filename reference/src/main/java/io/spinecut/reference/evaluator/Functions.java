@@ -1,5 +1,6 @@
 package io.spinecut.reference.evaluator;
 
+import io.spinecut.tree.NodeKind;
 import static java.util.stream.Collectors.joining;
 
 import io.spinecut.query.logical.Axis;
@@ -113,6 +114,11 @@ final class Functions {
       case "local-name" ->
           node().map(node -> node.name.substring(node.name.indexOf(':') + 1)).orElse("");
       case "serialize" -> node().map(Serializer::of).orElse("");
+      case "has-position" ->
+          first().stream().map(Values::node).anyMatch(node ->
+              node.kind == NodeKind.ELEMENT
+                  && number(1) instanceof BigDecimal at
+                  && at.compareTo(BigDecimal.valueOf(node.position)) == 0);
       case "has-children" -> node().filter(node -> !node.children.isEmpty()).isPresent();
       case "json-type" ->
           node()

@@ -21,6 +21,9 @@ final class Patterns {
           "\\s", "[ \\t\\r\\n]",
           "\\S", "[^ \\t\\r\\n]");
 
+  /** With a letter past 16 bits in the pattern, Java looks behind by whole characters. */
+  private static final String WITHIN_WORD = "[\\pL\\pM\\p{Nd}\\p{Pc}𝐀]";
+
   private static final String SET = "(?<set>\\\\[wWdDsS]|\\\\[pP](?:\\{[^}]*}|.))";
   private static final String CHARACTER = "\\\\?.";
   private static final Pattern TOKEN =
@@ -88,6 +91,8 @@ final class Patterns {
       case "." -> flags.contains("s") ? "(?s:.)" : "[^\\n\\r]";
       case "^" -> multiline ? "(?:\\A|(?<=\\n)(?!\\z))" : "(?:\\A)";
       case "$" -> multiline ? "(?:\\z|(?=\\n))" : "(?:\\z)";
+      case "\\b" -> "(?:(?<=W)(?!W)|(?<!W)(?=W))".replace("W", WITHIN_WORD);
+      case "\\B" -> "(?:(?<=W)(?=W)|(?<!W)(?!W))".replace("W", WITHIN_WORD);
       default -> range(character(written), character(written));
     };
   }

@@ -30,6 +30,9 @@ final class Positioned {
     if (!arguments.getLast().isConstant()) {
       throw Refusal.unsupported("has-position takes a position that is the same for all nodes");
     }
+    if (context.compilation().profile().documents().entries().size() > 1) {
+      throw Refusal.unsupported("has-position is for a query on one document");
+    }
     Atom given = Singles.single(context, arguments.getLast());
     Mask elements = Mask.of(Labels.ELEMENTS).and(at(Atoms.operand(context, given).amounts()));
     return Atom.Truth.of(nodes.attribute() != null ? Mask.NONE : nodes.route().keep(elements).exists());

@@ -41,7 +41,7 @@ final class Regexes {
   static Text replace(Context context, List<Text> arguments) {
     String flags = arguments.size() > 3 ? Patterns.literal(arguments.get(3)) : "";
     Regex regex = Patterns.compile(arguments.get(1), flags);
-    if (regex.test(new Slice())) {
+    if (regex.mayBeEmpty()) {
       throw Regex.bad("replace needs a pattern that doesn't match the empty string");
     }
     String written = Patterns.literal(arguments.get(2));
@@ -69,7 +69,7 @@ final class Regexes {
     Regex regex =
         Patterns.compile(
             arguments.getFirst(), arguments.size() > 1 ? Patterns.literal(arguments.get(1)) : "");
-    if (regex.test(new Slice())) {
+    if (regex.mayBeEmpty()) {
       throw Regex.bad("tokenize needs a pattern that doesn't match the empty string");
     }
     return regex;
