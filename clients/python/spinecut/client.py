@@ -351,7 +351,7 @@ class Client:
         text: str,
         out: BinaryIO,
         *,
-        format: Literal["csv", "jsonl", "arrow"] = "csv",
+        format: Literal["csv", "jsonl", "arrow", "parquet"] = "csv",
         version: int | None = None,
         parameters: Parameters | None = None,
     ) -> None:
@@ -361,6 +361,10 @@ class Client:
         if not isinstance(result.answer, Table):
             return write_all(out, file_of_scalar(result.answer, result.column_type, format))
         with self._stored(result.id) as stored:
+            if format == "parquet":  # It can't be joined from ranges.
+                path = _path("queries", result.id, "rows", format=format)
+                request = Request("GET", path, silence=_DOWNLOAD_SILENCE_SECONDS)
+                return self._cluster.receive(request, ResumingCopy(out))
             for part in self._download(stored, format):
                 write_all(out, part)
 

@@ -32,10 +32,11 @@ def ranges(result: Json, fetch: Callable[[int, int], bytes]) -> Iterator[bytes]:
 
 def file_of_scalar(value: Scalar, column_type: str, format: str) -> bytes:
     """One row with the column `value`, or none for the empty sequence, as the cluster writes it."""
-    if format == "arrow":
-        from .frames import of_scalar, write_stream
+    if format in ("arrow", "parquet"):
+        from .frames import of_scalar, write_parquet, write_stream
 
-        return write_stream(of_scalar(value, column_type))
+        write = write_stream if format == "arrow" else write_parquet
+        return write(of_scalar(value, column_type))
     if format not in ("csv", "jsonl"):
         raise ValueError(f"{format!r} is not a format")
     lines = ["value"] if format == "csv" else []

@@ -12,6 +12,7 @@ const FORMATS = [
   { label: "CSV", format: "csv", extension: "csv" },
   { label: "JSON Lines", format: "jsonl", extension: "jsonl" },
   { label: "Arrow", format: "arrow", extension: "arrows" },
+  { label: "Parquet", format: "parquet", extension: "parquet" },
 ];
 
 /** The downloads of one session, which go on whatever page or query is shown. */
@@ -59,7 +60,9 @@ export class Downloads {
     try {
       /** @param {Error} cause */
       const onRetry = (cause) => show(trouble, retrying(cause));
-      const { rows, ranges } = await storedRows(this.#api, done.id, signal, onRetry);
+      const { rows, ...stored } = await storedRows(this.#api, done.id, signal, onRetry);
+      // A Parquet file can't be joined from ranges.
+      const ranges = format === "parquet" ? [0] : stored.ranges;
       const parts = [];
       for (const [at, offset] of ranges.entries()) {
         show(progress, `Downloading ${name}: ${count(offset)} of ${count(rows)} rows…`);

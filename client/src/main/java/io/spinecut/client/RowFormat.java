@@ -5,5 +5,7 @@ public enum RowFormat {
   CSV,
   JSONL,
   /** Apache Arrow's streaming format. */
-  ARROW
+  ARROW,
+  /** It has no ranges, so it comes in one reply, which is held in memory. */
+  PARQUET
 }

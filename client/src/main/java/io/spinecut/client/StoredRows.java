@@ -111,7 +111,7 @@ public final class StoredRows {
     List<Long> cuts = new ArrayList<>(List.of(offset));
     json.list("ranges").stream()
         .map(start -> ((Number) start).longValue())
-        .filter(start -> start > offset && start < end)
+        .filter(start -> start > offset && start < end && !format.equals("parquet"))
         .forEach(cuts::add);
     cuts.add(end);
     Queue<CompletableFuture<T>> started = new ArrayDeque<>();

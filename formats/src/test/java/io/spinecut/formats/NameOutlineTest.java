@@ -1,17 +1,19 @@
 package io.spinecut.formats;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
+
 import io.spinecut.tree.census.NameOutline;
 import io.spinecut.tree.format.v3.DocumentWalk;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class NameOutlineTest {
   @Test
   void aRecursionIsFoldedIntoTheEntryThatItRepeats() {
-    String thread = "{\"by\":\"ada\",\"replies\":[".repeat(5000) + "{\"by\":null}" + "]}".repeat(5000);
+    String thread =
+        "{\"by\":\"ada\",\"replies\":[".repeat(5000) + "{\"by\":null}" + "]}".repeat(5000);
     assertThat(outline(thread, Format.JSON, 1 << 20))
         .containsExactly(
             "0 json 1 [OBJECT]  -1",
@@ -25,7 +27,10 @@ class NameOutlineTest {
 
   @Test
   void thousandsOfKeysShareAnEntry() {
-    String keys = IntStream.range(0, 5000).mapToObj(it -> "\"k" + it + "\":1").collect(Collectors.joining(","));
+    String keys =
+        IntStream.range(0, 5000)
+            .mapToObj(it -> "\"k" + it + "\":1")
+            .collect(Collectors.joining(","));
     assertThat(outline("{\"map\":{" + keys + "},\"last\":true}", Format.JSON, 1 << 20))
         .hasSize(154)
         .endsWith("2 null 4850 [NUMBER] 1 -1", "1 last 1 [BOOLEAN] true -1");
@@ -43,7 +48,10 @@ class NameOutlineTest {
     NameOutline outline = new NameOutline(nodes, 1 << 20);
     DocumentWalk.walk(document.manifest(), document.chunks()::get, outline);
     return outline.entries().stream()
-        .map(it -> "%s %s %s %s %s %s".formatted(it.level(), it.name(), it.count(), it.types(), it.sample(), it.repeats()))
+        .map(it ->
+            "%s %s %s %s %s %s"
+                .formatted(
+                    it.level(), it.name(), it.count(), it.types(), it.sample(), it.repeats()))
         .toList();
   }
 }

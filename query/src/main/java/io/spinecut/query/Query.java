@@ -1,6 +1,7 @@
 package io.spinecut.query;
 
 import io.spinecut.query.analyze.Advice;
+import io.spinecut.query.analyze.ColumnTypes;
 import io.spinecut.query.analyze.Misreading;
 import io.spinecut.query.analyze.NameSearch;
 import io.spinecut.query.engine.Driver;
@@ -206,6 +207,9 @@ public final class Query {
         return run(layout, page, executor, driver.supersteps(), true, settles);
       }
       StoredTable table = driver.store();
+      if (table != null) {
+        table.widenColumns(DeepStack.run(isDeep, () -> ColumnTypes.of(written, layout.profile())));
+      }
       Answer answer =
           table != null && page.shelf() instanceof Shelf shelf
               ? StoredCells.page(table, shelf, page.offset(), page.limit())

@@ -133,6 +133,11 @@ public final class DocumentSet implements Layout {
     }
 
     @Override
+    public int places(LabelTest test) {
+      return some.stream().mapToInt(it -> it.places(test)).max().orElse(0);
+    }
+
+    @Override
     public StringForms stringForms(LabelTest test) {
       return some.stream()
           .map(it -> it.stringForms(test))

@@ -26,6 +26,11 @@ public interface Profile {
     return true;
   }
 
+  /** The most places that a passing node's number is known to have. It is only a hint. */
+  default int places(LabelTest test) {
+    return 0;
+  }
+
   /** The forms that the JSON strings which pass may have. */
   default StringForms stringForms(LabelTest test) {
     return StringForms.ANY;

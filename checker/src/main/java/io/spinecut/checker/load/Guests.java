@@ -76,7 +76,9 @@ final class Guests {
   }
 
   private void invite(Client client) throws InterruptedException {
-    Reply reply = client.administer("POST", "/tokens", Map.of("user", "guest", "role", "read", "documents", "guest-*"));
+    Reply reply =
+        client.administer(
+            "POST", "/tokens", Map.of("user", "guest", "role", "read", "documents", "guest-*"));
     if (observe(reply.succeeded(), "making a token: " + reply.status() + " " + reply.code())) {
       String id = reply.body().path("id").asText();
       guests.add(new Guest(id, admin.as(reply.body().path("token").asText())));

@@ -1,14 +1,14 @@
 package io.spinecut.cli.command;
 
-import io.spinecut.client.ApiException;
-import io.spinecut.client.Request;
 import io.spinecut.cli.option.ByteSize;
 import io.spinecut.cli.output.Counts;
 import io.spinecut.cli.output.SkippedReport;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.cli.output.TextTable;
+import io.spinecut.client.ApiException;
 import io.spinecut.client.DocumentVersion;
 import io.spinecut.client.JsonObject;
+import io.spinecut.client.Request;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -74,7 +74,12 @@ final class DescribeCommand extends ClientCommand {
   private void printOutline(long number) throws IOException {
     JsonObject outline;
     try {
-      outline = client().call(new Request("GET", "documents", document, "outline").parameter("version", number).once());
+      outline =
+          client()
+              .call(
+                  new Request("GET", "documents", document, "outline")
+                      .parameter("version", number)
+                      .once());
     } catch (ApiException e) {
       terminal.hint("the outline can't be read now: " + e.getMessage());
       return;

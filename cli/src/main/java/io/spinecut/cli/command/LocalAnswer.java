@@ -5,6 +5,7 @@ import io.spinecut.cli.output.OutputFormat;
 import io.spinecut.cli.output.RowPrinter;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.cluster.results.ArrowFormat;
+import io.spinecut.cluster.results.ArrowToParquet;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
@@ -16,6 +17,7 @@ import io.spinecut.results.store.FolderShelf;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +70,11 @@ record LocalAnswer(Terminal terminal, RowOptions rows, Function<Page, Query.Resu
       result.hints().forEach(terminal::hint);
       StoredTable table = Objects.requireNonNull(result.table());
       if (rows.format == OutputFormat.ARROW) {
-        printArrow(table, shelf);
+        writeArrow(table, shelf, terminal.out());
+      } else if (rows.format == OutputFormat.PARQUET) {
+        ArrowToParquet file = new ArrowToParquet(terminal.out());
+        writeArrow(table, shelf, file);
+        file.finish();
       } else {
         printText(table, shelf);
       }
@@ -96,14 +102,14 @@ record LocalAnswer(Terminal terminal, RowOptions rows, Function<Page, Query.Resu
     }
   }
 
-  private void printArrow(StoredTable table, Shelf shelf) throws IOException {
+  private void writeArrow(StoredTable table, Shelf shelf, OutputStream out) throws IOException {
     ArrowFormat arrow = new ArrowFormat(table.columns());
-    terminal.out().write(arrow.heading());
+    out.write(arrow.heading());
     Iterator<Buffer> batches = table.read(shelf, rows.offset, rows.limit, arrow::rows);
     while (batches.hasNext()) {
       Buffer batch = batches.next();
-      terminal.out().write(batch.bytes(), 0, batch.size());
+      out.write(batch.bytes(), 0, batch.size());
     }
-    terminal.out().write(arrow.ending());
+    out.write(arrow.ending());
   }
 }

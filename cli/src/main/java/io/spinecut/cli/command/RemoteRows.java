@@ -9,6 +9,7 @@ import io.spinecut.client.QueryResult;
 import io.spinecut.client.RowFormat;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.client.StoredRows;
+import io.spinecut.cluster.results.ArrowToParquet;
 import io.spinecut.formats.table.CellsFormat;
 import io.spinecut.query.model.Page;
 import io.spinecut.results.rows.Batch;
@@ -52,7 +53,7 @@ final class RemoteRows {
     long pages =
         Math.ceilDiv(wanted, cameShort ? Math.max(1, first.rows().size()) : Page.MAX_LIMIT);
     boolean many = pages > 1 && pages >= first.total() / ROWS_PER_COMPUTED_PAGE;
-    if (options.format == OutputFormat.ARROW) {
+    if (options.format.isTyped()) {
       download(store.get());
       return;
     }
@@ -95,6 +96,13 @@ final class RemoteRows {
   }
 
   private void download(StoredRows stored) throws IOException {
+    if (options.format == OutputFormat.PARQUET) {
+      // Arrow comes in ranges, side by side, and a fault costs only those in flight.
+      ArrowToParquet file = new ArrowToParquet(terminal.out());
+      stored.download(RowFormat.ARROW, options.offset, options.limit, file);
+      file.finish();
+      return;
+    }
     RowFormat format = RowFormat.valueOf(options.format.name());
     stored.download(format, options.offset, options.limit, terminal.out());
   }

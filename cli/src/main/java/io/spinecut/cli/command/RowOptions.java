@@ -16,7 +16,7 @@ final class RowOptions {
 
   @Option(
       names = {"-o", "--output"},
-      paramLabel = "table|csv|jsonl|arrow",
+      paramLabel = "table|csv|jsonl|arrow|parquet",
       description = "How to print rows. Default: table.")
   OutputFormat format = OutputFormat.TABLE;
 
@@ -29,9 +29,9 @@ final class RowOptions {
     return format != OutputFormat.TABLE;
   }
 
-  /** Whether every row is sure to be stored. Arrow's types are those of the whole table. */
+  /** Whether every row is sure to be stored. */
   boolean needsEveryRow() {
-    return format == OutputFormat.ARROW || (needsWholeValues() && limit == Long.MAX_VALUE);
+    return format.isTyped() || (needsWholeValues() && limit == Long.MAX_VALUE);
   }
 
   int firstPageRows() {

@@ -5,5 +5,11 @@ public enum OutputFormat {
   TABLE,
   CSV,
   JSONL,
-  ARROW
+  ARROW,
+  PARQUET;
+
+  /** Whether its columns have types, which are those of the whole table. */
+  public boolean isTyped() {
+    return this == ARROW || this == PARQUET;
+  }
 }

@@ -24,7 +24,8 @@ public final class RowPrinter {
           case TABLE -> null;
           case CSV -> new CsvFormat(columns);
           case JSONL -> new JsonLinesFormat(columns);
-          case ARROW -> throw new IllegalArgumentException("Arrow needs the whole table's types");
+          case ARROW, PARQUET ->
+              throw new IllegalArgumentException(format + " needs the whole table's types");
         };
     table = new AlignedRows(columns);
   }

@@ -21,7 +21,8 @@ public final class ExportRoute {
 
   public void addTo(Routes routes) {
     routes.add(HandlerType.GET, "/v1/documents/{name}/content", Role.READ, this::export);
-    routes.add(HandlerType.GET, "/v1/documents/{name}/outline", Role.READ, new OutlineRoute(exports));
+    routes.add(
+        HandlerType.GET, "/v1/documents/{name}/outline", Role.READ, new OutlineRoute(exports));
   }
 
   private void export(Context context, Caller caller) throws IOException {

@@ -3,11 +3,11 @@ package io.spinecut.cluster.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.javalin.http.Context;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.ingest.Exports;
 import io.spinecut.cluster.security.Caller;
 import io.spinecut.tree.census.NameOutline;
-import io.spinecut.cluster.catalog.proto.Version;
-import io.spinecut.cluster.catalog.state.Conventions;
 
 /** Which names lie under which. Unlike a description, it reads a version's first chunks. */
 record OutlineRoute(Exports exports) implements Routes.Handler {
@@ -17,7 +17,8 @@ record OutlineRoute(Exports exports) implements Routes.Handler {
   @Override
   public void handle(Context context, Caller caller) {
     String document = Requests.document(context.pathParam("name"), caller);
-    Version version = exports.resolve(document, Requests.version(context).orElse(Conventions.LATEST));
+    Version version =
+        exports.resolve(document, Requests.version(context).orElse(Conventions.LATEST));
     Guard.audit(context, "version", version.getNumber());
     NameOutline outline = new NameOutline(MOST_NODES, MOST_BYTES);
     exports.walk(version, outline);
@@ -30,7 +31,12 @@ record OutlineRoute(Exports exports) implements Routes.Handler {
     ArrayNode entries = body.putArray("entries");
     for (NameOutline.Entry entry : outline.entries()) {
       ObjectNode row =
-          entries.addObject().put("level", entry.level()).put("name", entry.name()).put("count", entry.count()).put("sample", entry.sample());
+          entries
+              .addObject()
+              .put("level", entry.level())
+              .put("name", entry.name())
+              .put("count", entry.count())
+              .put("sample", entry.sample());
       ArrayNode types = row.putArray("types");
       entry.types().forEach(type -> types.add(Json.word(type)));
       if (entry.repeats() >= 0) {

@@ -106,6 +106,11 @@ public final class ResultRoutes {
         .header("Content-Disposition", "attachment")
         .header("Spinecut-Version", Long.toString(entry.getVersion().getNumber()))
         .header("Spinecut-Rows", Long.toString(Math.min(left, limit)));
+    if (Requests.parameter(context, "format").filter("parquet"::equals).isPresent()) {
+      result.writeParquet(
+          offset, limit, ApiServer.stream(context, "application/vnd.apache.parquet"));
+      return;
+    }
     OutputStream out = ApiServer.stream(context, format.mediaType());
     if (heading) {
       out.write(format.heading());
@@ -120,11 +125,12 @@ public final class ResultRoutes {
     return switch (Requests.parameter(context, "format").orElse("csv")) {
       case "csv" -> table -> new CsvFormat(table.columns());
       case "jsonl" -> table -> new JsonLinesFormat(table.columns());
-      case "arrow" -> table -> new ArrowFormat(table.columns());
+      case "arrow", "parquet" -> table -> new ArrowFormat(table.columns());
       case CellsFormat.NAME -> _ -> new CellsFormat();
       case "pages" -> PagesFormat::new;
       default ->
-          throw SpinecutException.invalid("BAD_REQUEST", "'format' is csv, jsonl, arrow or pages");
+          throw SpinecutException.invalid(
+              "BAD_REQUEST", "'format' is csv, jsonl, arrow, parquet or pages");
     };
   }
 

@@ -1,5 +1,7 @@
 package io.spinecut.cluster.ingest;
 
+import io.spinecut.tree.DocumentVisitor;
+import io.spinecut.tree.format.v3.DocumentWalk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spinecut.cluster.catalog.proto.Placement;
@@ -106,6 +108,15 @@ public final class Exports {
       throw new UncheckedIOException(e);
     }
     return text.toString(UTF_8);
+  }
+
+  /** Shows a version's nodes to a visitor, until it is done. */
+  public void walk(Version version, DocumentVisitor visitor) {
+    Manifest manifest = manifests.load(version);
+    try (var _ = services.memory().admit(readerBytes(manifest));
+        var _ = hold(version)) {
+      DocumentWalk.walk(manifest, reader(version, manifest)::chunk, visitor);
+    }
   }
 
   /** Whether a version has the same nodes as the chunks that an open upload has sealed. */

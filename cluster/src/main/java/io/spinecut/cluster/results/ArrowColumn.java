@@ -18,7 +18,6 @@ import java.util.Map;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.DateDayVector;
-import org.apache.arrow.vector.Decimal256Vector;
 import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.Float8Vector;
@@ -36,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 /** A column as the Arrow type that loses nothing of it, or else as JSON. */
 record ArrowColumn(Field field, boolean isJson, boolean isValues) {
   private static final int DOUBLE_DIGITS = 15;
-  private static final int DECIMAL_128_DIGITS = 38;
-  private static final int DECIMAL_256_DIGITS = 76;
   private static final Map<String, String> JSON = Map.of("spinecut.encoding", "json");
 
   /** Sets one row of a vector to the cell that a reader stands on. */
@@ -64,11 +61,9 @@ record ArrowColumn(Field field, boolean isJson, boolean isValues) {
       case BOOLEAN -> ArrowType.Bool.INSTANCE;
       case INTEGER -> new ArrowType.Int(Long.SIZE, true);
       case DECIMAL ->
-          digits <= DECIMAL_128_DIGITS
-              ? new ArrowType.Decimal(DECIMAL_128_DIGITS, column.places(), 128)
-              : digits <= DECIMAL_256_DIGITS
-                  ? new ArrowType.Decimal(DECIMAL_256_DIGITS, column.places(), 256)
-                  : null;
+          digits <= Column.DECIMAL_DIGITS
+              ? new ArrowType.Decimal(Column.DECIMAL_DIGITS, column.places(), 128)
+              : null;
       case NUMBER ->
           digits <= DOUBLE_DIGITS
               ? new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE)
@@ -123,7 +118,6 @@ record ArrowColumn(Field field, boolean isJson, boolean isValues) {
                       ? numeral.unscaled()
                       : numeral.value().longValueExact());
       case DecimalVector it -> (row, cell) -> it.set(row, decimal(numeral, cell, it.getScale()));
-      case Decimal256Vector it -> (row, cell) -> it.set(row, decimal(numeral, cell, it.getScale()));
       case Float8Vector it -> (row, cell) -> it.set(row, Double.parseDouble(cell.text()));
       case DateDayVector it ->
           (row, cell) -> it.set(row, (int) LocalDate.parse(cell.text()).toEpochDay());

@@ -26,7 +26,7 @@ import org.apache.arrow.vector.types.pojo.Schema;
 
 /** Apache Arrow's streaming format: the schema, a record batch for each batch, and the end mark. */
 public final class ArrowFormat implements TableFormat {
-  private static final BufferAllocator MEMORY = new RootAllocator();
+  static final BufferAllocator MEMORY = new RootAllocator();
 
   private final List<ArrowColumn> columns;
   private final Schema schema;

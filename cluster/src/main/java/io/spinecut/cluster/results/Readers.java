@@ -48,9 +48,10 @@ final class Readers {
   }
 
   /** Only the first few read far ahead, which leaves room for many more. */
-  synchronized Download download(String user, long blockBytes) {
+  synchronized Download download(String user, long blockBytes, long otherBytes) {
     long spareBlocks = (downloading.size() / 4 - downloading.taken()) / Math.max(1, blockBytes);
     int ahead = Math.clamp(spareBlocks - 1, 1, StoredTable.BLOCKS_AHEAD);
-    return new Download(ahead, downloads.enter(user, DOWNLOAD_BYTES + (ahead + 1) * blockBytes));
+    return new Download(
+        ahead, downloads.enter(user, DOWNLOAD_BYTES + otherBytes + (ahead + 1) * blockBytes));
   }
 }

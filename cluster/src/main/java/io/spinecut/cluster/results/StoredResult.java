@@ -52,7 +52,22 @@ public final class StoredResult {
   /** Writes some rows. If this throws, the caller must not pass off what it wrote as whole. */
   public void write(TableFormat format, long offset, long limit, OutputStream out)
       throws IOException {
-    try (var download = results.readers().download(name.user(), table.bytesToReadABlock())) {
+    write(format, offset, limit, out, 0);
+  }
+
+  /** The same as a whole Parquet file. */
+  public void writeParquet(long offset, long limit, OutputStream out) throws IOException {
+    ArrowFormat arrow = new ArrowFormat(table.columns());
+    ArrowToParquet file = new ArrowToParquet(out);
+    file.write(arrow.heading());
+    write(arrow, offset, limit, file, ArrowToParquet.HEAP_BYTES);
+    file.finish();
+  }
+
+  private void write(TableFormat format, long offset, long limit, OutputStream out, long heldByOut)
+      throws IOException {
+    try (var download =
+        results.readers().download(name.user(), table.bytesToReadABlock(), heldByOut)) {
       write(
           table.read(results.shelfOf(files), offset, limit, download.blocksAhead, format::rows),
           out);

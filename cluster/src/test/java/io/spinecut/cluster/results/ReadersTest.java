@@ -31,7 +31,7 @@ class ReadersTest {
 
   @Test
   void blocksOfAnySizeCanBeReadAlone() {
-    try (var download = readers.download("ada", HEAP_BYTES);
+    try (var download = readers.download("ada", HEAP_BYTES, 0);
         var _ = readers.page(HEAP_BYTES)) {
       assertThat(download.blocksAhead).isEqualTo(1);
     }
@@ -41,7 +41,7 @@ class ReadersTest {
     List<Readers.Download> admitted = new ArrayList<>();
     try {
       while (bytes(admitted) < HEAP_BYTES) {
-        admitted.add(readers.download(user, BLOCK_BYTES));
+        admitted.add(readers.download(user, BLOCK_BYTES, 0));
       }
     } catch (SpinecutException e) {
       assertThat(e.code()).isEqualTo("TOO_MANY_TRANSFERS");

@@ -106,7 +106,8 @@ final class Automaton {
             .mapToObj(program::get)
             .filter(
                 it -> it.action() == Program.Action.TAKE || it.action() == Program.Action.TAKE_ANY)
-            .flatMapToInt(it -> IntStream.of(0, LINE_START, AFTER_WORD).map(before -> thread(it.next(), before)));
+            .flatMapToInt(it ->
+                IntStream.of(0, LINE_START, AFTER_WORD).map(before -> thread(it.next(), before)));
     return IntStream.concat(afterCharacters, IntStream.of(thread(program.start, TEXT_START)))
         .distinct();
   }
@@ -117,7 +118,10 @@ final class Automaton {
   }
 
   private int thread(int instruction, int context) {
-    boolean matters = context == AFTER_WORD ? program.asksForEdges() : program.looksBehind && (context == TEXT_START || program.multiline);
+    boolean matters =
+        context == AFTER_WORD
+            ? program.asksForEdges()
+            : program.looksBehind && (context == TEXT_START || program.multiline);
     return instruction * CONTEXTS + (matters ? context : 0);
   }
 

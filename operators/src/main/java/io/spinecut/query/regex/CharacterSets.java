@@ -12,7 +12,9 @@ final class CharacterSets {
   static final IntPredicate DIGIT = named("Nd");
   static final IntPredicate WORD = named("P").or(named("Z")).or(named("C")).negate();
 
-  /** For edges of words. It is the usual set, since XPath's has signs and emoji, and no underscore. */
+  /**
+   * For edges of words. It is the usual set, since XPath's has signs and emoji, and no underscore.
+   */
   static final IntPredicate WITHIN_WORD = named("L").or(named("M")).or(DIGIT).or(named("Pc"));
 
   private CharacterSets() {}

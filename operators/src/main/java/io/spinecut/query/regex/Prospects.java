@@ -123,7 +123,9 @@ final class Prospects {
       starts = new int[2 * room];
     }
     boolean isEmpty = text.length() == 0;
-    var end = new Checkpoint(text.end(), before(afterEnd, Alphabet.END, isEmpty, isAfterWord(text.end())));
+    var end =
+        new Checkpoint(
+            text.end(), before(afterEnd, Alphabet.END, isEmpty, isAfterWord(text.end())));
     for (Checkpoint start = fill(end); start.offset > text.start(); start = fill(end)) {
       later.push(end);
       end = start;
@@ -143,7 +145,8 @@ final class Prospects {
     for (int stop = Math.max(text.start(), at - blockBytes); at > stop; ) {
       at = Utf8.startBefore(bytes, at);
       boolean atStart = at == text.start() || (program.multiline && bytes[at - 1] == '\n');
-      State earlier = before(state, alphabet.symbol(Utf8.characterAt(bytes, at)), atStart, isAfterWord(at));
+      State earlier =
+          before(state, alphabet.symbol(Utf8.characterAt(bytes, at)), atStart, isAfterWord(at));
       if (!earlier.equals(state)) {
         state = earlier;
         states[++top] = state;
@@ -255,7 +258,8 @@ final class Prospects {
               case FORK, MARK -> true;
               case AT_START -> atStart;
               case AT_END -> program.isEnd(symbol);
-              case AT_EDGE -> program.get(source).passesBetween(afterWord, program.isInWord(symbol, alphabet));
+              case AT_EDGE ->
+                  program.get(source).passesBetween(afterWord, program.isInWord(symbol, alphabet));
               case TAKE, TAKE_ANY, MATCH -> false;
             };
         if (passes && !live.get(source)) {

@@ -17,7 +17,9 @@ sealed interface Term {
 
   record Anchor(boolean atStart) implements Term {}
 
-  /** Where one side has a character of the set {@code words} and the other hasn't, or the opposite. */
+  /**
+   * Where one side has a character of the set {@code words} and the other hasn't, or the opposite.
+   */
   record WordEdge(int words, boolean negated) implements Term {}
 
   record Sequence(List<Term> terms) implements Term {}

@@ -110,7 +110,8 @@ final class TermReader {
       return new Term.Anchor(text.charAt(start) == '^');
     }
     if (skip("\\b") || skip("\\B")) {
-      return new Term.WordEdge(one(start, CharacterSets.WITHIN_WORD, -1).set(), text.charAt(start + 1) == 'B');
+      return new Term.WordEdge(
+          one(start, CharacterSets.WITHIN_WORD, -1).set(), text.charAt(start + 1) == 'B');
     }
     IntPredicate set;
     if (skip(".")) {

@@ -1,11 +1,11 @@
 package io.spinecut.reference.evaluator;
 
-import io.spinecut.tree.NodeKind;
 import static java.util.stream.Collectors.joining;
 
 import io.spinecut.query.logical.Axis;
 import io.spinecut.reference.evaluator.Values.Special;
 import io.spinecut.tree.JsonType;
+import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -115,10 +115,12 @@ final class Functions {
           node().map(node -> node.name.substring(node.name.indexOf(':') + 1)).orElse("");
       case "serialize" -> node().map(Serializer::of).orElse("");
       case "has-position" ->
-          first().stream().map(Values::node).anyMatch(node ->
-              node.kind == NodeKind.ELEMENT
-                  && number(1) instanceof BigDecimal at
-                  && at.compareTo(BigDecimal.valueOf(node.position)) == 0);
+          first().stream()
+              .map(Values::node)
+              .anyMatch(node ->
+                  node.kind == NodeKind.ELEMENT
+                      && number(1) instanceof BigDecimal at
+                      && at.compareTo(BigDecimal.valueOf(node.position)) == 0);
       case "has-children" -> node().filter(node -> !node.children.isEmpty()).isPresent();
       case "json-type" ->
           node()

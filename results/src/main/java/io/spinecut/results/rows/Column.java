@@ -12,6 +12,9 @@ import java.util.stream.IntStream;
  * @param hasNodes whether some cell is a node. One that is a JSON scalar has its value's type
  */
 public record Column(String name, Type type, int digits, int places, boolean hasNodes) {
+  /** The longest decimals that the usual readers of Arrow and Parquet take. */
+  public static final int DECIMAL_DIGITS = 38;
+
   /** What every cell is that isn't empty. */
   public enum Type {
     EMPTY,
@@ -19,7 +22,9 @@ public record Column(String name, Type type, int digits, int places, boolean has
     /** A whole number of 64 bits. */
     INTEGER,
     DECIMAL,
-    /** A number or NaN. */
+    /**
+     * A number or NaN, or one too small or large for a decimal. With no digits, a double holds it.
+     */
     NUMBER,
     STRING,
     /** With no time zone. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,14 @@ public final class ColumnSurvey {
   private static final int TEXTS =
       bit(Type.STRING) | bit(Type.DATE) | bit(Type.DATE_TIME) | bit(Type.INSTANT);
 
+  /** Among the types: some number has more significant digits than a double. */
+  private static final int PAST_DOUBLE = 1 << 15;
+
+  /** A double holds every whole number of 15 digits, and takes up to 17 to print. */
+  private static final int WHOLE_DOUBLE_DIGITS = 15;
+
+  private static final int DOUBLE_DIGITS = 17;
+
   private int types;
   private int digits;
   private int places;
@@ -32,6 +41,32 @@ public final class ColumnSurvey {
 
   private static int bit(Type type) {
     return 1 << type.ordinal();
+  }
+
+  /** What is expected of a column, before any cell is seen. */
+  public static ColumnSurvey of(Set<Type> types, int places) {
+    ColumnSurvey survey = new ColumnSurvey();
+    types.forEach(type -> survey.types |= bit(type));
+    if (types.contains(Type.INTEGER) && places > 0) {
+      survey.types ^= bit(Type.INTEGER) | bit(Type.DECIMAL);
+      survey.digits = 1;
+      survey.places = places;
+    }
+    return survey;
+  }
+
+  /**
+   * Takes on the one type that is expected, unless the cells have another. Where several are, a
+   * name has other types elsewhere in the document, and only the cells can tell.
+   */
+  public void widenTo(ColumnSurvey expected) {
+    int found = types & ~(bit(Type.EMPTY) | PAST_DOUBLE);
+    boolean fits = (types & PAST_DOUBLE) == 0 || digits + expected.places <= Column.DECIMAL_DIGITS;
+    if (fits
+        && Integer.bitCount(expected.types) == 1
+        && (found == 0 || ((found | expected.types) & ~NUMBERS) == 0)) {
+      add(expected);
+    }
   }
 
   /** Takes in the cell that a reader stands on. */
@@ -98,9 +133,26 @@ public final class ColumnSurvey {
     int whole = point - start - (text[start] == '-' ? 1 : 0);
     digits = Math.max(digits, whole);
     places = Math.max(places, end - point - 1);
+    if (end - start > WHOLE_DOUBLE_DIGITS && (types & PAST_DOUBLE) == 0) {
+      boolean isExact = point == end && whole <= SAFE_DIGITS + 2;
+      int most = isExact ? WHOLE_DOUBLE_DIGITS : DOUBLE_DIGITS;
+      types |= significantDigits(text, start, point, end) > most ? PAST_DOUBLE : 0;
+    }
     return point == end && (whole <= SAFE_DIGITS || fitsLong(text, start, end))
         ? Type.INTEGER
         : Type.DECIMAL;
+  }
+
+  private static int significantDigits(byte[] text, int start, int point, int end) {
+    int first = start;
+    int last = end - 1;
+    while (first < last && text[first] < '1') {
+      first++;
+    }
+    while (last > first && text[last] < '1') {
+      last--;
+    }
+    return last - first + (first < point && point < last ? 0 : 1);
   }
 
   private static boolean fitsLong(byte[] text, int start, int end) {
@@ -127,7 +179,12 @@ public final class ColumnSurvey {
   }
 
   public Column column(String name) {
-    return new Column(name, type(types & ~bit(Type.EMPTY)), digits, places, hasNodes);
+    Type type = type(types & ~(bit(Type.EMPTY) | PAST_DOUBLE));
+    boolean needsDouble =
+        type == Type.NUMBER || (type == Type.DECIMAL && digits + places > Column.DECIMAL_DIGITS);
+    return needsDouble && (types & PAST_DOUBLE) == 0
+        ? new Column(name, Type.NUMBER, 0, 0, hasNodes)
+        : new Column(name, type, digits, places, hasNodes);
   }
 
   private static Type type(int found) {

@@ -27,6 +27,10 @@ public final class StoredTable {
   final List<Excerpt> excerpts;
 
   private final List<Column> columns;
+
+  /** What the columns were found from. A table that was read back has none. */
+  private final List<ColumnSurvey> surveys = new ArrayList<>();
+
   private final List<Block> blocks;
 
   /** For each block, and then for the end. */
@@ -73,12 +77,24 @@ public final class StoredTable {
       }
     }
     List<Column> columns = new ArrayList<>();
+    List<ColumnSurvey> surveys = new ArrayList<>();
     for (String name : names) {
       ColumnSurvey survey = new ColumnSurvey();
+      surveys.add(survey);
       piles.forEach(pile -> survey.add(pile.column(columns.size())));
       columns.add(survey.column(name));
     }
-    return new StoredTable(columns, blocks, excerpts);
+    StoredTable table = new StoredTable(columns, blocks, excerpts);
+    table.surveys.addAll(surveys);
+    return table;
+  }
+
+  /** Gives a new table's columns the types that its query leads one to expect. */
+  public void widenColumns(List<ColumnSurvey> expected) {
+    for (int at = 0; at < surveys.size() && expected.size() == surveys.size(); at++) {
+      surveys.get(at).widenTo(expected.get(at));
+      columns.set(at, surveys.get(at).column(columns.get(at).name()));
+    }
   }
 
   private static List<Run> runsOf(List<Pile> piles) {

@@ -143,6 +143,15 @@ public final class Census implements Profile {
         .or(others == null ? StringForms.NONE : others.forms);
   }
 
+  @Override
+  public int places(LabelTest test) {
+    int[] most = {0};
+    while (any(test, tally -> tally.places > most[0])) {
+      most[0]++;
+    }
+    return most[0];
+  }
+
   public Description describe(List<Description.DepthBand> depths) {
     List<Description.Name> names = new ArrayList<>();
     listed.forEach((key, tally) -> {

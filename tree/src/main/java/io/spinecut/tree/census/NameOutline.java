@@ -1,6 +1,9 @@
 package io.spinecut.tree.census;
 
-import java.util.Objects;
+import io.spinecut.tree.DocumentVisitor;
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.Label;
+import io.spinecut.tree.Slice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -8,12 +11,9 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import io.spinecut.tree.DocumentVisitor;
-import io.spinecut.tree.JsonType;
-import io.spinecut.tree.Label;
-import io.spinecut.tree.Slice;
 
 /**
  * Which names lie under which, among the first nodes of a walk. Its size is bounded: a recursion is
@@ -34,7 +34,12 @@ public final class NameOutline implements DocumentVisitor {
    * @param repeats the level of the ancestor whose entries also count what lies below these, or -1
    */
   public record Entry(
-      int level, @Nullable String name, long count, Set<JsonType> types, String sample, int repeats) {}
+      int level,
+      @Nullable String name,
+      long count,
+      Set<JsonType> types,
+      String sample,
+      int repeats) {}
 
   private static final class Place {
     final @Nullable Place parent;

@@ -9,8 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link Census} knows of the nodes of one kind and name, or of a kind's unlisted nodes. */
 public final class Tally {
+  /** The places are stored above so many bits of types. */
+  private static final int TYPE_BITS = 7;
+
+  private static final int MOST_PLACES = 127;
+
   /** A bit for each {@link JsonType} seen. */
   int types;
+
+  /** The most that a number has after its point. Earlier releases left it 0. */
+  int places;
 
   public long count;
   public long values;
@@ -70,6 +78,7 @@ public final class Tally {
 
   public void include(@Nullable BigDecimal number) {
     if (number != null) {
+      places = Math.clamp(number.scale(), places, MOST_PLACES);
       minimum = minimum == null ? number : minimum.min(number);
       maximum = maximum == null ? number : maximum.max(number);
     }
@@ -86,6 +95,7 @@ public final class Tally {
     forms = forms.or(other.forms);
     include(other.minimum());
     include(other.maximum());
+    places = Math.max(places, other.places);
   }
 
   void subtract(Tally part) {
@@ -95,21 +105,23 @@ public final class Tally {
   }
 
   void write(ByteWriter out) {
-    out.writeVarint(types);
+    settle();
+    out.writeVarint(types | places << TYPE_BITS);
     out.writeVarint(count);
     out.writeVarint(values);
     out.writeVarint(numbers);
     out.writeBoolean(hasChildRows);
     out.writeBoolean(hasOtherText);
     out.writeBoolean(incomplete);
-    settle();
     out.writeString(minimum == null ? "" : minimum.toString());
     out.writeString(maximum == null ? "" : maximum.toString());
   }
 
   static Tally read(ByteReader in) {
     Tally tally = new Tally();
-    tally.types = in.readCount();
+    int both = in.readCount();
+    tally.types = both & ((1 << TYPE_BITS) - 1);
+    tally.places = both >> TYPE_BITS;
     tally.forms = tally.hasStrings() ? StringForms.ANY : StringForms.NONE;
     tally.count = in.readVarint();
     tally.values = in.readVarint();

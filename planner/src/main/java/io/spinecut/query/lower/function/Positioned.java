@@ -1,25 +1,24 @@
 package io.spinecut.query.lower.function;
 
-import java.util.List;
-import java.math.BigDecimal;
-import io.spinecut.query.lower.value.Value;
-import io.spinecut.query.lower.value.Context;
-import io.spinecut.query.lower.value.Atom;
-import io.spinecut.query.lower.value.Atoms;
-import io.spinecut.query.lower.value.Singles;
-import io.spinecut.query.lower.value.Sequences;
-import io.spinecut.query.lower.value.NodeSets;
-import io.spinecut.query.lower.path.Mask;
-import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.column.Numbers;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.logical.Refusal;
-import io.spinecut.query.physical.Operator;
-import io.spinecut.query.physical.Support;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom;
+import io.spinecut.query.lower.value.Atoms;
+import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.NodeSets;
+import io.spinecut.query.lower.value.Singles;
+import io.spinecut.query.lower.value.Value;
+import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Support;
 import io.spinecut.tree.bits.Bits;
-import io.spinecut.query.operator.scalar.Nodes;
-import io.spinecut.query.column.Numbers;
+import java.math.BigDecimal;
+import java.util.List;
 
 /** {@code has-position}, which finds an element again by the position that a result showed. */
 final class Positioned {
@@ -35,7 +34,8 @@ final class Positioned {
     }
     Atom given = Singles.single(context, arguments.getLast());
     Mask elements = Mask.of(Labels.ELEMENTS).and(at(Atoms.operand(context, given).amounts()));
-    return Atom.Truth.of(nodes.attribute() != null ? Mask.NONE : nodes.route().keep(elements).exists());
+    return Atom.Truth.of(
+        nodes.attribute() != null ? Mask.NONE : nodes.route().keep(elements).exists());
   }
 
   /** Only the tile that holds the position is read. No element is at 0. */
