@@ -425,10 +425,18 @@ describe("the console, on a real cluster", () => {
     await tab.go("Documents");
     await tab.go("chain");
     await tab.card("Outline").getByText("(as above)").waitFor();
-    assert.deepEqual(await tab.card("Outline").locator("td.number").allTextContents(), ["1", "1", "998"]);
+    assert.deepEqual(await tab.card("Outline").locator("td.number").allTextContents(), [
+      "1",
+      "1",
+      "998",
+    ]);
     await tab.go("markup");
     await tab.card("Outline").getByText("@t").waitFor();
-    assert.deepEqual(await tab.card("Outline").locator(".value").allTextContents(), ["", MARKUP, MARKUP]);
+    assert.deepEqual(await tab.card("Outline").locator(".value").allTextContents(), [
+      "",
+      MARKUP,
+      MARKUP,
+    ]);
     await tab.photograph("outline");
   });
 

@@ -17,10 +17,11 @@ from spinecut import Client
 from .cluster import cluster
 
 LINES = b"""{"id": 1, "by": "a", "ok": true, "price": 2, "p": 1, "at": 86400}
-            {"id": 2, "by": "b", "ok": false, "price": -0.25, "p": 2.5e-60, "at": 0}
+            {"id": 2, "by": "b", "ok": false, "price": -0.25, "p": 2.5e-60, "at": 0,
+             "on": "1970-01-01"}
             {"id": 3}"""
 ROWS = """for $r in /json/_[id <= %d] let $t := from-unix-time($r/at)
-          return [$r/id, $r/by, $r/ok, $r/price, $r/p, $r/id div 1, $t, xs:date($t)]"""
+          return [$r/id, $r/by, $r/ok, $r/price, $r/p, $r/id div 1, $t, xs:date($r/on)]"""
 
 
 class ReadersTest(unittest.TestCase):

@@ -27,7 +27,12 @@ export async function documentsPage({ api, parameters, signal }) {
   );
   const entries = documents.map((each) => entry(each, each.document === name));
   const list = card("Documents", null, element("div", { class: "list" }, ...entries));
-  return element("div", { class: "columns list-first" }, list, details(described, outlineCard({ api, signal }, described)));
+  return element(
+    "div",
+    { class: "columns list-first" },
+    list,
+    details(described, outlineCard({ api, signal }, described)),
+  );
 }
 
 export function noDocuments() {

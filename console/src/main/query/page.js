@@ -100,7 +100,12 @@ class QueryPage {
       this.#cancelButton,
       this.#runButton,
     );
-    const given = element("label", { class: "row parameters" }, note("parameters"), this.#parameters);
+    const given = element(
+      "label",
+      { class: "row parameters" },
+      note("parameters"),
+      this.#parameters,
+    );
     const editing = card("Query", controls, this.#editor.element, given);
     const work = element(
       "div",
@@ -171,7 +176,8 @@ class QueryPage {
 
   #label() {
     const shown = this.#shown;
-    const differs = shown && this.#output.hasChildNodes() && JSON.stringify(shown) !== JSON.stringify(this.#form);
+    const differs =
+      shown && this.#output.hasChildNodes() && JSON.stringify(shown) !== JSON.stringify(this.#form);
     const source = shown?.version ? `${shown.document} v${shown.version}` : shown?.document;
     show(
       this.#caption,
@@ -181,7 +187,11 @@ class QueryPage {
 
   /** @param {string} query */
   async #planOf(query) {
-    const request = { query, document: this.#document.name, parameters: parametersIn(this.#parameters.value) };
+    const request = {
+      query,
+      document: this.#document.name,
+      parameters: parametersIn(this.#parameters.value),
+    };
     return (await this.#api.call("POST", "explain", this.#signal, request)).plan;
   }
 
@@ -211,7 +221,12 @@ class QueryPage {
     this.#shown = this.#form;
     this.#keep(true);
     this.#editor.clearError();
-    this.#follow(newQueryId(), { document, query, version: version ? Number(version) : undefined, parameters: parametersIn(parameters) });
+    this.#follow(newQueryId(), {
+      document,
+      query,
+      version: version ? Number(version) : undefined,
+      parameters: parametersIn(parameters),
+    });
   }
 
   async #cancel() {

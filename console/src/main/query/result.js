@@ -60,7 +60,9 @@ function pager(api, { id, document, version, query }, first, signal) {
     const end = page.offset + page.rows.length;
     const previous = earlier.at(-1);
     const goBack = () =>
-      previous ? draw(previous, earlier.slice(0, -1)) : goTo(Math.max(0, page.offset - PAGE_ROWS), []);
+      previous
+        ? draw(previous, earlier.slice(0, -1))
+        : goTo(Math.max(0, page.offset - PAGE_ROWS), []);
     const goOn = () => goTo(end, page.rows.length > 0 ? [...earlier, page] : earlier);
     /** @type {(offset: number, before: Table[]) => Promise<void>} */
     const goTo = async (offset, before) => {
@@ -86,13 +88,18 @@ function pager(api, { id, document, version, query }, first, signal) {
       hidden: page.rows.length === page.total,
     });
     wanted.addEventListener("keydown", ({ key }) => {
-      if (key === "Enter" && wanted.value && wanted.reportValidity()) goTo(Number(wanted.value) - 1, []);
+      if (key === "Enter" && wanted.value && wanted.reportValidity())
+        goTo(Number(wanted.value) - 1, []);
     });
     const range = `Rows ${count(page.offset + 1)} to ${count(end)}`;
     const place = note(`${page.rows.length > 0 ? range : "No rows yet"} of ${count(page.total)}`);
     const numeric = page.types.flatMap((type, i) => (type === "number" ? [i] : []));
     const rows = page.rows.map((row) => row.map((cell) => cellView(cell, source)));
-    show(view, table(page.columns, numeric, rows), element("footer", {}, place, wanted, back, next));
+    show(
+      view,
+      table(page.columns, numeric, rows),
+      element("footer", {}, place, wanted, back, next),
+    );
     return goOn;
   };
   // A query from another client may have a first page of any size.

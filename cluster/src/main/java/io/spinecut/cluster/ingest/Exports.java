@@ -1,7 +1,5 @@
 package io.spinecut.cluster.ingest;
 
-import io.spinecut.tree.DocumentVisitor;
-import io.spinecut.tree.format.v3.DocumentWalk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spinecut.cluster.catalog.proto.Placement;
@@ -17,8 +15,10 @@ import io.spinecut.cluster.storage.Peers;
 import io.spinecut.formats.Exporter;
 import io.spinecut.formats.Format;
 import io.spinecut.tree.Chunk;
+import io.spinecut.tree.DocumentVisitor;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.format.Chunks;
+import io.spinecut.tree.format.v3.DocumentWalk;
 import io.spinecut.tree.spine.Manifest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -184,7 +184,8 @@ public final class ColumnTypes {
           "matches",
           "xs:boolean" ->
           ItemKinds.of(BOOLEAN);
-      case "xs:date" -> ItemKinds.of(DATE);
+      // A date keeps the zone of its time, and is then shown as a string.
+      case "xs:date" -> ItemKinds.of(first.types().contains(INSTANT) ? STRING : DATE);
       case "xs:dateTime", "from-unix-time", "parse-ietf-date" -> ItemKinds.of(INSTANT);
       // A column of which nothing is known is one of strings.
       default -> ItemKinds.NOTHING;

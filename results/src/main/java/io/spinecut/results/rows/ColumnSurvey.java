@@ -72,7 +72,7 @@ public final class ColumnSurvey {
   /** Takes in the cell that a reader stands on. */
   public void add(Cells cell) {
     if (cell.kind() != CellKind.NODE) {
-      types |= bit(typeOf(cell.kind(), cell.bytes(), cell.start(), cell.end()));
+      note(typeOf(cell.kind(), cell.bytes(), cell.start(), cell.end()));
       return;
     }
     hasNodes = true;
@@ -85,11 +85,14 @@ public final class ColumnSurvey {
       return;
     }
     Cells text = node.text;
-    types |=
-        bit(
+    note(
             kind == CellKind.NUMBER && !isPlain(text)
                 ? typeOfSpelling(text.text())
                 : typeOf(kind, text.bytes(), text.start(), text.end()));
+  }
+
+  private void note(Type type) {
+    types |= bit(type);
   }
 
   private Type typeOf(CellKind kind, byte[] text, int start, int end) {
