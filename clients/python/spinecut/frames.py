@@ -79,10 +79,16 @@ def _series(field: pa.Field, column: pa.ChunkedArray, kind: str, decimals: bool)
     if pa.types.is_decimal(field.type) and field.type.scale > 0 and not decimals:
         # A cast straight to a float may miss the nearest one.
         return column.cast(pa.string()).cast(pa.float64()).to_pandas()
+    if pa.types.is_floating(field.type) and decimals and not _has_nan(column):
+        return _long_numbers(column.cast(pa.string()), decimals)
     nullable = {pa.int64(): pd.Int64Dtype(), pa.bool_(): pd.BooleanDtype()}
     return column.to_pandas(
         types_mapper=nullable.get if column.null_count else None, date_as_object=False
     )
+
+
+def _has_nan(column: pa.ChunkedArray) -> bool:
+    return any(column.is_nan().to_pylist())
 
 
 def _value(text: str | None, decimals: bool) -> object:

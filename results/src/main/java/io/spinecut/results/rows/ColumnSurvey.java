@@ -25,13 +25,13 @@ public final class ColumnSurvey {
   private static final int TEXTS =
       bit(Type.STRING) | bit(Type.DATE) | bit(Type.DATE_TIME) | bit(Type.INSTANT);
 
-  /** Among the types: some number has more significant digits than a double. */
+  /** Among the types: some number would not print the same from a double. */
   private static final int PAST_DOUBLE = 1 << 15;
 
-  /** A double holds every whole number of 15 digits, and takes up to 17 to print. */
-  private static final int WHOLE_DOUBLE_DIGITS = 15;
+  /** A double holds any number of so many significant digits, unless it is longer than this. */
+  private static final int SURE_DIGITS = 15;
 
-  private static final int DOUBLE_DIGITS = 17;
+  private static final int SURE_LENGTH = 300;
 
   private int types;
   private int digits;
@@ -86,9 +86,9 @@ public final class ColumnSurvey {
     }
     Cells text = node.text;
     note(
-            kind == CellKind.NUMBER && !isPlain(text)
-                ? typeOfSpelling(text.text())
-                : typeOf(kind, text.bytes(), text.start(), text.end()));
+        kind == CellKind.NUMBER && !isPlain(text)
+            ? typeOfSpelling(text.text())
+            : typeOf(kind, text.bytes(), text.start(), text.end()));
   }
 
   private void note(Type type) {
@@ -136,14 +136,26 @@ public final class ColumnSurvey {
     int whole = point - start - (text[start] == '-' ? 1 : 0);
     digits = Math.max(digits, whole);
     places = Math.max(places, end - point - 1);
-    if (end - start > WHOLE_DOUBLE_DIGITS && (types & PAST_DOUBLE) == 0) {
-      boolean isExact = point == end && whole <= SAFE_DIGITS + 2;
-      int most = isExact ? WHOLE_DOUBLE_DIGITS : DOUBLE_DIGITS;
-      types |= significantDigits(text, start, point, end) > most ? PAST_DOUBLE : 0;
+    if (end - start > SURE_DIGITS
+        && (types & PAST_DOUBLE) == 0
+        && !fitsDouble(text, start, point, end)) {
+      types |= PAST_DOUBLE;
     }
     return point == end && (whole <= SAFE_DIGITS || fitsLong(text, start, end))
         ? Type.INTEGER
         : Type.DECIMAL;
+  }
+
+  private static boolean fitsDouble(byte[] text, int start, int point, int end) {
+    boolean mayBeLong = point == end && end - start <= SAFE_DIGITS + 2;
+    if (end - start <= SURE_LENGTH && significantDigits(text, start, point, end) <= SURE_DIGITS) {
+      return !mayBeLong;
+    }
+    String plain = new String(text, start, end - start, US_ASCII);
+    double nearest = Double.parseDouble(plain);
+    return !mayBeLong
+        && Double.isFinite(nearest)
+        && BigDecimal.valueOf(nearest).compareTo(new BigDecimal(plain)) == 0;
   }
 
   private static int significantDigits(byte[] text, int start, int point, int end) {
