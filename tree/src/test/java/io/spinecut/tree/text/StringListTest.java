@@ -104,6 +104,24 @@ class StringListTest {
 
   @ParameterizedTest
   @EnumSource
+  void theChosenStringsAreListedHoweverFewTheyAre(Kind kind) {
+    List<String> strings = kind.strings(4);
+    Stored stored = new Stored(strings);
+    for (int step : new int[] {1, 2, 11, 200}) {
+      List<String> listed = new ArrayList<>();
+      stored
+          .open()
+          .list(mask(strings.size(), at -> at % step == 0), it -> listed.add(it.toString()));
+      assertThat(listed)
+          .isEqualTo(
+              Stream.iterate(0, at -> at < strings.size(), at -> at + step)
+                  .map(strings::get)
+                  .toList());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void testsOnTheStoredFormAgreeWithTestsOnStrings(Kind kind) {
     List<String> strings = kind.strings(2);
     List<byte[]> bytes = strings.stream().map(StringListTest::utf8).toList();
