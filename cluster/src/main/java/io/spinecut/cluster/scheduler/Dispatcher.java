@@ -56,7 +56,9 @@ public final class Dispatcher implements AutoCloseable {
     this.arrived = arrived;
     this.channels = channels;
     this.practice = new PracticeOffers(channels);
-    this.scheduler = new Scheduler(System::nanoTime, new Outbox(), policy);
+    this.scheduler =
+        new Scheduler(
+            System::nanoTime, new Outbox(), policy, Runtime.getRuntime().availableProcessors());
     this.ticker = Thread.ofPlatform().daemon().name("scheduler").unstarted(this::tickUntilClosed);
     ticker.start();
   }

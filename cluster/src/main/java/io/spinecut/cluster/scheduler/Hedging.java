@@ -5,13 +5,15 @@ import io.spinecut.cluster.scheduler.Call.Lateness;
 /**
  * Decides which tasks also go to another copy. There is one rule: a task goes to the copy that
  * would end it clearly sooner than its own worker. How late its call is says only who may be asked:
- * idle workers if it is behind, busy ones too if it is slow, and anyone if it is silent.
+ * idle workers if it is behind, any that keep up if it is slow, and anyone if it is silent.
  *
  * <p>journal/hedging.md has the reasons for the numbers.
  */
 final class Hedging {
   /** With this many calls open, slowness is queueing, and hedges would only add to it. */
   private static final long BACKLOG_BATCH_NANOS = 4_000 * Scheduler.NANOS_PER_BATCH;
+
+  private static final long LONG_LINE_NANOS = 1_000_000_000;
 
   private static final int FEW_RUNNING = 4;
 
@@ -95,6 +97,10 @@ final class Hedging {
 
   private boolean waitsLikeTheOthers(Call call, long now) {
     SuperstepRun.Median median = call.run.median;
+    if (call.run.fetches() && median == null) {
+      // Its tasks wait for the same holders wherever they run.
+      return call.stalledNanos < policy.giveUp().toNanos();
+    }
     double done = Math.min(1, (double) (call.reported + READ_TOGETHER) / call.slots.size());
     return call.share.cold
         && call.run.isCold()
@@ -226,9 +232,13 @@ final class Hedging {
       // Workers that are warming up have each compiled other code so far.
       return helper.distrust() == 0 && call.share.worker.isWarming() && call.lags(now);
     }
-    return call.lateness == Lateness.SLOW
-        || helper.isIdle()
-        || (call.lags(now) && helper.openCalls == 0);
+    if (call.lateness == Lateness.SLOW) {
+      // In a long line, tasks are slow because every core is shared, and moving them adds reads.
+      return helper.openCalls == 0
+          || now - call.run.startNanos < LONG_LINE_NANOS
+          || !helper.worker.busy;
+    }
+    return helper.isIdle() || (call.lags(now) && helper.openCalls == 0);
   }
 
   /**

@@ -32,8 +32,8 @@ final class PracticeOffers {
 
   /** Returns at once. */
   void offer(SuperstepRun ended) {
-    // A partition's task has no upload, and its inputs go when its query ends.
-    if (!ended.job.locations().upload().isEmpty()
+    // A partition's inputs go when its query ends.
+    if (!ended.fetches()
         && ended.shares.values().stream().anyMatch(share -> share.worker.isWarming())
         && sending.compareAndSet(false, true)) {
       Thread.ofVirtual().name("practice-offers").start(() -> sendAll(ended));

@@ -39,12 +39,16 @@ public final class Scheduler {
   /** Batches are spaced so that all open calls together send one in this time, 25,000 a second. */
   static final long NANOS_PER_BATCH = 40_000;
 
+  /** A coordinator with fewer cores asks for fewer batches, in proportion. */
+  private static final int CORES_FOR_ALL_BATCHES = 8;
+
   private static final int REMEMBERED_VERSIONS = 64;
   private static final long LONGEST_BATCH_NANOS = 400_000_000;
 
   private final LongSupplier clock;
   private final Network network;
   private final HedgePolicy policy;
+  private final long nanosPerBatch;
   private final Hedging hedging;
   private final Cache<String, WarmCopies> warmCopies =
       Caffeine.newBuilder().maximumSize(REMEMBERED_VERSIONS).executor(Runnable::run).build();
@@ -55,6 +59,11 @@ public final class Scheduler {
 
   /** {@code clock} gives monotonic nanoseconds. */
   public Scheduler(LongSupplier clock, Network network, HedgePolicy policy) {
+    this(clock, network, policy, CORES_FOR_ALL_BATCHES);
+  }
+
+  Scheduler(LongSupplier clock, Network network, HedgePolicy policy, int cores) {
+    this.nanosPerBatch = Math.max(NANOS_PER_BATCH, NANOS_PER_BATCH * CORES_FOR_ALL_BATCHES / cores);
     this.clock = clock;
     this.network = network;
     this.policy = policy;
@@ -224,7 +233,7 @@ public final class Scheduler {
     for (SuperstepRun run : running) {
       calls += run.open.size();
     }
-    return Math.clamp(calls * NANOS_PER_BATCH, TaskService.BATCH_NANOS, LONGEST_BATCH_NANOS);
+    return Math.clamp(calls * nanosPerBatch, TaskService.BATCH_NANOS, LONGEST_BATCH_NANOS);
   }
 
   private void fadeDebts(long now) {

@@ -117,6 +117,11 @@ public final class SuperstepRun {
     return superstep.mergeable() && largestOutputBytes >= Merger.SMALLEST_OUTPUT_BYTES;
   }
 
+  /** Whether its tasks read other workers' rows, and no chunk. */
+  boolean fetches() {
+    return job.locations().upload().isEmpty();
+  }
+
   /** The more calls there are, the longer the coordinator takes to get round to each. */
   long handoverNanos() {
     return HANDOVER_NANOS + firstCalls * Scheduler.NANOS_PER_BATCH;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -461,6 +462,41 @@ class SchedulerTest {
     }
     assertThat(calls).hasSize(3).last().extracting(Call::worker).isEqualTo(avoided);
     assertThat(now.get()).isGreaterThan(HedgePolicy.DEFAULT.giveUp().toNanos());
+  }
+
+  /** Partitions stall on their holders, and any task in a long line does. */
+  @ParameterizedTest
+  @CsvSource({"'', false", "upload, true"})
+  void tasksThatStallEverywhereAreNotRunTwice(String upload, boolean busy) {
+    record Named(String upload, Locations all) implements Locations {
+      @Override
+      public int checksum(int chunk) {
+        return 0;
+      }
+
+      @Override
+      public long cost(int chunk) {
+        return 1;
+      }
+
+      @Override
+      public List<Holder> holders(int chunk) {
+        return all.holders(chunk);
+      }
+    }
+    List<Call> calls = new ArrayList<>();
+    AtomicLong now = new AtomicLong();
+    Scheduler scheduler = new Scheduler(now::get, recordingTo(calls), HedgePolicy.DEFAULT);
+    var tasks = IntStream.range(0, 64).mapToObj(it -> new Superstep.Task(it, new byte[0])).toList();
+    Job job = new Job("q", new Named(upload, document), 0);
+    SuperstepRun run = scheduler.start(scheduler.assign(job, new Superstep(1, new byte[0], tasks)));
+    while (now.addAndGet(10 * MILLIS) < 3_000 * MILLIS) {
+      for (Call call : List.copyOf(calls)) {
+        scheduler.received(call, new Batch(List.of(), busy, now.get() - call.sentNanos, false));
+      }
+      scheduler.tick();
+    }
+    assertThat(run.hedged).isZero();
   }
 
   /** Starts one task, and returns the worker that it avoids. */
