@@ -50,6 +50,7 @@ public final class Exchanger implements AutoCloseable {
 
   private final Chore chore;
   private Set<String> introduced = Set.of();
+  private List<String> lastSound = List.of();
   private long ticks;
 
   /** By when each worker should have connected to all others. */
@@ -135,14 +136,17 @@ public final class Exchanger implements AutoCloseable {
     List<String> addresses = sound.stream().map(Member::getAddress).toList();
     long strangers = addresses.stream().filter(address -> !introduced.contains(address)).count();
     boolean due = ++ticks % TICKS_BETWEEN_INTRODUCTIONS == 0 || strangers > 0;
-    introduced = Set.copyOf(addresses);
+    // Among many workers, one is always suspect for a moment. A restart takes longer.
+    introduced = new HashSet<>(addresses);
+    introduced.addAll(lastSound);
+    lastSound = addresses;
     if (isCrowded(addresses)) {
       connectedNanos = System.nanoTime() + NEVER.toNanos();
     } else if (due) {
       if (strangers > 0) {
         connectedNanos = System.nanoTime() + Introductions.PACE.toNanos() * 2 * addresses.size();
       }
-      Peers peers = Peers.newBuilder().addAllAddresses(addresses).build();
+      Peers peers = Peers.newBuilder().addAllAddresses(introduced).build();
       tell(sound, stub -> stub.meet(peers));
     }
   }

@@ -25,12 +25,16 @@ record Traffic(
   // Nanoseconds of a worker, or for listing and for calling a worker, of the driver.
   // journal/one-shuffle.md has the sources.
   private static final double CALL = 300_000;
+
+  /** Among more workers a connection is colder, and a task waits for the slowest of more. */
+  private static final double CALL_FOR_EACH_WORKER = 6_000;
+
   private static final double TASK = 150_000;
   private static final double SUPERSTEP = 10_000_000;
   private static final double CALL_A_WORKER = 100_000;
   private static final double LOOK_INTO_A_RUN = 150;
-  private static final double SEND_A_BYTE = 9;
-  private static final double SORT_A_BYTE = 1;
+  private static final double SEND_A_BYTE = 7;
+  private static final double SORT_A_BYTE = 4;
   private static final double LIST_A_LOT = 10;
   private static final double LIST_A_HOLDER = 150;
 
@@ -107,7 +111,10 @@ record Traffic(
   /** The wait for some tasks, which look into so many runs of so many lots so often. */
   private double nanos(
       double tasks, double calls, double often, double looked, double listed, long sent) {
-    double work = CALL * calls + LOOK_INTO_A_RUN * often * looked + SEND_A_BYTE * sent;
+    double work =
+        (CALL + CALL_FOR_EACH_WORKER * workers) * calls
+            + LOOK_INTO_A_RUN * often * looked
+            + SEND_A_BYTE * sent;
     return work / tasks * Math.ceil(tasks / workers)
         + LIST_A_LOT * often * listed
         + LIST_A_HOLDER * calls;
