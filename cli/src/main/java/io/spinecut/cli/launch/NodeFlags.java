@@ -26,6 +26,8 @@ public final class NodeFlags {
           // Left to adapt, it marks a small heap every few collections, and a pause ends each
           // marking.
           "-XX:-G1UseAdaptiveIHOP",
+          // No query makes a class. Looking for dead ones ends each marking with 100 ms of pause.
+          "-XX:-ClassUnloadingWithConcurrentMark",
           // A heap that grows only as far as it must has a full collection each second of an
           // ingest.
           "-XX:MinHeapFreeRatio=75",
@@ -57,9 +59,11 @@ public final class NodeFlags {
     List<String> flags = new ArrayList<>(COMMON);
     if (role == Role.WORKER) {
       // An idle worker shrinks to this.
-      flags.addAll(List.of("-Xms24m", "-XX:NewSize=16m"));
+      flags.add("-Xms24m");
       // To meet its goal for pauses on one core, G1 would collect every 16 MB, for twice the time.
-      flags.addAll(List.of("-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=15"));
+      flags.addAll(List.of("-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=12"));
+      // Nor may a quiet spell make it so large that the next shuffle has a long pause.
+      flags.add("-XX:G1MaxNewSizePercent=20");
       // A crashing worker then lives long enough to say which tasks were running.
       flags.add("-XX:OnError=sleep 1");
     } else {

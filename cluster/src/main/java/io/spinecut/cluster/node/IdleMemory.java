@@ -5,8 +5,12 @@ import com.sun.management.ThreadMXBean;
 import io.spinecut.cluster.storage.Chore;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
-/** Gives memory back to the system once the process has hardly allocated any for a while. */
+/**
+ * Gives memory back to the system once the process has had no call, and hardly allocated, for a
+ * while.
+ */
 final class IdleMemory {
   private static final Duration PERIOD = Duration.ofSeconds(5);
   private static final int PERIODS_UNTIL_IDLE = 4;
@@ -21,21 +25,27 @@ final class IdleMemory {
   private static final String MOST_FREE = "MaxHeapFreeRatio";
 
   private final Runnable dropCaches;
+  private final LongSupplier calls;
+  private long callsSeen;
   private long allocatedBytes;
   private long quietPeriods;
 
-  private IdleMemory(Runnable dropCaches) {
+  private IdleMemory(Runnable dropCaches, LongSupplier calls) {
+    this.calls = calls;
     this.dropCaches = dropCaches;
   }
 
-  static Chore start(Runnable dropCaches) {
-    return new Chore("idle-memory", PERIOD, PERIOD, new IdleMemory(dropCaches)::look);
+  static Chore start(Runnable dropCaches, LongSupplier calls) {
+    return new Chore("idle-memory", PERIOD, PERIOD, new IdleMemory(dropCaches, calls)::look);
   }
 
   private void look() {
     long allocated =
         ManagementFactory.getPlatformMXBean(ThreadMXBean.class).getTotalThreadAllocatedBytes();
-    quietPeriods = allocated - allocatedBytes < QUIET_BYTES ? quietPeriods + 1 : 0;
+    long called = calls.getAsLong();
+    boolean quiet = called == callsSeen && allocated - allocatedBytes < QUIET_BYTES;
+    callsSeen = called;
+    quietPeriods = quiet ? quietPeriods + 1 : 0;
     allocatedBytes = allocated;
     if (quietPeriods >= PERIODS_UNTIL_IDLE && quietPeriods < PERIODS_UNTIL_IDLE + COLLECTIONS) {
       dropCaches.run();

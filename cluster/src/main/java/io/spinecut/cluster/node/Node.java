@@ -132,7 +132,7 @@ public final class Node implements AutoCloseable {
     }
     Node node = start(config);
     if (node.worker != null) {
-      node.parts.add(IdleMemory.start(node.worker.runner()::forget));
+      node.parts.add(IdleMemory.start(node.worker.runner()::forget, node.worker.tasks()::calls));
       LastWord.prepare(node.worker.tasks()::blameRunningTasks);
     }
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -74,6 +75,7 @@ public final class TaskService extends TasksGrpc.TasksImplBase
   private final TaskPool pool;
   private final Room largeRequests = MemoryUse.LARGE_REQUESTS.room();
   private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+  private final AtomicLong calls = new AtomicLong();
   private final Thread batches;
   private volatile boolean batchesAreIdle;
   private volatile boolean closed;
@@ -102,7 +104,13 @@ public final class TaskService extends TasksGrpc.TasksImplBase
     return session;
   }
 
+  /** How many it has been sent. */
+  public long calls() {
+    return calls.get();
+  }
+
   private void accept(Session session, TaskRequest request) {
+    calls.incrementAndGet();
     long sinceNanos = System.nanoTime() - request.getAgeNanos();
     var call = new ServedCall(request, session, engine, merger, pool);
     session.add(call);
