@@ -18,6 +18,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,10 @@ public class GroupTable {
   private @Nullable GroupObjects<?> objects;
   private @Nullable Finder elsewhere;
   private boolean standIn;
+
+  /** Whether a group has the same number among the pairs of each key. */
+  private boolean hasRows;
+
   private final IdentityHashMap<KeyIndex, Numbering> adding = new IdentityHashMap<>(2);
   private int @Nullable [] sorted;
 
@@ -75,6 +80,18 @@ public class GroupTable {
     pairs = new KeyIndex[keyCount - 1];
     Arrays.setAll(pairs, _ -> new KeyIndex());
     totals = Arrays.stream(signs).mapToObj(GroupTotals::new).toArray(GroupTotals[]::new);
+  }
+
+  /**
+   * A table to which no group is added twice, so that it need not look for them. Nor does it look
+   * for the values of some keys, which seldom repeat. It can't {@link #find} groups.
+   */
+  public static GroupTable ofRows(int keyCount, IntPredicate seldomRepeats, int[] signs) {
+    GroupTable table = new GroupTable(keyCount, signs);
+    Arrays.stream(table.pairs).forEach(KeyIndex::neverCheck);
+    IntStream.range(0, keyCount).filter(seldomRepeats).forEach(key -> table.keys[key].neverCheck());
+    table.hasRows = true;
+    return table;
   }
 
   public int size() {
@@ -120,6 +137,16 @@ public class GroupTable {
     return elsewhere != null
         ? elsewhere.lookUp(count, reader)
         : new Found(this, find(count, reader));
+  }
+
+  /** Whether to {@link #lookUp} keys is to ask other workers. */
+  public boolean isElsewhere() {
+    return standIn;
+  }
+
+  /** The number that each value of a list has for one key, or {@link #ABSENT}. */
+  int[] findValues(int key, KeyList values) {
+    return keys[key].number(values, false);
   }
 
   /** A table that is good only to {@link #lookUp} keys. */
@@ -245,7 +272,7 @@ public class GroupTable {
   /** The number of a group's value for one key. */
   public int value(int key, int group) {
     int id = group;
-    for (int later = keys.length - 1; later > key; later--) {
+    for (int later = hasRows ? Math.min(1, pairs.length) : pairs.length; later > key; later--) {
       id = pairs[later - 1].values().left(id);
     }
     return key == 0 ? id : pairs[key - 1].values().right(id);

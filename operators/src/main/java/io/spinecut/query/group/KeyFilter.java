@@ -3,7 +3,6 @@ package io.spinecut.query.group;
 import io.spinecut.query.model.Answer;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;
-import io.spinecut.tree.bits.ByteTable;
 import io.spinecut.tree.bits.Bytes;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
@@ -11,6 +10,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Tells of most keys that one side of a join doesn't have them: a Bloom filter, with all of a key's
@@ -64,14 +64,32 @@ public final class KeyFilter {
   /** Clears from a mask those of so many listed rows whose keys the side can't have. */
   public void retain(int width, int count, GroupTable.KeyReader keys, int[] rows, long[] mask) {
     long[] hashes = hashes(width, count, keys, (_, _) -> {});
+    clearLacking(ofKeys, hashes, count, rows, 0, mask);
+  }
+
+  /** It overwrites the hashes, which are those of the listed rows from some place on. */
+  private static void clearLacking(
+      long[] filter, long[] hashes, int count, int[] rows, int from, long[] mask) {
     for (int at = 0; at < count; at++) {
-      mask[rows[at] >>> 6] &= ~(lacks(ofKeys, (int) hashes[at]) << rows[at]);
+      hashes[at] = lacks(filter, (int) hashes[at]);
+    }
+    for (int at = 0; at < count; at++) {
+      int row = rows[from + at];
+      mask[row >>> 6] &= ~(hashes[at] << row);
+    }
+  }
+
+  /** A string that is too short to be a key gets any hash. */
+  private static void hashStarts(byte[] text, int[] starts, int[] lengths, int count, long[] into) {
+    for (int at = 0; at < count; at++) {
+      into[at] = lengths[at] < START_BYTES ? 0 : start(text, starts[at]);
     }
   }
 
   /** The same by the starts of their keys' first part, which the sink is to be given in order. */
   public StringSink retainByStarts(int[] rows, long[] mask) {
     return new StringSink() {
+      private long[] hashes = {};
       private int next;
 
       @Override
@@ -79,6 +97,17 @@ public final class KeyFilter {
         int row = rows[next++];
         mask[row >>> 6] &=
             ~((text.length() < START_BYTES ? 1 : lacks(ofStarts, start(text))) << row);
+      }
+
+      /** A loop for each step lets the cache misses overlap. */
+      @Override
+      public void addAll(byte[] text, int[] starts, int[] lengths, int count) {
+        if (hashes.length < count) {
+          hashes = new long[count];
+        }
+        hashStarts(text, starts, lengths, count, hashes);
+        clearLacking(ofStarts, hashes, count, rows, next, mask);
+        next += count;
       }
 
       @Override
@@ -89,9 +118,14 @@ public final class KeyFilter {
   }
 
   private static int start(Slice text) {
-    long first = ByteTable.hash(Bytes.getLong(text.bytes(), text.start()), SEED);
-    return (int)
-        ByteTable.hash(Bytes.getLong(text.bytes(), text.start() + Long.BYTES) + first, SEED);
+    return start(text.bytes(), text.start());
+  }
+
+  private static int start(byte[] text, int start) {
+    long first = Bytes.getLong(text, start) * SEED;
+    long both =
+        (Bytes.getLong(text, start + Long.BYTES) + Long.rotateLeft(first, Integer.SIZE)) * SEED;
+    return (int) ((both ^ both >>> Integer.SIZE) * SEED >>> Integer.SIZE);
   }
 
   static long[] hashes(
@@ -159,25 +193,45 @@ public final class KeyFilter {
     }
 
     public void add(int width, int count, GroupTable.KeyReader keys) {
-      int[] starts = new int[count];
+      if (width == 1) {
+        // A column with a dictionary lists each of its values once.
+        KeyList values = new KeyList();
+        var _ = keys.read(0, values);
+        add(values.hashes(HASHER), starts(values), at -> at);
+        return;
+      }
+      int[][] firstKey = new int[2][];
       long[] more =
           hashes(
               width,
               count,
               keys,
               (values, places) -> {
-                firsts.addAll(values);
-                Slice text = new Slice();
-                for (int at = 0; at < count && !hasShortKeys; at++) {
-                  values.text(places[at], text);
-                  hasShortKeys =
-                      values.type(places[at]) != Answer.Type.STRING
-                          || text.length() < START_BYTES + Long.BYTES;
-                  starts[at] = hasShortKeys ? 0 : start(text);
-                }
+                firstKey[0] = starts(values);
+                firstKey[1] = Arrays.copyOf(places, count);
               });
-      for (int at = 0; at < count; at++) {
-        more[at] = (long) starts[at] << Integer.SIZE | Integer.toUnsignedLong((int) more[at]);
+      add(more, firstKey[0], at -> firstKey[1][at]);
+    }
+
+    /** Notes some first parts, and returns the hash of each one's start. */
+    private int[] starts(KeyList values) {
+      firsts.addAll(values);
+      int[] starts = new int[values.size()];
+      Slice text = new Slice();
+      for (int at = 0; at < starts.length && !hasShortKeys; at++) {
+        values.text(at, text);
+        hasShortKeys =
+            values.type(at) != Answer.Type.STRING || text.length() < START_BYTES + Long.BYTES;
+        starts[at] = hasShortKeys ? 0 : start(text);
+      }
+      return starts;
+    }
+
+    private void add(long[] more, int[] starts, IntUnaryOperator places) {
+      for (int at = 0; at < more.length; at++) {
+        more[at] =
+            (long) starts[places.applyAsInt(at)] << Integer.SIZE
+                | Integer.toUnsignedLong((int) more[at]);
       }
       add(more);
     }

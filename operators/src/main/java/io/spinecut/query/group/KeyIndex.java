@@ -47,6 +47,8 @@ final class KeyIndex {
   /** Until it has been cleared so many more times, it takes each value for a new one. */
   private int uncheckedFills;
 
+  private boolean isNeverChecked;
+
   /** The bytes of its arrays. */
   long room() {
     return (long) Integer.BYTES * slots.length + values.room();
@@ -81,7 +83,7 @@ final class KeyIndex {
     boolean hasLong = hasLong(words, from, to);
     int before = size();
     int found = 0;
-    if (adds && uncheckedFills > 0) {
+    if (adds && (isNeverChecked || uncheckedFills > 0)) {
       append(words, from, to, ids, room.added);
     } else {
       if (adds) {
@@ -149,6 +151,11 @@ final class KeyIndex {
     offered = 0;
   }
 
+  /** Has an empty index take every value for a new one. It can then never be searched. */
+  void neverCheck() {
+    isNeverChecked = true;
+  }
+
   /** Has an index that is empty look for repeats again. */
   void findRepeats() {
     uncheckedFills = 0;
@@ -162,7 +169,7 @@ final class KeyIndex {
     if (size() == 0) {
       expect(list.size());
     }
-    if (list.size() < LEAST_STREAMED || size() + list.size() < LEAST_UNCACHED) {
+    if (isNeverChecked || list.size() < LEAST_STREAMED || size() + list.size() < LEAST_UNCACHED) {
       return number(list, true);
     }
     // Values in this order would crowd one end of a table that grew on the way.
@@ -306,7 +313,7 @@ final class KeyIndex {
         count <= CHEAP_SLOTS / 3
             ? 3L * count
             : count <= LEAST_UNCACHED ? 2L * count : 3L * count / 2;
-    if (needed <= slots.length) {
+    if (needed <= slots.length || isNeverChecked) {
       return;
     }
     int length = (int) Long.highestOneBit(needed - 1) << 1;

@@ -2,12 +2,13 @@ package io.spinecut.query.group;
 
 import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which groups of two tables have the same first keys. It takes time and memory for the groups, and
- * not for their pairs, and holds on to neither table.
+ * Which groups of two tables have the same keys. It takes time and memory for the groups, and not
+ * for their pairs, and holds on to neither table.
  */
 public final class Matches {
   /** For each left group, the number of its keys, or {@link GroupTable#ABSENT}. */
@@ -31,23 +32,75 @@ public final class Matches {
     void accept(int[] lefts, int[] rights, int count);
   }
 
-  public Matches(GroupTable left, GroupTable right, int keyCount) {
-    Heap.expect(16L * (left.size() + right.size()));
-    GroupTable keys = new GroupTable(keyCount, new int[0]);
-    keyOfRight = Arrays.copyOf(keys.add(right.size(), right.allKeys()), right.size());
-    keyOfLeft = Arrays.copyOf(keys.find(left.size(), left.allKeys()), left.size());
-    leftCounts = new int[keys.size()];
-    starts = new int[keys.size() + 1];
+  /**
+   * A table, and the range of its keys that are matched.
+   *
+   * @param isCopy tells, of the number in a key before those, that its groups are there under
+   *     others too
+   */
+  public record Side(GroupTable table, int firstKey, int endKey, IntPredicate isCopy) {
+    private GroupTable.KeyReader keys() {
+      return (key, into) -> table.allKeys().read(firstKey + key, into);
+    }
+  }
+
+  public Matches(Side left, Side right) {
+    Heap.expect(16L * (left.table.size() + right.table.size()));
+    int keyCount;
+    if (right.endKey - right.firstKey == 1) {
+      keyCount = right.table.values(right.firstKey).size();
+      keyOfRight = right.table.valueIds(right.firstKey);
+      keyOfLeft = left.table.valueIds(left.firstKey);
+      int[] found = right.table.findValues(right.firstKey, left.table.values(left.firstKey));
+      for (int group = 0; group < keyOfLeft.length; group++) {
+        keyOfLeft[group] = found[keyOfLeft[group]];
+      }
+    } else {
+      GroupTable keys = new GroupTable(right.endKey - right.firstKey, new int[0]);
+      keyOfRight = Arrays.copyOf(keys.add(right.table.size(), right.keys()), right.table.size());
+      keyOfLeft = Arrays.copyOf(keys.find(left.table.size(), left.keys()), left.table.size());
+      keyCount = keys.size();
+    }
+    keepOneCopy(left, keyOfLeft, keyCount);
+    keepOneCopy(right, keyOfRight, keyCount);
+    leftCounts = new int[keyCount];
+    starts = new int[keyCount + 1];
     for (int key : keyOfLeft) {
       if (key != GroupTable.ABSENT) {
         leftCounts[key]++;
       }
     }
     for (int key : keyOfRight) {
-      starts[key + 1] += Integer.signum(leftCounts[key]);
+      if (key != GroupTable.ABSENT) {
+        starts[key + 1] += Integer.signum(leftCounts[key]);
+      }
     }
     for (int key = 0; key < leftCounts.length; key++) {
       starts[key + 1] += starts[key];
+    }
+  }
+
+  /** Leaves each key only the copies with the highest number. */
+  private static void keepOneCopy(Side side, int[] keys, int keyCount) {
+    KeyList numbers = side.table.values(0);
+    int[] copies = new int[side.firstKey == 0 ? 0 : numbers.size()];
+    Arrays.setAll(
+        copies,
+        id -> side.isCopy.test((int) numbers.unscaled(id)) ? (int) numbers.unscaled(id) : 0);
+    if (Arrays.stream(copies).allMatch(copy -> copy == 0)) {
+      return;
+    }
+    int[] ids = side.table.valueIds(0);
+    int[] kept = new int[keyCount];
+    for (int group = 0; group < keys.length; group++) {
+      if (keys[group] != GroupTable.ABSENT) {
+        kept[keys[group]] = Math.max(kept[keys[group]], copies[ids[group]]);
+      }
+    }
+    for (int group = 0; group < keys.length; group++) {
+      if (keys[group] != GroupTable.ABSENT && copies[ids[group]] != kept[keys[group]]) {
+        keys[group] = GroupTable.ABSENT;
+      }
     }
   }
 
@@ -115,8 +168,28 @@ public final class Matches {
     return placed;
   }
 
+  /** Null unless the key has only short whole numbers, as positions are. */
+  private static int @Nullable [] byWholeNumber(GroupTable table, int key, int[] groups) {
+    KeyList values = table.values(key);
+    Heap.expect(12L * groups.length);
+    long[] numbers = new long[groups.length];
+    for (int at = 0; at < groups.length; at++) {
+      int id = table.value(key, groups[at]);
+      if (values.form(id) != KeyList.SHORT_NUMBER || values.scale(id) != 0) {
+        return null;
+      }
+      numbers[at] = values.unscaled(id) ^ Long.MIN_VALUE;
+    }
+    int[] sorted = groups.clone();
+    RadixSort.sort(numbers, sorted, 0, sorted.length);
+    return sorted;
+  }
+
   /** Some groups in the order of some of their keys, in which no two of them are equal. */
   public static int[] sortedBy(GroupTable table, int[] keys, int[] groups) {
+    if (keys.length == 1 && byWholeNumber(table, keys[0], groups) instanceof int[] sorted) {
+      return sorted;
+    }
     GroupTable own = new GroupTable(keys.length, new int[0]);
     GroupTable.KeyReader all = table.keysOf(groups);
     int[] numbers = own.add(groups.length, (key, into) -> all.read(keys[key], into));

@@ -90,7 +90,9 @@ public final class Driver implements AutoCloseable {
 
   /** A sink's result, unless it is still to come or may lie on the workers. */
   private @Nullable Object ifAtHand(int sink) {
-    return finished.get(sink) && graph.sink(sink).isSmall() ? results.get(sink) : null;
+    return graph.sink(sink).isSmall() && (finished.get(sink) || results.isConstantAtHand(sink))
+        ? results.get(sink)
+        : null;
   }
 
   /**

@@ -2,6 +2,7 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Sink;
 import io.spinecut.query.wire.Wire;
 import java.io.DataOutput;
@@ -191,6 +192,12 @@ final class Results {
   /** Whether a sink is still to be computed, and waits for no pass and for no other round. */
   private boolean isReady(int id) {
     return !exchange.isFinished(id) && waitsForNothing(id, exchange::isFinished);
+  }
+
+  /** Whether a sink of constants waits for no pass and no round. */
+  boolean isConstantAtHand(int id) {
+    return graph.operator(id).scope() == Operator.Scope.CONSTANT
+        && (exchange.isFinished(id) || isReady(id));
   }
 
   /** Whether a sink over a source's groups can be collected as soon as they are. */

@@ -7,6 +7,23 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
+import io.spinecut.query.LocalExecutor;
+import io.spinecut.query.Query;
+import io.spinecut.query.SerialExecutor;
+import io.spinecut.query.exchange.ExchangeExecutor;
+import io.spinecut.query.exchange.ExchangeSettings;
+import io.spinecut.query.exchange.Site;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.model.Page;
+import io.spinecut.query.model.Superstep;
+import io.spinecut.query.model.SuperstepExecutor;
+import io.spinecut.query.wire.Wire;
+import java.io.DataInput;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -86,6 +103,119 @@ class JoinsTest {
         .isEqualTo("0, 50000, 0, 99998; 1, 1, 1, 0; 2, 50000, 2, 99996");
     assertThat(Answers.of("(" + join + "return [$a/id, $b/id])[50001]", POSTS))
         .isEqualTo(sides.startsWith("$a") ? "49998, 2" : "1, 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "for $a in /json/_, $b in /json/_[id < 3] where $a/group = $b/group",
+        "for $a in /json/_, $x in /json/_, $b in /json/_[id < 3] where $a/id = $x/id and $x/group = $b/group",
+        "for $b in /json/_[id < 3], $a in /json/_ where $a/(group, -1) = $b/group",
+        "for $b in /json/_[id < 3], $a in (for $x in /json/_ order by $x/name return $x) where $a/group = $b/group"
+      })
+  void noPartitionGetsAllOfAHotKey(String join) {
+    Query query = Query.parse("count(" + join + " and $a/id > $b/id return $a)");
+    for (Query plan : List.of(query, Objects.requireNonNull(query.gatheringByKey()))) {
+      var executor =
+          new Partitions(
+              new LocalExecutor(
+                  POSTS.chunks(),
+                  new ExchangeSettings(
+                      0, 500_000, 20_000, 8 << 20, Long.MAX_VALUE / 8, Long.MAX_VALUE / 8),
+                  Site.alone(1 << 28)));
+      assertThat(plan.run(POSTS.manifest(), Page.FIRST, executor).answer())
+          .isEqualTo(new Answer.Scalar(new Answer.Atom(Answer.Type.NUMBER, "99997")));
+      assertThat(executor.mostRows).isBetween(1L, ROWS / 2 - 1L);
+    }
+  }
+
+  /** Notes the largest table that a partition of a join has had. */
+  private static final class Partitions implements ExchangeExecutor {
+    private final LocalExecutor workers;
+    long mostRows;
+
+    Partitions(LocalExecutor workers) {
+      this.workers = workers;
+    }
+
+    @Override
+    public void streamPartitions(
+        Set<String> avoided, Superstep superstep, IntToDoubleFunction places, Receiver receiver) {
+      workers.streamPartitions(
+          avoided,
+          superstep,
+          places,
+          (task, output) -> {
+            mostRows = Math.max(mostRows, Wire.decode(output, Partitions::largerTable));
+            receiver.accept(task, output);
+          });
+    }
+
+    private static long largerTable(DataInput in) throws IOException {
+      in.skipBytes(1);
+      long[] sizes = {Wire.readLong(in), Wire.readLong(in), Wire.readLong(in)};
+      return Math.max(sizes[0], sizes[2]);
+    }
+
+    @Override
+    public void stream(Superstep superstep, Receiver receiver) {
+      workers.stream(superstep, receiver);
+    }
+
+    @Override
+    public void streamAvoiding(
+        Set<String> holders, Superstep superstep, boolean again, Receiver receiver) {
+      workers.stream(superstep, receiver);
+    }
+
+    @Override
+    public ExchangeSettings settings() {
+      return workers.settings();
+    }
+
+    @Override
+    public int reducers() {
+      return 1;
+    }
+
+    @Override
+    public void open(long exchange) {}
+
+    @Override
+    public void release(long exchange, boolean used) {
+      workers.release(exchange, used);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id = /json/_/re",
+        "re = /json/_/id",
+        "name = /json/_/re/concat(., ' is the number of this post')",
+        "re/concat(., ' is the number of this post') = /json/_/name"
+      })
+  void aSemiJoinFindsAllWhicheverSideIsNarrowed(String test) {
+    long matched = replies().count();
+    assertThat(Answers.of("count(/json/_[" + test + "])", POSTS)).isEqualTo("" + matched);
+    assertThat(Answers.of("count(/json/_[not(" + test + ")])", POSTS))
+        .isEqualTo("" + (ROWS - matched));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 2_000})
+  void theKeysOfASetSkipChunks(int keys) {
+    Query query = Query.parse("count(/json/_[id = /json/_[id < " + keys + "]/(id + 50000)])");
+    var workers = new SerialExecutor(POSTS.chunks());
+    int[] tasks = {0};
+    SuperstepExecutor counting =
+        superstep -> {
+          tasks[0] = superstep.tasks().size();
+          return workers.run(superstep);
+        };
+    assertThat(query.run(POSTS.manifest(), Page.FIRST, counting).answer())
+        .isEqualTo(new Answer.Scalar(new Answer.Atom(Answer.Type.NUMBER, "" + keys)));
+    assertThat(tasks[0]).as("the tasks of the last pass").isLessThan(POSTS.chunks().size() / 3);
   }
 
   @Test

@@ -15,8 +15,9 @@ import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * Tests against a list of literals. A tile's index leaves few of them possible, and those are
@@ -32,99 +33,102 @@ public final class Memberships {
   private Memberships() {}
 
   public static Operator<long[]> ofStrings(Operator<Texts> text, LiteralSet set) {
-    return new Membership<TextRange>(
-        set, text, Support.ANYWHERE, it -> TextRange.equalTo(Slice.of((String) it))) {
-      @Override
-      boolean mayHave(Frame frame, TextRange member) {
-        return member.low().length == 0 || SummarizedTexts.mayPass(frame, text, member);
-      }
-
-      @Override
-      void retainEqual(Frame frame, TextRange member, long[] rows) {
-        frame.get(text).retain(member, rows);
-      }
-
-      @Override
-      void lookUpEach(Frame frame, long[] rows) {
-        frame.get(text).retain(set::hasString, rows);
-      }
-    };
+    return membership(
+        set,
+        text,
+        Support.ANYWHERE,
+        () ->
+            among(
+                text,
+                set.members().stream()
+                    .map(it -> TextRange.equalTo(Slice.of((String) it)))
+                    .toList()),
+        (frame, rows) -> frame.get(text).retain(set::hasString, rows));
   }
 
   public static Operator<long[]> ofNumbers(Operator<Numbers> numbers, LiteralSet set) {
-    return new Membership<BigDecimal>(set, numbers, Support.within(0), BigDecimal.class::cast) {
-      @Override
-      boolean mayHave(Frame frame, BigDecimal member) {
-        return SummarizedNumbers.mayCompare(frame, numbers, Relation.EQUAL, member);
-      }
-
-      @Override
-      void retainEqual(Frame frame, BigDecimal member, long[] rows) {
-        NumberMath.retain(
-            frame.get(numbers), Relation.EQUAL, Numbers.constant(frame.scratch(), member), rows);
-      }
-
-      @Override
-      void lookUpEach(Frame frame, long[] rows) {
-        Numbers column = frame.get(numbers);
-        frame
-            .scratch()
-            .retain(rows, row -> Bits.get(column.valid(), row) && set.hasNumber(column.get(row)));
-      }
-    };
+    return membership(
+        set,
+        numbers,
+        Support.within(0),
+        () -> amongNumbers(numbers, set.members().stream().map(BigDecimal.class::cast).toList()),
+        (frame, rows) -> {
+          Numbers column = frame.get(numbers);
+          frame
+              .scratch()
+              .retain(rows, row -> Bits.get(column.valid(), row) && set.hasNumber(column.get(row)));
+        });
   }
 
-  private abstract static class Membership<M> extends Filter {
-    private final Support support;
+  private static Filter membership(
+      LiteralSet set,
+      Operator<?> column,
+      Support support,
+      Supplier<Few<?>> members,
+      Filter.Body lookUpEach) {
+    Few<?> few = set.members().size() > MOST_PROBED ? null : members.get();
+    return Filter.of(
+        set.name(),
+        List.of(),
+        List.of(column),
+        support,
+        frame -> few != null && few.areRuledOut(frame),
+        (frame, rows) -> {
+          if (few == null || !few.retain(frame, rows)) {
+            lookUpEach.retain(frame, rows);
+          }
+        });
+  }
 
-    /** Null if there are too many to probe. */
-    private final @Nullable List<M> members;
+  public static Few<TextRange> among(Operator<Texts> text, List<TextRange> members) {
+    return new Few<>(
+        members,
+        (frame, member) -> member.low().length == 0 || SummarizedTexts.mayPass(frame, text, member),
+        member -> (frame, rows) -> frame.get(text).retain(member, rows));
+  }
 
-    Membership(LiteralSet set, Operator<?> column, Support support, Function<Object, M> form) {
-      super(Scope.CONSTANT, set.name(), List.of(), List.of(column));
-      this.support = support;
-      this.members =
-          set.members().size() > MOST_PROBED ? null : set.members().stream().map(form).toList();
+  public static Few<BigDecimal> amongNumbers(Operator<Numbers> numbers, List<BigDecimal> members) {
+    return new Few<>(
+        members,
+        (frame, member) -> SummarizedNumbers.mayCompare(frame, numbers, Relation.EQUAL, member),
+        member ->
+            (frame, rows) ->
+                NumberMath.retain(
+                    frame.get(numbers),
+                    Relation.EQUAL,
+                    Numbers.constant(frame.scratch(), member),
+                    rows));
+  }
+
+  /** Some values to find in a column, about each of which a tile's index is asked. */
+  public record Few<M>(
+      List<M> members, BiPredicate<Frame, M> mayHave, Function<M, Filter.Body> equalTo) {
+    public boolean areRuledOut(Frame frame) {
+      return possible(frame, 1).isEmpty();
     }
 
-    abstract boolean mayHave(Frame frame, M member);
-
-    abstract void retainEqual(Frame frame, M member, long[] rows);
-
-    abstract void lookUpEach(Frame frame, long[] rows);
-
-    @Override
-    public final Support support() {
-      return support;
-    }
-
-    @Override
-    public final boolean isRuledOut(Frame frame) {
-      return members != null && possible(frame, members, 1).isEmpty();
-    }
-
-    @Override
-    public final void retain(Frame frame, long[] rows) {
-      List<M> possible = members == null ? null : possible(frame, members, MOST_COMPARED + 1);
-      if (possible == null || possible.size() > MOST_COMPARED) {
-        lookUpEach(frame, rows);
-        return;
+    /** Keeps the rows that have one. If too many are possible, it only returns false. */
+    public boolean retain(Frame frame, long[] rows) {
+      List<M> possible = possible(frame, MOST_COMPARED + 1);
+      if (possible.size() > MOST_COMPARED) {
+        return false;
       }
       int count = frame.scratch().rows();
       long[] unmatched = frame.scratch().copy(rows);
       for (M member : possible) {
         long[] equal = frame.scratch().copy(unmatched);
-        retainEqual(frame, member, equal);
+        equalTo.apply(member).retain(frame, equal);
         Bits.andNot(unmatched, equal, unmatched, count);
       }
       Bits.andNot(rows, unmatched, rows, count);
+      return true;
     }
 
-    private List<M> possible(Frame frame, List<M> all, int most) {
+    private List<M> possible(Frame frame, int most) {
       List<M> possible = new ArrayList<>();
-      for (int at = 0; at < all.size() && possible.size() < most; at++) {
-        if (mayHave(frame, all.get(at))) {
-          possible.add(all.get(at));
+      for (int at = 0; at < members.size() && possible.size() < most; at++) {
+        if (mayHave.test(frame, members.get(at))) {
+          possible.add(members.get(at));
         }
       }
       return possible;

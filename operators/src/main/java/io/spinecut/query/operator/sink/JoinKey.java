@@ -6,7 +6,6 @@ import io.spinecut.query.group.HotKeys;
 import io.spinecut.query.group.KeyList;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.FieldReader;
-import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
@@ -53,12 +52,11 @@ public sealed interface JoinKey {
   }
 
   /**
-   * The same on the document's rows, after the number of a {@linkplain KeySlices slice}.
+   * Another key, after the number of a {@linkplain KeySlices slice}.
    *
-   * @param areAllPaired whether all pairs of the rows that were sampled are listed
+   * @param identity how many of the carried fields tell the rows apart
    */
-  record Sliced(Single whole, KeySlices slices, boolean isLeft, boolean areAllPaired)
-      implements JoinKey {
+  record Sliced(JoinKey whole, KeySlices slices, boolean isLeft, int identity) implements JoinKey {
     @Override
     public int width() {
       return 1 + whole.width();
@@ -66,13 +64,13 @@ public sealed interface JoinKey {
 
     @Override
     public List<Operator<?>> inputs() {
-      return FieldReader.inputs(whole.fields, slices, Nodes.POSITION);
+      return Stream.concat(Stream.of(slices), whole.inputs().stream()).toList();
     }
 
     @Override
     public Entries read(Frame frame, long[] rows, List<Field> carried) {
       KeySlices.Cuts cuts = frame.get(slices);
-      Pairs.requireFew(areAllPaired ? cuts.pairs() : 0);
+      Pairs.requireFew(cuts.pairs());
       Entries own = whole.read(frame, rows, carried);
       if (cuts.keys().isEmpty()) {
         return new Entries(
@@ -87,14 +85,17 @@ public sealed interface JoinKey {
             });
       }
       long[] hashes = HotKeys.hashes(whole.width(), own.count, own.keys);
-      long[] positions = Nodes.positionsOf(frame);
+      // A task that runs again has to deal its rows in the same way.
+      long[] lots =
+          HotKeys.hashes(
+              identity, own.count, (key, into) -> own.keys.read(whole.width() + key, into));
       IntStream.Builder owners = IntStream.builder();
       IntStream.Builder found = IntStream.builder();
       for (int at = 0; at < own.count; at++) {
         KeySlices.Cut cut = cuts.keys().get(hashes[at]);
         if (cut == null || cut.ofLeft() == isLeft) {
           owners.add(at);
-          found.add(cut == null ? 0 : cut.sliceAt(positions[own.rows[at]]));
+          found.add(cut == null ? 0 : cut.slice(lots[at]));
         } else {
           for (int index = 0; index < cut.slices(); index++) {
             Heap.expect(Datum.OVERHEAD_BYTES);

@@ -5,6 +5,7 @@ import io.spinecut.query.column.Texts;
 import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.group.KeyList;
+import io.spinecut.query.group.Matches;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.operator.scan.Carrying;
@@ -224,7 +225,17 @@ public final class JoinTable extends Partitioned {
 
   /** The keys that put the groups of one row in order, if it may have several. */
   IntStream otherKeys() {
-    return IntStream.range(0, key instanceof JoinKey.Single ? 0 : 1);
+    JoinKey whole = key instanceof JoinKey.Sliced sliced ? sliced.whole() : key;
+    return whole instanceof JoinKey.Several ? IntStream.of(key.width() - 1) : IntStream.empty();
+  }
+
+  /** A table of this side, or one partition of it, as it is matched. */
+  Matches.Side side(GroupTable table) {
+    if (!(key instanceof JoinKey.Sliced sliced)) {
+      return new Matches.Side(table, 0, key.width(), _ -> false);
+    }
+    return new Matches.Side(
+        table, 1, key.width(), slice -> KeySlices.isCopy(sliced.isLeft(), slice));
   }
 
   @Override
@@ -239,9 +250,18 @@ public final class JoinTable extends Partitioned {
 
   @Override
   public GroupTable start() {
-    return new GroupTable(
-        key.width() + identity.size() + texts.size(),
-        totals.stream().mapToInt(it -> it.kind().sign()).toArray());
+    int keys = key.width() + identity.size() + texts.size();
+    int[] signs = totals.stream().mapToInt(it -> it.kind().sign()).toArray();
+    return isTotalled()
+        ? new GroupTable(keys, signs)
+        : GroupTable.ofRows(keys, this::isNumberOfIdentity, signs);
+  }
+
+  private boolean isNumberOfIdentity(int at) {
+    int field = at - key.width();
+    return field >= 0
+        && field < identity.size()
+        && identity.get(field).cases().stream().allMatch(Field.NumberCase.class::isInstance);
   }
 
   @Override

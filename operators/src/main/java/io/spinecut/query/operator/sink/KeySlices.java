@@ -2,7 +2,6 @@ package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.group.HotKeys;
 import io.spinecut.query.operator.item.FieldReader;
-import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Sink;
@@ -13,16 +12,18 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Spreads the rows of a join's hot keys over several partitions. The side that has more of them
- * cuts them into slices by position, and the other puts each of its own into every slice. A sample
+ * deals them into slices, and the other puts a copy of each of its own into every slice. A sample
  * tells which keys are hot, and no pair depends on that.
  *
- * <p>A slice's number is 0 for a key that isn't cut. Otherwise it rises with the position, and is
- * odd if the left side is cut.
+ * <p>A slice's number is 0 for a key that isn't cut. Otherwise it is odd if the left side is cut.
  */
 public final class KeySlices extends Sink<KeySlices.Cuts> {
   /** About a partition's worth. */
@@ -32,13 +33,9 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
   private final Sample right;
 
   /** How one key's rows are cut. */
-  record Cut(boolean ofLeft, int slices, long first, long span) {
-    int slice(int index) {
-      return 2 * index + (ofLeft ? 1 : 2);
-    }
-
-    int sliceAt(long position) {
-      return slice(Math.clamp((position - first) / span, 0, slices - 1));
+  record Cut(boolean ofLeft, int slices) {
+    int slice(long index) {
+      return 2 * Math.floorMod(index, slices) + (ofLeft ? 1 : 2);
     }
   }
 
@@ -49,15 +46,10 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
    */
   record Cuts(Map<Long, Cut> keys, long pairs) {}
 
-  /** Each side's rows are the document's. */
+  /** All pairs of these rows are going to be listed. */
   public KeySlices(
-      Operator<long[]> lefts,
-      List<Field> leftKeys,
-      Operator<long[]> rights,
-      List<Field> rightKeys) {
-    this(
-        new Sample(SmallSide.sample(lefts), leftKeys),
-        new Sample(SmallSide.sample(rights), rightKeys));
+      Operator<long[]> lefts, JoinKey leftKey, Operator<long[]> rights, JoinKey rightKey) {
+    this(Sample.of(lefts, leftKey), Sample.of(rights, rightKey));
   }
 
   private KeySlices(Sample left, Sample right) {
@@ -78,23 +70,21 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
 
   @Override
   public Cuts collect(Cuts none, Frame frame) {
+    Map<Long, Long> lefts = frame.get(left).counts();
+    Map<Long, Long> rights = frame.get(right).counts();
+    Set<Long> keys = new HashSet<>(lefts.keySet());
+    keys.addAll(rights.keySet());
     Map<Long, Cut> cuts = new HashMap<>();
     double pairs = 0;
-    for (boolean ofLeft : List.of(true, false)) {
-      var others = frame.get(ofLeft ? right : left).keys();
-      for (var key : frame.get(ofLeft ? left : right).keys().entrySet()) {
-        HotKeys.Rows rows = key.getValue();
-        long matches = others.get(key.getKey()) instanceof HotKeys.Rows known ? known.count() : 0;
-        double own = (double) rows.count() * (double) matches;
-        pairs += ofLeft ? own : 0;
-        int slices = Math.clamp(SmallSide.SPACING * rows.count() / SLICE_ROWS, 1, Buckets.COUNT);
-        // Copies are no use to a join that is going to be refused.
-        boolean mayBeListed = own * SmallSide.SPACING * SmallSide.SPACING < 16.0 * Pairs.MAX_PAIRS;
-        if (slices > 1 && rows.count() >= matches && mayBeListed) {
-          cuts.put(
-              key.getKey(),
-              new Cut(ofLeft, slices, rows.first(), (rows.last() - rows.first()) / slices + 1));
-        }
+    for (long key : keys) {
+      long own = lefts.getOrDefault(key, 0L);
+      long others = rights.getOrDefault(key, 0L);
+      pairs += (double) own * (double) others;
+      long most = Math.max(left.spacing * own, right.spacing * others);
+      if (most >= 2 * SLICE_ROWS) {
+        cuts.put(
+            key,
+            new Cut(most == left.spacing * own, Math.clamp(most / SLICE_ROWS, 1, Buckets.COUNT)));
       }
     }
     return new Cuts(cuts, (long) pairs);
@@ -108,8 +98,6 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
       out.writeLong(key.getKey());
       out.writeBoolean(cut.ofLeft);
       Wire.writeLong(out, cut.slices);
-      Wire.writeLong(out, cut.first);
-      Wire.writeLong(out, cut.span);
     }
     out.writeLong(cuts.pairs);
   }
@@ -118,21 +106,38 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
   public Cuts read(DataInput in) throws IOException {
     Map<Long, Cut> cuts = new HashMap<>();
     for (int more = Wire.readInt(in); more > 0; more--) {
-      cuts.put(
-          in.readLong(),
-          new Cut(in.readBoolean(), Wire.readInt(in), Wire.readLong(in), Wire.readLong(in)));
+      cuts.put(in.readLong(), new Cut(in.readBoolean(), Wire.readInt(in)));
     }
     return new Cuts(cuts, in.readLong());
   }
 
   private static final class Sample extends Sink<HotKeys> {
     private final Operator<long[]> mask;
-    private final List<Field> keys;
+    private final JoinKey key;
 
-    Sample(Operator<long[]> mask, List<Field> keys) {
-      super("hot keys", FieldReader.forms(keys), FieldReader.inputs(keys, mask));
+    /** It sees one row in so many. */
+    final int spacing;
+
+    private Sample(Operator<long[]> mask, JoinKey key, int spacing) {
+      super(
+          "hot keys",
+          key instanceof JoinKey.Single one ? FieldReader.forms(one.fields()) : List.of(),
+          Stream.concat(Stream.of(mask), key.inputs().stream()).toList());
       this.mask = mask;
-      this.keys = keys;
+      this.key = key;
+      this.spacing = spacing;
+    }
+
+    /** Only the document's rows have tiles to leave out. */
+    static Sample of(Operator<long[]> rows, JoinKey key) {
+      return rows.scope() == Scope.DOCUMENT
+          ? new Sample(SmallSide.sample(rows), key, SmallSide.SPACING)
+          : new Sample(rows, key, 1);
+    }
+
+    @Override
+    public boolean takesAnyOrder() {
+      return true;
     }
 
     @Override
@@ -147,10 +152,10 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
 
     @Override
     public HotKeys collect(HotKeys hot, Frame frame) {
-      RowKeys own = new RowKeys(frame, keys, frame.among(frame.real(), mask));
-      // A side that is known to be empty is collected without a tile.
-      if (own.count() > 0) {
-        hot.add(HotKeys.hashes(keys.size(), own.count(), own), frame.origin().start());
+      long[] rows = frame.among(frame.real(), mask);
+      if (!frame.scratch().isEmpty(rows)) {
+        JoinKey.Entries own = key.read(frame, rows, List.of());
+        hot.add(HotKeys.hashes(key.width(), own.count(), own.keys()));
       }
       return hot;
     }

@@ -207,7 +207,9 @@ public final class Pairs extends Operator<Pairs.Block> implements ByPartition, R
                   row ->
                       !(Bits.get(own.valid(), row) && Bits.get(others.valid(), row))
                           || leastShared(own.values().apply(row), others.values().apply(row))
-                              .equals(RowSource.key(side.table(), 0, side.groups()[row]).text()));
+                              .equals(
+                                  RowSource.key(side.table(), left.width() - 1, side.groups()[row])
+                                      .text()));
         });
   }
 
@@ -247,7 +249,7 @@ public final class Pairs extends Operator<Pairs.Block> implements ByPartition, R
       if (matched.get(lefts) instanceof Matched known && known.right.refersTo(rights)) {
         return known.matches;
       }
-      Matches matches = new Matches(lefts, rights, left.width());
+      Matches matches = new Matches(left.side(lefts), right.side(rights));
       matched.put(lefts, new Matched(new WeakReference<>(rights), matches));
       return matches;
     }

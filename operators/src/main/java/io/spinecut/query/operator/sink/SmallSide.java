@@ -1,11 +1,13 @@
 package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.group.FirstParts;
 import io.spinecut.query.group.KeyFilter;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.operator.scalar.Logic;
+import io.spinecut.query.operator.scalar.Memberships;
 import io.spinecut.query.operator.scalar.SummarizedNumbers;
 import io.spinecut.query.operator.scalar.SummarizedTexts;
 import io.spinecut.query.operator.scan.Totals;
@@ -15,11 +17,14 @@ import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Sink;
 import io.spinecut.query.physical.Support;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.TextRange;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps most rows without a match out of a join's exchange. A pass over a sample of the tiles
@@ -38,8 +43,13 @@ public final class SmallSide {
 
   private final Finished filter;
 
-  /** The rows of one side, with their keys, if they are fewer than the others. */
-  public SmallSide(Operator<long[]> rows, List<Field> keys, Operator<long[]> others) {
+  /**
+   * The rows of one side, with their keys, if they are fewer than the others.
+   *
+   * @param hashed the same rows whenever they are fewer. They may be known only in a later pass
+   */
+  public SmallSide(
+      Operator<long[]> rows, Operator<long[]> hashed, List<Field> keys, Operator<long[]> others) {
     Operator<Numbers> own = Totals.count(sample(rows));
     Operator<Numbers> other = Totals.count(sample(others));
     Operator<long[]> isSmall =
@@ -55,7 +65,7 @@ public final class SmallSide {
                   ? frame.scratch().all()
                   : frame.scratch().none();
             });
-    filter = new Finished(isSmall, new Hashes(Logic.and(isSmall, rows), keys));
+    filter = new Finished(isSmall, new Hashes(Logic.and(isSmall, hashed), keys));
   }
 
   /** Those of some rows that are in the sample. */
@@ -91,46 +101,98 @@ public final class SmallSide {
 
   private void retain(Frame frame, List<Field> keys, long[] rows) {
     Scratch scratch = frame.scratch();
-    KeyFilter known = frame.get(filter);
-    RowKeys own = new RowKeys(frame, keys, scratch.copy(scratch.and(rows, frame.real())));
-    if (known.knowsStarts()
-        && keys.getFirst().cases().getFirst() instanceof Field.StringCase first) {
-      frame
-          .get(first.column())
-          .list(
-              scratch.copy(scratch.and(rows, frame.real())),
-              known.retainByStarts(own.rows(), rows));
-      if (ENOUGH_BY_STARTS * scratch.count(rows) <= own.count()) {
-        return;
-      }
-      own = new RowKeys(frame, keys, scratch.copy(scratch.and(rows, frame.real())));
+    int before = scratch.count(rows);
+    retainByStarts(frame, keys.getFirst().cases().getFirst(), rows);
+    if (ENOUGH_BY_STARTS * scratch.count(rows) > before) {
+      RowKeys own = new RowKeys(frame, keys, scratch.copy(scratch.and(rows, frame.real())));
+      frame.get(filter).retain(keys.size(), own.count(), own, own.rows(), rows);
     }
-    known.retain(keys.size(), own.count(), own, own.rows(), rows);
   }
 
-  /** All rows, unless a tile's index shows that it has no key's first part in a field. */
+  private void retainByStarts(Frame frame, Field.Case first, long[] rows) {
+    if (frame.get(filter).knowsStarts() && first instanceof Field.StringCase strings) {
+      long[] real = frame.scratch().copy(frame.scratch().and(rows, frame.real()));
+      int[] listed = new RowKeys(frame, List.of(), real).rows();
+      frame.get(strings.column()).list(real, frame.get(filter).retainByStarts(listed, rows));
+    }
+  }
+
+  /** Rows among which are all that have some key's first part in a field, by the tile's index. */
   public Operator<long[]> mayOccur(Field first) {
+    Field.Case column = first.cases().getFirst();
     return Filter.of(
         "may have a key",
         FieldReader.forms(List.of(first)),
         FieldReader.inputs(List.of(first), filter),
         Support.ANYWHERE,
-        frame -> !frame.get(filter).passesAll() && !mayOccur(frame, first.cases().getFirst()),
-        (_, _) -> {});
+        frame -> isRuledOut(frame, column),
+        (frame, rows) -> {
+          var _ = retainIfFew(frame, column, rows);
+        });
   }
 
-  private boolean mayOccur(Frame frame, Field.Case first) {
-    return frame
-        .get(filter)
-        .firsts()
-        .mayPass(
-            number ->
-                !(first instanceof Field.NumberCase own)
-                    || SummarizedNumbers.mayCompare(frame, own.column(), Relation.EQUAL, number),
-            text ->
-                !(first instanceof Field.StringCase own)
-                    || text.low().length == 0
-                    || SummarizedTexts.mayPass(frame, own.column(), text));
+  /** The rows whose key is one of this side's, which a table has. */
+  public Operator<long[]> occursIn(Grouping table, Field key) {
+    Field.Case column = key.cases().getFirst();
+    Operator<long[]> exactly = table.contains(List.of(key));
+    return Filter.of(
+        "is a key",
+        FieldReader.forms(List.of(key)),
+        FieldReader.inputs(List.of(key), exactly, table, filter),
+        Support.ANYWHERE,
+        frame -> isRuledOut(frame, column),
+        (frame, rows) -> {
+          KeyFilter known = frame.get(filter);
+          if (!known.passesAll() && !retainIfFew(frame, column, rows)) {
+            // A table that is here answers as quickly as the filter of whole keys.
+            if (frame.get(table).isElsewhere()) {
+              retain(frame, List.of(key), rows);
+            } else {
+              retainByStarts(frame, column, rows);
+            }
+          }
+          frame.retain(exactly, rows);
+        });
+  }
+
+  private boolean retainIfFew(Frame frame, Field.Case first, long[] rows) {
+    return few(frame, first) instanceof Memberships.Few<?> few && few.retain(frame, rows);
+  }
+
+  private Memberships.@Nullable Few<?> few(Frame frame, Field.Case first) {
+    FirstParts.Listed parts = frame.get(filter).firsts().listed();
+    if (frame.get(filter).passesAll() || parts.areOnlyEnds()) {
+      return null;
+    }
+    return switch (first) {
+      case Field.NumberCase own -> Memberships.amongNumbers(own.column(), parts.numbers());
+      case Field.StringCase own -> Memberships.among(own.column(), parts.strings());
+      default -> null;
+    };
+  }
+
+  private boolean isRuledOut(Frame frame, Field.Case first) {
+    FirstParts.Listed parts = frame.get(filter).firsts().listed();
+    if (!parts.areOnlyEnds()) {
+      return few(frame, first) instanceof Memberships.Few<?> few && few.areRuledOut(frame);
+    }
+    return switch (first) {
+      case Field.NumberCase own ->
+          !SummarizedNumbers.mayCompare(
+                  frame, own.column(), Relation.GREATER_OR_EQUAL, parts.numbers().getFirst())
+              || !SummarizedNumbers.mayCompare(
+                  frame, own.column(), Relation.LESS_OR_EQUAL, parts.numbers().getLast());
+      case Field.StringCase own when parts.strings().getFirst().low().length > 0 ->
+          !SummarizedTexts.mayPass(
+                  frame, own.column(), TextRange.above(text(parts.strings().getFirst()), true))
+              || !SummarizedTexts.mayPass(
+                  frame, own.column(), TextRange.below(text(parts.strings().getLast()), true));
+      default -> false;
+    };
+  }
+
+  private static Slice text(TextRange only) {
+    return new Slice().set(only.low(), 0, only.low().length);
   }
 
   private static final class Hashes extends Sink<KeyFilter.Builder> {
@@ -188,6 +250,11 @@ public final class SmallSide {
       super("filter of keys", List.of(), List.of(isSmall, hashes));
       this.isSmall = isSmall;
       this.hashes = hashes;
+    }
+
+    @Override
+    public boolean isSmall() {
+      return true;
     }
 
     @Override

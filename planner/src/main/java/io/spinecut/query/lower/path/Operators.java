@@ -56,10 +56,15 @@ public final class Operators {
 
   /** Whether one is computed from another, directly or not. */
   public static boolean needs(Operator<?> operator, Operator<?> input) {
+    return needsAny(operator, it -> it == input);
+  }
+
+  /** The same for any that passes a test. */
+  public static boolean needsAny(Operator<?> operator, Predicate<Operator<?>> test) {
     Set<Operator<?>> below = identities();
     var _ = reach(operator, below, _ -> true);
     Effort.spend(below.size());
-    return below.contains(input);
+    return below.stream().anyMatch(test);
   }
 
   /**

@@ -198,10 +198,7 @@ public final class Comparisons {
       requireSameType(value, item);
       Context rows = part.rows().where(item.present());
       if (relation == Relation.EQUAL) {
-        Mask comparable = value instanceof Numeric number ? number.nan().not() : Mask.ALL;
-        holds =
-            holds.or(
-                comparable.and(new Groups(rows, List.of(item)).contain(context, List.of(value))));
+        holds = holds.or(SemiJoin.of(context, value, rows, item));
       } else {
         for (boolean greatest : List.of(false, true)) {
           if (relation.holds(greatest ? -1 : 1)) {

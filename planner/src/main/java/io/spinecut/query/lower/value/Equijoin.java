@@ -88,18 +88,9 @@ public final class Equijoin {
     KeyedRows others = keyed(right, order, rights, single);
     if (single && hopes && left.isInDocument() && right.isInDocument()) {
       KeyedRows all = own;
-      KeySlices slices =
-          new KeySlices(
-              own.rows().wanted().operator(),
-              own.fields(),
-              others.rows().wanted().operator(),
-              others.fields());
-      own = narrowed(own, lefts.getFirst(), others);
-      others = narrowed(others, rights.getFirst(), all);
-      if (order.isEmpty()) {
-        own = own.with(slices);
-        others = others.with(slices);
-      }
+      KeySlices slices = own.slices(others);
+      own = narrowed(own, lefts.getFirst(), others).with(slices);
+      others = narrowed(others, rights.getFirst(), all).with(slices);
     }
     return new Value.Nodes(
         (single ? new KeyLookup(own, others) : ThroughPairs.of(own, others)).route(), null);
@@ -111,8 +102,8 @@ public final class Equijoin {
     if (rows.wanted().isNone() || other.rows().wanted().isNone()) {
       return side;
     }
-    SmallSide small =
-        new SmallSide(other.rows().wanted().operator(), other.fields(), rows.wanted().operator());
+    Operator<long[]> others = other.rows().wanted().operator();
+    SmallSide small = new SmallSide(others, others, other.fields(), rows.wanted().operator());
     Mask mayOccur =
         Comparisons.any(
             rows.liveOnly(Mask.NONE),

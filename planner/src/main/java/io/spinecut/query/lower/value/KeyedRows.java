@@ -18,6 +18,7 @@ import io.spinecut.query.operator.sink.KeySlices;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param order what comes before the rows' natural order
  * @param atoms the key's parts, unless it has several values
  * @param lists those values, if so
- * @param sampled null unless the join looks for hot keys
+ * @param sampled null unless hot keys were sought before the rows were narrowed
  */
 record KeyedRows(
     Context rows,
@@ -109,15 +110,27 @@ record KeyedRows(
     return table(new JoinKey.Single(fields()), List.of());
   }
 
+  private JoinKey key() {
+    return lists == null ? new JoinKey.Single(fields()) : new JoinKey.Several(lists);
+  }
+
+  /** For listing the pairs of these rows and some on the right. */
+  KeySlices slices(KeyedRows right) {
+    boolean areSampled =
+        sampled != null
+            && right.sampled != null
+            && sampled.rows.implies(rows.wanted())
+            && right.sampled.rows.implies(right.rows.wanted());
+    return areSampled
+        ? Objects.requireNonNull(sampled).slices
+        : new KeySlices(
+            rows.wanted().operator(), key(), right.rows.wanted().operator(), right.key());
+  }
+
   /** A table with a group for each row, to be paired with another side's. */
-  JoinTable listed(boolean isLeft, KeyedRows other) {
-    JoinKey key = lists == null ? new JoinKey.Single(fields()) : new JoinKey.Several(lists);
-    if (key instanceof JoinKey.Single whole && sampled != null && other.sampled != null) {
-      boolean areAll =
-          sampled.rows.implies(rows.wanted()) && other.sampled.rows.implies(other.rows.wanted());
-      key = new JoinKey.Sliced(whole, sampled.slices, isLeft, areAll);
-    }
-    return table(key, GroupMembers.fields(rows, values(wholeOrder())));
+  JoinTable listed(boolean isLeft, KeySlices slices) {
+    List<Field> identity = GroupMembers.fields(rows, values(wholeOrder()));
+    return table(new JoinKey.Sliced(key(), slices, isLeft, identity.size()), identity);
   }
 
   private JoinTable table(JoinKey key, List<Field> identity) {

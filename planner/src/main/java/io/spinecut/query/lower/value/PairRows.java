@@ -12,6 +12,7 @@ import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.operator.scan.AsBytes;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.sink.JoinTable;
+import io.spinecut.query.operator.sink.KeySlices;
 import io.spinecut.query.operator.sink.Pairs;
 import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Field;
@@ -30,8 +31,9 @@ final class PairRows {
   private final Mask all;
 
   PairRows(KeyedRows lefts, KeyedRows rights) {
-    JoinTable leftTable = lefts.listed(true, rights);
-    JoinTable rightTable = rights.listed(false, lefts);
+    KeySlices slices = lefts.slices(rights);
+    JoinTable leftTable = lefts.listed(true, slices);
+    JoinTable rightTable = rights.listed(false, slices);
     pairs = new Pairs(leftTable, rightTable);
     left = new Side(lefts, leftTable, true);
     right = new Side(rights, rightTable, false);
