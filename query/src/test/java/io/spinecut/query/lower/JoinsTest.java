@@ -115,7 +115,8 @@ class JoinsTest {
       })
   void noPartitionGetsAllOfAHotKey(String join) {
     Query query = Query.parse("count(" + join + " and $a/id > $b/id return $a)");
-    for (Query plan : List.of(query, Objects.requireNonNull(query.gatheringByKey()))) {
+    Query byKey = Objects.requireNonNull(query.gatheringByKey());
+    for (Query plan : List.of(query, byKey)) {
       var executor =
           new Partitions(
               new LocalExecutor(
