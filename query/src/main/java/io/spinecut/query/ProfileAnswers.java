@@ -91,6 +91,14 @@ final class ProfileAnswers implements Profile {
   }
 
   @Override
+  public int magnitude() {
+    return (Integer)
+        known.computeIfAbsent(
+            List.of("magnitude"),
+            _ -> answerer.apply((it, out) -> out.writeVarint(it.magnitude())).readCount());
+  }
+
+  @Override
   public Profile within(BitSet documents) {
     return (Profile)
         known.computeIfAbsent(

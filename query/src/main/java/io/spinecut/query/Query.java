@@ -113,7 +113,7 @@ public final class Query {
 
   /** The same query as it runs once a set has overflowed, or null if it has no other way to run. */
   public @Nullable Query gatheringByKey() {
-    return sets == SetPlan.IN_PLACE
+    return sets.isInPlace()
             && DeepStack.run(isDeep, () -> Planner.canGatherByKey(accepted.plan(), form))
         ? new Query(this, SetPlan.BY_KEY, kept)
         : null;
@@ -188,6 +188,10 @@ public final class Query {
         driver.run();
       } else {
         driver.runReusing(kept, prepared.question);
+      }
+      if (driver.hasFailed(SetPlan.REPEATED_KEY::equals)) {
+        return new Query(this, SetPlan.IN_PLACE_WITH_PAIRS, kept)
+            .run(layout, page, executor, driver.supersteps(), general, settles);
       }
       if (driver.hasFailed(code -> prepared.plan.isHopeful() || code.equals(ItemSets.OVERFLOW))
           && gatheringByKey() instanceof Query other) {

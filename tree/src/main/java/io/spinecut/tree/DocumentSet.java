@@ -2,6 +2,7 @@ package io.spinecut.tree;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Several versions side by side, as one forest. So joins, unions, groups and order work across them
@@ -40,7 +41,7 @@ public final class DocumentSet implements Layout {
     skeleton = new Skeleton(parents, extents, -1);
     rim = members.stream().map(Layout::rim).reduce(Rim.NONE, Rim::or);
     crown = Crown.sideBySide(members.stream().map(Layout::crown).toList());
-    List<Profile> profiles = members.stream().map(Layout::profile).toList();
+    List<Member> profiles = members.stream().map(Member::of).toList();
     profile = new Either(list, profiles, profiles);
   }
 
@@ -104,8 +105,20 @@ public final class DocumentSet implements Layout {
     return crown;
   }
 
+  private record Member(Profile profile, long nodes) {
+    static Member of(Layout layout) {
+      Skeleton parts = layout.skeleton();
+      return new Member(
+          layout.profile(),
+          IntStream.range(0, parts.size())
+              .mapToObj(parts::extent)
+              .mapToLong(it -> it.before() + it.after())
+              .sum());
+    }
+  }
+
   /** What may be in any of some members. */
-  private record Either(DocumentList documents, List<Profile> all, List<Profile> some)
+  private record Either(DocumentList documents, List<Member> all, List<Member> some)
       implements Profile {
     @Override
     public Profile within(BitSet chosen) {
@@ -113,34 +126,39 @@ public final class DocumentSet implements Layout {
     }
 
     @Override
+    public int magnitude() {
+      return Long.SIZE - Long.numberOfLeadingZeros(some.stream().mapToLong(Member::nodes).sum());
+    }
+
+    @Override
     public boolean mayOccur(LabelTest test) {
-      return some.stream().anyMatch(it -> it.mayOccur(test));
+      return some.stream().anyMatch(it -> it.profile.mayOccur(test));
     }
 
     @Override
     public boolean mayHaveChildRows(LabelTest test) {
-      return some.stream().anyMatch(it -> it.mayHaveChildRows(test));
+      return some.stream().anyMatch(it -> it.profile.mayHaveChildRows(test));
     }
 
     @Override
     public boolean mayBeNonNumeric(LabelTest test) {
-      return some.stream().anyMatch(it -> it.mayBeNonNumeric(test));
+      return some.stream().anyMatch(it -> it.profile.mayBeNonNumeric(test));
     }
 
     @Override
     public boolean mayHaveType(LabelTest test, JsonType type) {
-      return some.stream().anyMatch(it -> it.mayHaveType(test, type));
+      return some.stream().anyMatch(it -> it.profile.mayHaveType(test, type));
     }
 
     @Override
     public int places(LabelTest test) {
-      return some.stream().mapToInt(it -> it.places(test)).max().orElse(0);
+      return some.stream().mapToInt(it -> it.profile.places(test)).max().orElse(0);
     }
 
     @Override
     public StringForms stringForms(LabelTest test) {
       return some.stream()
-          .map(it -> it.stringForms(test))
+          .map(it -> it.profile.stringForms(test))
           .reduce(StringForms::or)
           .orElse(StringForms.ANY);
     }

@@ -41,6 +41,11 @@ public interface Profile {
     return DocumentList.UNNAMED;
   }
 
+  /** The bits in the number of nodes of those, or 0 if that is unknown. */
+  default int magnitude() {
+    return 0;
+  }
+
   /** The facts about only some of those. */
   default Profile within(BitSet documents) {
     return this;

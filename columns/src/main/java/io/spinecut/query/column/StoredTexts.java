@@ -247,10 +247,17 @@ public final class StoredTexts extends Texts {
 
   @Override
   public void forEachSource(long[] rows, BiConsumer<Texts, long[]> reader) {
-    if (parts().isEmpty()) {
+    if (!parts().isEmpty()) {
+      on(rows).forEachSource(rows, reader);
+    } else if (scratch.isWithin(rows, present())) {
       super.forEachSource(rows, reader);
     } else {
-      on(rows).forEachSource(rows, reader);
+      // Only rows that have a value can be listed in bulk.
+      Texts.constant(scratch, new byte[0]).forEachSource(scratch.andNot(rows, present()), reader);
+      long[] own = scratch.and(rows, present());
+      if (!scratch.isEmpty(own)) {
+        super.forEachSource(own, reader);
+      }
     }
   }
 

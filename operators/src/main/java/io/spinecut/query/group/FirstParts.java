@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a tile's index can be asked about the first part of some keys, which has one type: each
- * distinct value, or if those are many, the least and the greatest.
+ * What a tile's index can be asked about the first part of some keys, which has one type or is
+ * absent: each distinct value, or if those are many, the least and the greatest.
  */
 public final class FirstParts {
   /** Asking about more costs about as much as reading the tile. */
@@ -52,7 +52,7 @@ public final class FirstParts {
       GroupTable all = values;
       values = new GroupTable(1, new int[0]);
       areMany = true;
-      add(all.values(0), IntStream.of(all.sorted()[0], all.sorted()[all.size() - 1]));
+      add(all.values(0), IntStream.of(end(all.values(0), -1), end(all.values(0), 1)));
     }
   }
 
@@ -67,6 +67,8 @@ public final class FirstParts {
           && list.form(best) == KeyList.SHORT_NUMBER
           && list.scale(at) == list.scale(best)) {
         order = Long.compare(list.unscaled(at), list.unscaled(best));
+      } else if (list.type(at) == Answer.Type.EMPTY || list.type(best) == Answer.Type.EMPTY) {
+        order = list.type(at) == Answer.Type.EMPTY ? 0 : sign;
       } else if (list.type(at) == Answer.Type.NUMBER) {
         order =
             Objects.requireNonNull(list.number(at))

@@ -179,7 +179,7 @@ public class GroupTable {
   /** Numbers the pairs of so many groups of the keys before one, and its values, in their place. */
   private int[] pair(int key, int[] groups, int[] values, int count, boolean adds) {
     long lefts = key == 1 ? keys[0].size() : pairs[key - 2].size();
-    if (adds && lefts * keys[key].size() < count / 2) {
+    if (adds && !hasRows && lefts * keys[key].size() < count / 2) {
       return pairFew(key, groups, values, count, (int) lefts);
     }
     Numbering numbering = numbering(pairs[key - 1], adds);
@@ -263,6 +263,9 @@ public class GroupTable {
   }
 
   private void admitNewGroups() {
+    if (hasRows && pairs.length > 0 && pairs[0].size() != size()) {
+      throw new IllegalStateException("two rows share a pair");
+    }
     requireAtMost(MAX_GROUPS, MAX_KEY_BYTES);
     for (GroupTotals each : totals) {
       each.makeRoom(size());

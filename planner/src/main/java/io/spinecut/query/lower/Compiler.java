@@ -14,6 +14,7 @@ import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Output;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Lowers a logical plan to operators. */
@@ -64,23 +65,46 @@ public final class Compiler {
       return DeepStack.run(
           DeepStack.isNeededFor(plan),
           () ->
-              Effort.bounded(() -> {
-                boolean names = plan.namesDocuments();
-                boolean expanded = Views.needsExpanded(plan, profile);
-                try {
-                  return lower(
+              Effort.bounded(() ->
+                  lowerInSomeView(
                       plan,
-                      new Compilation(arguments, profile, form, sets, guarding, expanded, names),
-                      form);
-                } catch (Compilation.NeedsExpandedView _) {
-                  return lower(
-                      plan,
-                      new Compilation(arguments, profile, form, sets, guarding, true, names),
-                      form);
-                }
-              }));
+                      form,
+                      sets,
+                      profile,
+                      (how, expanded) ->
+                          new Compilation(
+                              arguments,
+                              profile,
+                              form,
+                              how,
+                              guarding,
+                              expanded,
+                              plan.namesDocuments()))));
     } catch (Refusal refusal) {
       throw refusal.at(arguments.pointAt(plan.body().position()));
+    }
+  }
+
+  private static Lowered lowerInSomeView(
+      Program plan,
+      AnswerForm form,
+      SetPlan sets,
+      Profile profile,
+      BiFunction<SetPlan, Boolean, Compilation> start) {
+    Compilation compilation = start.apply(sets, Views.needsExpanded(plan, profile));
+    for (SetPlan how = sets; ; ) {
+      try {
+        return lower(plan, compilation, form);
+      } catch (Compilation.NeedsExpandedView _) {
+        compilation = start.apply(how, true);
+      } catch (Refusal | SpinecutException refusal) {
+        // The query was accepted in its form with pairs.
+        if (!compilation.hasLookedUp()) {
+          throw refusal;
+        }
+        how = SetPlan.IN_PLACE_WITH_PAIRS;
+        compilation = start.apply(how, compilation.isExpanded());
+      }
     }
   }
 

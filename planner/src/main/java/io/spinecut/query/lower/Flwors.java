@@ -6,10 +6,12 @@ import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Groups;
+import io.spinecut.query.lower.value.KeyLookup;
 import io.spinecut.query.lower.value.Keys;
 import io.spinecut.query.lower.value.Lists;
 import io.spinecut.query.lower.value.Mapping;
@@ -345,6 +347,11 @@ final class Flwors {
       return body instanceof Nodes own && own.route().moves().isEmpty()
           ? own.via(matched.matches().route())
           : new Value.Each(matched.matches(), body);
+    }
+    if (side.order.isEmpty()
+        && KeyLookup.hopedOne(matched.matches()) instanceof Nodes(Route toMatch, _)) {
+      Mask found = toMatch.exists();
+      return nest(joiner.bind(left.where(found), toMatch), rest, result).where(found);
     }
     PairedNodes pairs = Objects.requireNonNull(PairedNodes.of(left, matched.matches()));
     Value body = nest(joiner.bind(pairs.enter(left), pairs.node().route()), rest, result);

@@ -7,6 +7,7 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
+import io.spinecut.formats.LocalSet;
 import io.spinecut.query.LocalExecutor;
 import io.spinecut.query.Query;
 import io.spinecut.query.SerialExecutor;
@@ -21,8 +22,10 @@ import io.spinecut.query.wire.Wire;
 import java.io.DataInput;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -217,6 +220,29 @@ class JoinsTest {
     assertThat(query.run(POSTS.manifest(), Page.FIRST, counting).answer())
         .isEqualTo(new Answer.Scalar(new Answer.Atom(Answer.Type.NUMBER, "" + keys)));
     assertThat(tasks[0]).as("the tasks of the last pass").isLessThan(POSTS.chunks().size() / 3);
+  }
+
+  @Test
+  void rowsWithFewKeysKeepTheirOwnValues() {
+    String join = "for $a in /json/_, $b in /json/_[id < 3] where $a/id mod 3 = $b/id";
+    assertThat(Answers.of("sum(" + join + " return abs($a/id * $b/id))", POSTS))
+        .isEqualTo("" + ids().map(id -> id * (id % 3)).sum());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aSmallerDocumentIsLookedInUnlessItRepeatsAKey(int copies) {
+    String rows = "{\"k\":1,\"kind\":\"odd\"}\n" + "{\"k\":0,\"kind\":\"even\"}\n".repeat(copies);
+    LocalDocument kinds =
+        LocalIngest.inMemory(rows.getBytes(UTF_8), IngestOptions.of(Format.parse("jsonl")));
+    LocalSet both = LocalSet.of(new TreeMap<>(Map.of("posts", POSTS, "kinds", kinds)), "posts");
+    String join =
+        "for $p in /json/_, $k in doc('kinds')/json/_ where $p/group = $k/k group by $g := $k/kind return [$g, count($p), max($p/id)]";
+    assertThat(Answers.of(join, Map.of(), both))
+        .isEqualTo("even, " + copies * ROWS / 2 + ", 99998; odd, 1, 1");
+    var executor = new Partitions(new LocalExecutor(both.chunks()));
+    var _ = Query.parse(join).run(both.layout(), Page.FIRST, executor);
+    assertThat(executor.mostRows > 0).as("whether rows were exchanged").isEqualTo(copies > 1);
   }
 
   @Test

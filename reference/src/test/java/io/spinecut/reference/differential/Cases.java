@@ -154,6 +154,12 @@ final class Cases {
     return source.writer.apply(source.document.toString());
   }
 
+  /** One of the same kind, and of some size. */
+  String otherDocument(int size, long seed) {
+    return source.writer.apply(
+        source.documents.derive(notation.toString(), size, new SplittableRandom(seed)).toString());
+  }
+
   static Grammar queryGrammar(Notation notation) {
     return notation == Notation.XML ? ON_ATTRIBUTES : ON_CHILDREN;
   }

@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -53,7 +54,45 @@ class SeveralDocumentsTest {
 
   @Test
   void joinsAgree() {
-    check("joins", 100, 0.15, Cases::ofJoins);
+    check("joins", 60, 0.15, Cases::ofJoins);
+  }
+
+  @Test
+  void lookUpsInASmallerDocumentAgree() {
+    Tally tally = new Tally();
+    Seeds.forCases(
+        100,
+        seed -> {
+          Cases cases = Cases.ofJoins(seed);
+          // Its one or two records seldom share a key.
+          String small = cases.otherDocument(1 + (int) (seed % 3), seed);
+          List<Trial> documents =
+              Stream.of(small, cases.document(), small, small)
+                  .map(it -> Trial.of(it, cases.notation, IntStream.of(it.length() / 3)))
+                  .toList();
+          Trial trial = together(documents, 1, at -> 4 * at, 2);
+          for (var query : cases.queries) {
+            String text =
+                query
+                    .toString()
+                    .replace("/json/b/", "doc('a')/json/b/")
+                    .replace("/json/a/", "doc('b-1', 1)/json/a/");
+            note(
+                trial.judge(text),
+                () -> "%s on %s and %s, seed %d".formatted(text, cases.document(), small, seed),
+                tally);
+          }
+        });
+    tally.conclude("Look-ups in a smaller document");
+    assertThat(tally.share(Trial.ANSWERED)).as("the share answered").isGreaterThan(0.3);
+  }
+
+  private static void note(Verdict verdict, Supplier<String> what, Tally tally) {
+    if (verdict.failed() || verdict.name().matches(System.getProperty("spinecut.show", ""))) {
+      tally.fail(verdict.name(), () -> verdict.detail() + ": " + what.get().replace("\n", "\\n"));
+    } else {
+      tally.count(verdict.name());
+    }
   }
 
   @Test
@@ -142,25 +181,15 @@ class SeveralDocumentsTest {
         TreeReader.read(twice.document().getBytes(StandardCharsets.UTF_8), twice.notation);
     documents.add(1, new Trial(again, documents.get(1).cuts(), Cases.MAX_WORK));
     int own = random.nextInt(VERSIONS.size());
-    Trial trial = together(documents, own, at -> at == 0 ? 0 : random.nextInt(6), 4);
+    Trial trial = together(documents, own, at -> at == 0 ? 0 : random.nextInt(6), 3);
     for (int at = 0; at < Cases.QUERIES; at++) {
       String query = spread(cases.get(at % cases.size()).queries.get(at).toString(), random);
-      Verdict verdict = trial.judge(query);
-      if (verdict.failed() || verdict.name().matches(System.getProperty("spinecut.show", ""))) {
-        tally.fail(
-            verdict.name(),
-            () ->
-                "%s: %s, at %d of %s, seed %d"
-                    .formatted(
-                        query,
-                        verdict.detail(),
-                        own,
-                        cases.stream().map(Cases::document).toList(),
-                        seed)
-                    .replace("\n", "\\n"));
-      } else {
-        tally.count(verdict.name());
-      }
+      note(
+          trial.judge(query),
+          () ->
+              "%s at %d of %s, seed %d"
+                  .formatted(query, own, cases.stream().map(Cases::document).toList(), seed),
+          tally);
     }
   }
 

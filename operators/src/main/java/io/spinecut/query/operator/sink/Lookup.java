@@ -1,9 +1,11 @@
 package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Texts;
 import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.group.GroupObjects;
 import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.operator.scan.Carrying;
@@ -12,6 +14,7 @@ import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * those of their members, in either direction.
  */
 public final class Lookup<V> extends Partitioned {
+  private static final byte[] NO_BYTES = {};
+
   private final Combiner<V> combiner;
   private final List<Field> keys;
   private final Operator<Cells<V>> input;
@@ -65,6 +70,37 @@ public final class Lookup<V> extends Partitioned {
           long[] valid = frame.scratch().copy(rows);
           frame.scratch().retain(valid, row -> objects.get(groupOf[row]) != null);
           return new Cells<V>(valid, row -> Objects.requireNonNull(objects.get(groupOf[row])));
+        });
+  }
+
+  /** The same for strings, with "" where there is none. A small table's groups are their codes. */
+  public static Operator<Texts> textsAt(
+      Lookup<byte[]> table, Operator<long[]> mask, List<Field> fields) {
+    return Operator.local(
+        "look up",
+        List.of("string", FieldReader.forms(fields)),
+        with(fields, mask, table),
+        frame -> {
+          Scratch scratch = frame.scratch();
+          RowKeys asked = new RowKeys(frame, fields, Carrying.rows(frame, mask));
+          GroupTable.Found found = frame.get(table).lookUp(asked.count(), asked);
+          int[] codes = scratch.ints();
+          int[] rows = asked.rows();
+          Arrays.fill(codes, 0, scratch.rows(), 0);
+          for (int at = 0; at < asked.count(); at++) {
+            codes[rows[at]] = found.groups()[at] - GroupTable.ABSENT;
+          }
+          GroupObjects<byte[]> strings = found.table().objects();
+          Texts.Reader entries =
+              (code, into) -> {
+                byte[] text =
+                    Objects.requireNonNullElse(strings.get(code + GroupTable.ABSENT), NO_BYTES);
+                into.set(text, 0, text.length);
+              };
+          int bound = found.table().size() + 1;
+          return bound <= scratch.rows()
+              ? Texts.byCode(scratch, codes, bound, entries)
+              : Texts.of(scratch, (row, into) -> entries.read(codes[row], into), false);
         });
   }
 

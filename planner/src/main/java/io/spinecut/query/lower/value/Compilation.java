@@ -51,6 +51,14 @@ public final class Compilation {
   /** In a check's message, it stands for the name of the node at fault. */
   public static final String NODE_NAME = "{name}";
 
+  /**
+   * A document is looked in if its nodes number at most so many bits, or so many fewer than the
+   * other's.
+   */
+  private static final int TINY_BITS = 17;
+
+  private static final int SMALLER_BITS = 5;
+
   private final Arguments arguments;
   private final Profile profile;
   private final AnswerForm form;
@@ -62,6 +70,7 @@ public final class Compilation {
   private boolean lacksRows;
   private boolean gathersByKey;
   private boolean hasHoped;
+  private boolean hasLookedUp;
   private int tables;
   private int position;
   private int expressions;
@@ -123,6 +132,11 @@ public final class Compilation {
     }
 
     @Override
+    public int magnitude() {
+      return stored.magnitude();
+    }
+
+    @Override
     public Profile within(BitSet documents) {
       return new ExpandedProfile(stored.within(documents));
     }
@@ -177,7 +191,7 @@ public final class Compilation {
   }
 
   public boolean mayGatherByKey() {
-    return sets != SetPlan.IN_PLACE;
+    return !sets.isInPlace();
   }
 
   /** Decides how to gather a sequence that can be gathered by key. */
@@ -191,7 +205,23 @@ public final class Compilation {
    * match too. That saves exchanges, and if any check fails the query runs again without it.
    */
   public boolean hopes() {
-    return sets == SetPlan.IN_PLACE;
+    return sets.isInPlace();
+  }
+
+  /** Whether to hope that rows have at most one match among others, as in a smaller document. */
+  boolean choosesToLookUp(Mask rows, Mask others) {
+    if (sets != SetPlan.IN_PLACE || rows.documents().isAll()) {
+      return false;
+    }
+    int small = others.narrow(profile).magnitude();
+    boolean looksUp =
+        rows.narrow(profile).magnitude() - small >= (small <= TINY_BITS ? 1 : SMALLER_BITS);
+    hasLookedUp |= looksUp;
+    return looksUp;
+  }
+
+  public boolean hasLookedUp() {
+    return hasLookedUp;
   }
 
   /** The same, for a join that is about to be made. */

@@ -10,6 +10,7 @@ import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.order.KeyLists;
+import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.sink.KeySlices;
 import io.spinecut.query.operator.sink.SmallSide;
 import io.spinecut.query.physical.Operator;
@@ -19,8 +20,8 @@ import java.util.List;
 
 /**
  * Relates the rows of two contexts by some equalities. {@link ValueComparison} checks each side
- * against the whole of the other, and reduces an equality to cases of one type each. With one case
- * and one value, that is the key. Otherwise a row has a key for each value in each case.
+ * against the whole of the other, and reduces an equality to cases of one type each. With one
+ * value, those give its {@link KeyParts}. Otherwise a row has a key for each value in each case.
  */
 public final class Equijoin {
   private static final ItemSet.Union CASES = new ItemSet.Union(Ordering.ASCENDING, 2, 0);
@@ -81,40 +82,48 @@ public final class Equijoin {
   /** The matches of each left row. Some keys may come before the right rows' natural order. */
   public Value.Nodes matches(List<SortKey> order) {
     boolean hopes = left.compilation().choosesToHope();
-    boolean single =
-        lefts.stream().allMatch(it -> isSingle(left, it, hopes))
-            && rights.stream().allMatch(it -> isSingle(right, it, hopes));
-    KeyedRows own = keyed(left, List.of(), lefts, single);
-    KeyedRows others = keyed(right, order, rights, single);
-    if (single && hopes && left.isInDocument() && right.isInDocument()) {
-      KeyedRows all = own;
-      KeySlices slices = own.slices(others);
-      own = narrowed(own, lefts.getFirst(), others).with(slices);
-      others = narrowed(others, rights.getFirst(), all).with(slices);
+    if (!lefts.stream().allMatch(it -> isSingle(left, it, hopes))
+        || !rights.stream().allMatch(it -> isSingle(right, it, hopes))) {
+      return new Value.Nodes(
+          ThroughPairs.of(listed(left, List.of(), lefts), listed(right, order, rights)).route(),
+          null);
     }
+    List<KeyParts> ofLeft = new ArrayList<>();
+    List<KeyParts> ofRight = new ArrayList<>();
+    for (int at = 0; at < lefts.size(); at++) {
+      List<Mask> live =
+          KeyParts.liveCases(left, lefts.get(at).values, right, rights.get(at).values);
+      ofLeft.add(new KeyParts(left, lefts.get(at).values, live));
+      ofRight.add(new KeyParts(right, rights.get(at).values, live));
+    }
+    KeyedRows own = KeyParts.keyed(left, List.of(), ofLeft);
+    KeyedRows others = KeyParts.keyed(right, order, ofRight);
+    if (!hopes || !left.isInDocument() || !right.isInDocument()) {
+      return new Value.Nodes(new KeyLookup(own, others).route(), null);
+    }
+    KeySlices slices = own.slices(others);
     return new Value.Nodes(
-        (single ? new KeyLookup(own, others) : ThroughPairs.of(own, others)).route(), null);
+        new KeyLookup(
+                narrowed(own, ofLeft.getFirst(), others).with(slices),
+                narrowed(others, ofRight.getFirst(), own).with(slices))
+            .route(),
+        null);
   }
 
   /** Without most of the rows that have no match, if the other side turns out smaller. */
-  private static KeyedRows narrowed(KeyedRows side, Cases first, KeyedRows other) {
-    Context rows = side.rows();
-    if (rows.wanted().isNone() || other.rows().wanted().isNone()) {
+  private static KeyedRows narrowed(KeyedRows side, KeyParts first, KeyedRows other) {
+    Mask rows = side.rows().wanted();
+    if (rows.isNone() || other.rows().wanted().isNone()) {
       return side;
     }
     Operator<long[]> others = other.rows().wanted().operator();
-    SmallSide small = new SmallSide(others, others, other.fields(), rows.wanted().operator());
-    Mask mayOccur =
-        Comparisons.any(
-            rows.liveOnly(Mask.NONE),
-            first.values.getFirst(),
-            (inner, atom) -> atom.present().and(Mask.of(small.mayOccur(Fields.key(inner, atom)))));
+    SmallSide small = new SmallSide(others, others, other.fields(), rows.operator());
     return side.where(
-        Mask.of(small.mayMatch(mayOccur.and(rows.wanted()).operator(), side.fields())));
+        Mask.of(small.mayMatch(first.mayOccur(small).and(rows).operator(), side.fields())));
   }
 
   private static boolean isSingle(Context rows, Cases cases, boolean hopes) {
-    return cases.values.size() <= 1
+    return (hopes || cases.values.size() <= 1)
         && cases.values.stream()
             .allMatch(it -> Singles.isAtMostOne(it) || (hopes && isLikelyOne(rows, it)));
   }
@@ -142,23 +151,9 @@ public final class Equijoin {
             "this join takes one item here: take it with [1]");
   }
 
-  private static KeyedRows keyed(
-      Context rows, List<SortKey> order, List<Cases> keys, boolean single) {
-    return single
-        ? new KeyedRows(rows, order, keys.stream().map(it -> only(rows, it)).toList(), null)
-        : new KeyedRows(
-            rows, order, List.of(), KeyLists.of(keys.stream().map(it -> set(rows, it)).toList()));
-  }
-
-  private static Atom only(Context rows, Cases cases) {
-    if (cases.values.isEmpty()) {
-      return Atoms.ABSENT;
-    }
-    Value values = cases.values.getFirst();
-    requireOne(rows, values);
-    Atom atom = Singles.anyOne(rows, values).here();
-    var _ = Fields.key(rows, atom);
-    return atom;
+  private static KeyedRows listed(Context rows, List<SortKey> order, List<Cases> keys) {
+    var lists = KeyLists.of(keys.stream().map(it -> set(rows, it)).toList());
+    return new KeyedRows(rows.where(Mask.of(Carrying.valid(lists))), order, List.of(), lists);
   }
 
   private static Operator<Cells<ItemSet>> set(Context rows, Cases cases) {

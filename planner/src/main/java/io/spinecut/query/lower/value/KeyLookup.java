@@ -1,30 +1,71 @@
 package io.spinecut.query.lower.value;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Texts;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Link;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Matching;
+import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.operator.scan.AsBytes;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.sink.JoinTable;
+import io.spinecut.query.operator.sink.Lookup;
 import io.spinecut.query.physical.Operator;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * From each of some rows to the others that have its key, which has one value. Those are totalled
  * by key and looked up, so no pair is listed.
  */
-final class KeyLookup implements Crossing {
+public final class KeyLookup implements Crossing {
   private final KeyedRows from;
   private final KeyedRows to;
   private final JoinTable table;
   private final Operator<GroupTable.Found> found;
+  private final boolean isFunctional;
   private @Nullable KeyLookup later;
   private @Nullable KeyLookup reversed;
 
   KeyLookup(KeyedRows from, KeyedRows to) {
+    this(from, to, false);
+  }
+
+  /**
+   * Matches in a smaller document as at most one for each row, which then needs no pairs and stays
+   * where it is. Null for any others. If a key is repeated, no row is read, and the query runs
+   * again.
+   */
+  public static Value.@Nullable Nodes hopedOne(Value.Nodes matches) {
+    Route route = matches.route();
+    int at = route.functionalPrefix();
+    if (!(route.links().get(at) instanceof Link.Joined(KeyLookup join))
+        || !join.from.rows().isInDocument()
+        || !join.to.rows().isInDocument()
+        || join.isEmpty()
+        || !join.targets()
+            .compilation()
+            .choosesToLookUp(join.from.rows().wanted(), join.candidates())) {
+      return null;
+    }
+    Mask repeats =
+        new Groups(join.targets(), join.to.atoms())
+            .total(NumberCombiner.SUM, Amounts.ONE)
+            .atLeast(2)
+            .any();
+    join.targets().compilation().check(repeats, SetPlan.REPEATED_KEY, "a key is repeated");
+    List<Link> links = new ArrayList<>(route.links());
+    links.set(at, new Link.Joined(new KeyLookup(join.from.where(repeats.not()), join.to, true)));
+    return matches.along(new Route(List.copyOf(links)));
+  }
+
+  private KeyLookup(KeyedRows from, KeyedRows to, boolean isFunctional) {
+    this.isFunctional = isFunctional;
     this.from = from;
     this.to = to;
     this.table = to.totalled();
@@ -46,7 +87,7 @@ final class KeyLookup implements Crossing {
 
   @Override
   public boolean isFunctional() {
-    return false;
+    return isFunctional;
   }
 
   @Override
@@ -85,6 +126,15 @@ final class KeyLookup implements Crossing {
       later = new KeyLookup(from, to);
     }
     return later.total(kind, values);
+  }
+
+  @Override
+  public Operator<Texts> text(Mask targets, Operator<Texts> text) {
+    var bytes = AsBytes.bytes(targets.and(candidates()).operator(), text);
+    return Lookup.textsAt(
+        GroupMembers.byKey(to.rows(), to.atoms(), AsBytes.BYTES, bytes),
+        from.rows().wanted().operator(),
+        from.fields());
   }
 
   @Override

@@ -10,7 +10,6 @@ import io.spinecut.query.lower.path.Operators;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.operator.scan.AsBytes;
-import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.operator.sink.JoinKey;
 import io.spinecut.query.operator.sink.JoinTable;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * One side of a join: the wanted rows of a context, each of which has a key.
  *
  * @param order what comes before the rows' natural order
- * @param atoms the key's parts, unless it has several values
+ * @param atoms the key's parts, unless it has several values. One that is absent equals another
  * @param lists those values, if so
  * @param sampled null unless hot keys were sought before the rows were narrowed
  */
@@ -46,14 +45,6 @@ record KeyedRows(
       List<Atom> atoms,
       @Nullable Operator<Cells<List<String>>> lists) {
     this(rows, order, atoms, lists, null);
-  }
-
-  KeyedRows {
-    Mask present = lists == null ? Mask.ALL : Mask.of(Carrying.valid(lists));
-    for (Atom atom : atoms) {
-      present = present.and(comparable(atom));
-    }
-    rows = rows.where(present);
   }
 
   /** The rows on which a value may equal another, which NaN doesn't. */

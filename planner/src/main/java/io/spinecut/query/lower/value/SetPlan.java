@@ -4,6 +4,8 @@ package io.spinecut.query.lower.value;
 public enum SetPlan {
   /** In a set on the node's row, which is the cheaper way, and holds few. */
   IN_PLACE,
+  /** The same, once a smaller document has had a key twice, so that a join with it takes pairs. */
+  IN_PLACE_WITH_PAIRS,
 
   /**
    * As groups, keyed by the node, wherever each value has only one such node. It takes more passes
@@ -14,5 +16,12 @@ public enum SetPlan {
    * The same, and a string value may be long. Each is first measured, so a query comes to this only
    * once one has been too long.
    */
-  BY_KEY_WITH_LONG_STRINGS
+  BY_KEY_WITH_LONG_STRINGS;
+
+  /** The code of the check that fails then. */
+  public static final String REPEATED_KEY = "REPEATED_KEY";
+
+  public boolean isInPlace() {
+    return this == IN_PLACE || this == IN_PLACE_WITH_PAIRS;
+  }
 }
