@@ -76,7 +76,7 @@ class SeveralDocumentsTest {
                 query
                     .toString()
                     .replace("/json/b/", "doc('a')/json/b/")
-                    .replace("/json/a/", "doc('b-1', 1)/json/a/");
+                    .replaceAll("/json/a/|//_\\[s]", "doc('b-1', 1)$0");
             note(
                 trial.judge(text),
                 () -> "%s on %s and %s, seed %d".formatted(text, cases.document(), small, seed),
