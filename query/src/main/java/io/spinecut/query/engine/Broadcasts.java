@@ -3,6 +3,8 @@ package io.spinecut.query.engine;
 import io.spinecut.query.exchange.Broadcast;
 import io.spinecut.query.exchange.Lots;
 import io.spinecut.query.exchange.Receipt;
+import io.spinecut.query.exchange.Site;
+import io.spinecut.query.exchange.Ticket;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.wire.Wire;
 import java.io.DataInput;
@@ -11,33 +13,63 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The driver's half of one query's {@link Broadcast}s. */
+/** One query's {@link Broadcast}s. */
 final class Broadcasts {
   private final Exchange exchange;
 
-  /** By sink. A copy that is known to be lost is struck out. */
-  private final Map<Integer, Lots> copies = new HashMap<>();
+  /** By their sinks. A copy that is known to be lost is struck out. */
+  private final Map<List<Integer>, Lots> copies = new HashMap<>();
 
   Broadcasts(Exchange exchange) {
     this.exchange = exchange;
   }
 
-  /** Tells tasks a sink's result, which may first take a superstep. */
-  void write(int sink, byte[] result, DataOutput out) throws IOException {
-    int wanted = exchange.copiesOf(sink, result.length);
+  /**
+   * Puts the results that were sent into an array, by sink. Null unless others are to be asked
+   * about.
+   */
+  static @Nullable Asking read(
+      Graph graph,
+      List<Integer> sinks,
+      @Nullable Ticket ticket,
+      @Nullable Site site,
+      DataInput shared,
+      @Nullable Object[] results)
+      throws IOException {
+    DataInput in = sinks.isEmpty() ? shared : Broadcast.open(shared, site);
+    Asking asking = null;
+    for (int id : sinks) {
+      if (in.readBoolean()) {
+        asking = asking != null ? asking : new Asking(graph, Objects.requireNonNull(ticket), site);
+        asking.add(id);
+      } else {
+        results[id] = graph.sink(id).read(in);
+      }
+    }
+    return asking;
+  }
+
+  /**
+   * Tells tasks all the results that they need in one message, which may first take a superstep.
+   */
+  void write(List<Integer> sinks, byte[] result, DataOutput out) throws IOException {
+    int wanted =
+        sinks.stream().mapToInt(it -> exchange.copiesOf(it, result.length)).max().orElse(0);
     if (wanted == 0) {
       Broadcast.write(result, out);
       return;
     }
-    Lots held = copies.get(sink);
+    Lots held = copies.get(sinks);
     if (held != null) {
       held.restore();
     }
     if (held == null || 2 * held.holders().count() < wanted) {
       held = place(result, wanted);
-      copies.put(sink, held);
+      copies.put(sinks, held);
     }
     Broadcast.write(held, exchange.ticket(false), exchange.addresses(), out);
   }

@@ -2,7 +2,6 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spinecut.query.exchange.Broadcast;
 import io.spinecut.query.exchange.Fetcher;
 import io.spinecut.query.exchange.Forwarder;
 import io.spinecut.query.exchange.Inputs;
@@ -58,13 +57,7 @@ public final class Reduction {
   private final @Nullable Object[] whole;
 
   /** Null unless some of those stay on other workers. */
-  private @Nullable Asking asking;
-
-  /** Writes a result, or that tasks are to ask about it. */
-  @FunctionalInterface
-  interface ResultWriter {
-    void write(int sink, DataOutput out) throws IOException;
-  }
+  private final @Nullable Asking asking;
 
   /** One run over a partition of each table. What follows those in its input is the work's. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -107,14 +100,7 @@ public final class Reduction {
           case COLLECTING -> new Collecting(shared);
         };
     whole = new Object[graph.size()];
-    for (int id : readSinks(shared)) {
-      if (shared.readBoolean()) {
-        asking = asking != null ? asking : new Asking(graph, ticket, site);
-        asking.add(id);
-      } else {
-        whole[id] = graph.sink(id).read(Broadcast.open(shared, site));
-      }
-    }
+    asking = Broadcasts.read(graph, readSinks(shared), ticket, site, shared, whole);
   }
 
   /** About the heap that the tables take in which it looks keys up. */
@@ -282,7 +268,7 @@ public final class Reduction {
 
   /** The work of writing a table's size and its partition. */
   static Wire.Writer gathering(int sink) {
-    return collecting(List.of(sink), List.of(sink), List.of(), false, (_, _) -> {});
+    return collecting(List.of(sink), List.of(sink), List.of(), false, _ -> {});
   }
 
   /**
@@ -296,7 +282,7 @@ public final class Reduction {
       List<Integer> targets,
       List<Integer> whole,
       boolean isReadAgain,
-      ResultWriter results) {
+      Wire.Writer results) {
     return out -> {
       out.writeByte(Purpose.COLLECTING.ordinal());
       // A table in which keys are looked up is tied to its task.
@@ -304,9 +290,7 @@ public final class Reduction {
       for (List<Integer> sinks : List.of(parted, targets, whole)) {
         writeSinks(sinks, out);
       }
-      for (int sink : whole) {
-        results.write(sink, out);
-      }
+      results.write(out);
     };
   }
 

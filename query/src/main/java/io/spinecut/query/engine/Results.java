@@ -72,14 +72,25 @@ final class Results {
     return remote;
   }
 
-  /** Tells tasks a result, or that they are to ask about it. */
-  void write(int id, Questioning questioning, DataOutput out) throws IOException {
-    boolean remote = questioning.remote().contains(id);
-    out.writeBoolean(remote);
-    if (!remote) {
-      Object result = whole(id);
-      broadcasts.write(id, Wire.encode(written -> graph.sink(id).write(result, written)), out);
+  /**
+   * Tells tasks some results, or that they are to ask about them, as {@link Broadcasts#read} reads
+   * it.
+   */
+  void write(List<Integer> sinks, Questioning questioning, DataOutput out) throws IOException {
+    if (sinks.isEmpty()) {
+      return;
     }
+    byte[] message =
+        Wire.encode(written -> {
+          for (int id : sinks) {
+            boolean remote = questioning.remote().contains(id);
+            written.writeBoolean(remote);
+            if (!remote) {
+              graph.sink(id).write(whole(id), written);
+            }
+          }
+        });
+    broadcasts.write(sinks, message, out);
   }
 
   private Object whole(int id) {
@@ -185,7 +196,7 @@ final class Results {
             sources()
                 .over(source)
                 .anyMatch(id -> !exchange.isFinished(id) && !targets.contains(id)),
-            (id, out) -> write(id, questioning, out));
+            out -> write(whole.stream().boxed().toList(), questioning, out));
     exchange.reduce(tables, partitions, targets, work, questioning);
   }
 

@@ -114,9 +114,7 @@ final class SentPass implements Lots.Stage {
       out.writeBoolean(hasSameErrands);
       Ticket.write(hasReceipts() ? exchange.ticket(again) : null, out);
       Settling.write(settling, graph, out);
-      for (int id : pass.results()) {
-        results.write(id, questioning, out);
-      }
+      results.write(IntStream.of(pass.results()).boxed().toList(), questioning, out);
     });
   }
 }

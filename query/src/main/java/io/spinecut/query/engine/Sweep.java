@@ -1,8 +1,5 @@
 package io.spinecut.query.engine;
 
-import static java.util.Objects.requireNonNull;
-
-import io.spinecut.query.exchange.Broadcast;
 import io.spinecut.query.exchange.Outboxes;
 import io.spinecut.query.exchange.Receipt;
 import io.spinecut.query.exchange.Site;
@@ -73,7 +70,7 @@ public final class Sweep {
   private final @Nullable Settling settling;
 
   /** Null unless some of the results stay on other workers. */
-  private @Nullable Asking asking;
+  private final @Nullable Asking asking;
 
   /** Reads what follows the recipe and the pass's number in a superstep's shared bytes. */
   public Sweep(Plan plan, int pass, @Nullable Site site, DataInput shared) throws IOException {
@@ -87,14 +84,14 @@ public final class Sweep {
     this.settling = Settling.read(graph, shared);
     this.results = new Object[graph.size()];
     this.never = new byte[graph.size()];
-    for (int id : this.pass.results()) {
-      if (shared.readBoolean()) {
-        asking = asking != null ? asking : new Asking(graph, requireNonNull(ticket), site);
-        asking.add(id);
-      } else {
-        results[id] = graph.sink(id).read(Broadcast.open(shared, site));
-      }
-    }
+    this.asking =
+        Broadcasts.read(
+            graph,
+            Arrays.stream(this.pass.results()).boxed().toList(),
+            ticket,
+            site,
+            shared,
+            results);
   }
 
   /**

@@ -95,13 +95,14 @@ class ManyWorkersTest {
   }
 
   /** The table takes 40 KB as it is written. One of the workers that hold it dies. */
-  @Test
-  void aTableForAllWorkersLeavesTheDriverOnlyAFewTimes() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aTableForAllWorkersLeavesTheDriverOnlyAFewTimes(int superstep) {
     var settings = new ExchangeSettings(1 << 20, 1 << 20, 1 << 20, 1 << 20, ROWS, ROWS);
     ManyWorkers workers = new ManyWorkers(500, DOCUMENT.chunks(), settings, dir);
     workers.beforeSuperstep =
         sent -> {
-          if (sent == 2) {
+          if (sent == superstep) {
             workers.kill(workers.lastUsed);
           }
         };
@@ -111,9 +112,12 @@ class ManyWorkersTest {
     assertThat(workers.bytesFromDriver.sum()).isLessThan(500 * 40_000 / 5);
   }
 
-  /** The supersteps are two passes, a hop, the answering, a hop, and the second pass again. */
+  /**
+   * The supersteps are a sample, two passes, a hop, the answering, a hop, and the second pass
+   * again.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void aWorkerThatDiesAtAnyStepCostsItsShare(int superstep) {
     int count = 200;
     ManyWorkers workers = workers(count);
