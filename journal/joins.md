@@ -44,17 +44,17 @@ The cost: a real error, or a repeated XML child as a key, takes two runs, and th
 ## Narrowing
 
 Which side is small isn't known when planning. A pass over one tile in 16 counts both. If the smaller has at most 4 million rows, a pass hashes its keys, and the third pass filters the other side by a
-Bloom filter of 2 bytes a key. Up to 500 distinct keys also ask each tile's index. Counting all tiles would evaluate a dear predicate three times.
+Bloom filter of 2 bytes a key. Up to 500 distinct keys also ask each chunk's and tile's index, and more do so by their range. Counting all tiles would evaluate a dear predicate three times.
 
 Keys of 24 bytes or more that their first 16 tell apart get a second filter on those, so that a hash stored by position is spelled only that far.
 
 ## Hot keys
 
 With all rows of a key in one partition, joining 4 million events to three rows by their collection ran out of a 256 MB heap, and so did a join that should have been refused. The sample now also counts keys (`KeySlices`).
-The side with more of a hot key cuts it into slices of about 16,000 rows, and the other side's rows go into each. Slices are ranges of position, and not a hash, so that each partition's pairs stay in their order.
+The side with more of a hot key cuts it into slices of about 16,000 rows, and the other side's rows go into each. A row's slice is a hash of its identity. At first it was a range of positions, which left out every join whose rows have none: the second of three sides, keys with several values, and sorted sides.
 The sample's own pairs are a lower bound, which refuses the worst joins before anything is exchanged.
 
-## Figures
+## First figures
 
 On 4 million events in JSONBench's shape (1.9 GB), on four vCPUs of a host at a load of 60 to 110, where runs differ by 30%. Medians of one series each, and no peer was run beside them. All forms of the sum gave one answer.
 
@@ -85,21 +85,46 @@ A worker was killed during each of four of these joins, and all gave the same an
 - The sample of hot keys asked for a tile where a side was known to be empty. The random joins found that at once.
 - A path from the matches, such as `$b//c`, was refused as ambiguous, because a look-up didn't say that its targets lie apart. `SetsTest` found it, and the random joins now have it.
 
-## Several documents
+## The second round
 
-`doc()` and `collection()` aren't built. The relations above never take a column from one side's rows to the other's except through a sink, so the sides can already be in different documents. What is missing:
+[Several documents](several-documents.md) has its own note. These changes came with it.
 
-1. **A source for each operator.** Leaves of the document's scope (labels, values, positions) get the number of a source, which `Operator.widen` passes up and `Graph`'s key includes. `Scopes` then refuses a mix, as it does for groups.
-   `Focus` carries the source, `doc('x')` is a `Jump` to another's root, and `Compilation.profile()` goes by the focus.
-2. **A source for each `Pass`.** `Schedule` splits each step's targets by source, and `Driver` keeps a layout, shortcuts and boundaries for each. Passes of one step can be sent together.
-3. **A task names its version,** and the catalog pins all versions in one entry. A node's reference names its document. Order between documents is by source and then position, which is one more key in `naturalOrder`.
-4. `collection()` is one source whose skeleton has the documents' skeletons side by side, under the union of their profiles.
+| Change | Where it shows | CPU ms a GB, in one process |
+|---|---|---|
+| A semi-join narrows either side by the other (`SemiJoin`) | a set of all ids | 480 to 127 |
+| | a set of a few keys, which skip tiles and chunks | 72 to 26 |
+| | the peers' `semijoin`, where one process has no exchange to save | 77 to **114** |
+| A key of several JSON types is one key of several parts, and no longer a set (`KeyParts`) | ids that are numbers or strings | 7,256 to 220 |
+| | keys that may be `null` | 2,016 to 97 |
+| A smaller document is looked up, in the hope of one match for each row (`KeyLookup.hopedOne`) | events and their three kinds | 627 to 91 |
+| Rows that can't merge aren't numbered, and pairs are ordered by a radix sort | releases and their originals, measured with all the changes | about 1,200 to 676 |
+
+On the same 4 million events with four workers on four vCPUs, at a load of 60 to 80. Medians of one series each, in ms, with the workers' CPU in brackets. Both builds have the new loops for groups.
+
+| | Before | After |
+|---|---|---|
+| `join-plain` | 386 (1,440) | 283 to 307 (955 to 1,095) |
+| `semijoin` | 562 (2,205) | 278 (920) |
+| a set of all ids | 1,133 (3,175) | 185 (560) |
+| a set of a few keys | 92 | 50 |
+| a set that nearly half of the rows are in | 188 (685) | **233** (775) |
+| who replies to whom | 822 | 580 |
+
+**`join-plain` still misses the peer's 80 ms by more than three times.** In its workers' profile, spelling ids is 27%, Netty and TLS 16%, the JIT 9%, probing the filter 8% and the collector 7%.
+The ids are all different, so a dictionary's codes save nothing there.
+
+- A semi-join now takes a pass more than it did, over the sample, and two more if the asking side is the smaller. We had set out to take fewer.
+- 81 to 85% of a repeated semi-join's profile was a cache that hashed a message of megabytes for every task.
+- Looking up a document of equal size was slower than pairs, 1,376 against 720. So it has to be tiny, or about a thirtieth of the other.
+- A filter beside a table made two broadcasts, and `ManyWorkersTest` counted twice the fetches. A superstep's results now travel as one.
+- A new path for rows with few keys gave pairs the values of other rows, once rows were no longer numbered. A changed answer in the benchmark found it before it landed, and `JoinsTest` now has it.
 
 ## What is left, in order
 
-1. Hot keys aren't cut in the second join of three sides, nor in the plan that doesn't hope.
-2. A side whose rows all differ still numbers each of its keys, texts and identity, in the task and again in the partition. Rows that are never merged would need only the join's key numbered, on one side.
-3. A small side is broadcast only for look-ups. Listed pairs shuffle the large side's matching rows even when the other has ten.
-4. `min` and `max` of a difference, a `group by` that only counts, and keys of several values or types list their pairs, and needn't.
-5. Refused: `return ($a/x, $b/y)`; `$b[1]` of a look-up after `group by`; `every` over a path from the root; equalities joined by `or`; a second side in descending order.
-6. Joins in the busy hour's mix, and a run on many machines.
+1. A stored hash for long, distinct strings, so that a probe spells nothing.
+2. A small side is looked up only if it is second and in another document. Otherwise the large side's matching rows are shuffled, even when the other has ten.
+3. The sample could be left out where counts in the skeleton already tell the smaller side. A hot key that it misses isn't cut.
+4. Semi-joins share `SmallSide` with joins, but still end in `Grouping.contains` and `Asking`.
+5. `min` and `max` of a difference, a `group by` that only counts, and keys of several values list their pairs, and needn't.
+6. Refused: `return ($a/x, $b/y)`; `$b[1]` of a look-up after `group by`; `every` over a path from the root; equalities joined by `or`; a second side in descending order.
+7. A run on many machines.

@@ -23,7 +23,7 @@ final class Coverage {
           Question.Kind.DISTINCT_BY_GROUP,
           2,
           Question.Kind.LOOK_UP,
-          4,
+          6,
           Question.Kind.MEDIANS,
           4);
 

@@ -66,7 +66,7 @@ class PlansTest {
           count(//*[sum(descendant::*/@w) > sum(ancestor::*/@w)]) ~ 4
           count(//b[score > 5]//c) ~ 2
           count(//*[@w > avg(//@w)]) ~ 4
-          count(//*[@w = //c/@w]) ~ 4
+          count(//*[@w = //c/@w]) ~ 6
           for $n in //* group by $k := $n/@k return [$k, count($n), sum($n/@w)] ~ 2
           count(//nothing//a[. = 'x']) ~ 0
           """)

@@ -40,9 +40,9 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   private static final String OTHER_ERROR = "both raise an error, but not the same";
 
   /** One query in so many runs in its plan for long strings too. */
- private static final int LONG_PLANS = 4;
+  private static final int LONG_PLANS = 4;
 
- private static final int MAX_SHOWN = 300;
+  private static final int MAX_SHOWN = 300;
   private static final Pattern POSITION = Pattern.compile("position ([0-9]+)");
 
   /** What became of a case. */
@@ -62,7 +62,10 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
     try {
       Query query = Query.parse(text);
       Verdict verdict = judge(query);
-      if (!verdict.failed() && text.hashCode() % LONG_PLANS == 0 && judge(query.withLongStrings()) instanceof Verdict last && last.failed()) {
+      if (!verdict.failed()
+          && text.hashCode() % LONG_PLANS == 0
+          && judge(query.withLongStrings()) instanceof Verdict last
+          && last.failed()) {
         return new Verdict("with long strings, " + last.name, last.detail);
       }
       if (!verdict.failed() && query.gatheringByKey() instanceof Query other) {
