@@ -119,6 +119,11 @@ The ids are all different, so a dictionary's codes save nothing there.
 - A filter beside a table made two broadcasts, and `ManyWorkersTest` counted twice the fetches. A superstep's results now travel as one.
 - A new path for rows with few keys gave pairs the values of other rows, once rows were no longer numbered. A changed answer in the benchmark found it before it landed, and `JoinsTest` now has it.
 
+## Against DuckDB
+
+Nine joins on a Stack Exchange dump, an OpenStreetMap extract and XMark gave the same rows as DuckDB, 4,332 in all, compared without their order. They cover outer and anti-joins, three sides, keys with several values and a second document.
+The trials' two joins across documents also agree, on stand-ins made from that dump. `collection()` without a pattern, as one user wrote it, is refused with a hint.
+
 ## What is left, in order
 
 1. A stored hash for long, distinct strings, so that a probe spells nothing.

@@ -41,6 +41,12 @@ class ClientTest(unittest.TestCase):
         ]:
             self.assertEqual(self.client.scalar("shop", text, parameters={"v": value}), expected)
 
+    def test_an_answer_lists_every_version_that_it_read(self) -> None:
+        self.client.ingest("wanted", b"<wanted><name>tea</name></wanted>")
+        result = self.client.query("shop", "count(//item[@name = doc('wanted')//name])")
+        self.assertEqual(result.answer, 1)
+        self.assertEqual(result.versions, (("shop", result.version), ("wanted", 1)))
+
     def test_scalars_keep_their_type_and_every_digit(self) -> None:
         for text, expected in {
             "sum(//@price)": Decimal("12345678901234567890123456789012345.300000001"),

@@ -65,6 +65,16 @@ class LocalCommandsTest {
   }
 
   @Test
+  void joinsAFileToOthersThatItNames() throws IOException {
+    String posts =
+        Files.writeString(folder.resolve("p.xml"), "<r><p by='ann'/><p by='cy'/></r>").toString();
+    String users = "--doc=users=" + Files.writeString(folder.resolve("u.csv"), "id,age\ncy,41\n");
+    String join = "for $p in //p, $u in doc('users')/json/_ where $u/id = $p/@by return $u/age + 1";
+    assertThat(shell().output("eval", posts, "sum(" + join + ")", users)).isEqualTo("42\n");
+    assertThat(shell().output("eval", posts, "count(collection('u*'))", users)).isEqualTo("1\n");
+  }
+
+  @Test
   void takesParametersFromArgumentsAndFromAFileWithAByteOrderMark() throws IOException {
     Path file = Files.writeString(folder.resolve("p.json"), "\uFEFF{\"ids\": [1, 3]}\r\n");
     String query =
