@@ -14,12 +14,13 @@ import java.util.Arrays;
 public final class TextPlayer implements Recording.Player {
   private final ByteArrayOutputStream text = new ByteArrayOutputStream();
   private final Output out = new Output(text);
+  private final Recording.Labels labels = new Recording.Labels();
   private boolean xml;
 
   @Override
   public byte[] play(byte[] recording) {
     text.reset();
-    Recording.replay(recording, this::writerFor);
+    Recording.replay(recording, labels, this::writerFor);
     out.drain();
     // A JSON writer ends a value with a newline.
     return Arrays.copyOf(text.toByteArray(), text.size() - (xml ? 0 : 1));

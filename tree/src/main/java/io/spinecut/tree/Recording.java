@@ -2,10 +2,14 @@ package io.spinecut.tree;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
+import io.spinecut.tree.bits.ByteTable;
+import io.spinecut.tree.bits.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.ServiceLoader;
 import java.util.function.Function;
 
@@ -20,33 +24,47 @@ public final class Recording {
   private static final byte OPEN = (byte) 0xF8;
   private static final byte END_OF_NAME = (byte) 0xF9;
   private static final byte CLOSE = (byte) 0xFA;
+  private static final byte[] CLOSING = {CLOSE};
   private static final NodeKind[] KINDS = NodeKind.values();
   private static final JsonType[] TYPES = JsonType.values();
 
-  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+  private final ByteWriter bytes = new ByteWriter();
 
-  public void open(Label label) {
-    bytes.write(OPEN);
-    bytes.write(label.kind().ordinal() * TYPES.length + label.type().ordinal());
-    bytes.writeBytes(label.name().getBytes(UTF_8));
-    bytes.write(END_OF_NAME);
+  /** What a recording has for the open of a node. */
+  public static byte[] opening(Label label) {
+    byte[] name = label.name().getBytes(UTF_8);
+    int code = label.kind().ordinal() * TYPES.length + label.type().ordinal();
+    return ByteBuffer.allocate(name.length + 3)
+        .put(OPEN)
+        .put((byte) code)
+        .put(name)
+        .put(END_OF_NAME)
+        .array();
+  }
+
+  /** Takes an {@link #opening}. */
+  public void open(byte[] opening) {
+    bytes.write(opening, 0, opening.length);
   }
 
   /** Adds content of the open node, or another recording. */
   public void add(Slice part) {
-    bytes.write(part.bytes(), part.start(), part.length());
+    bytes.write(part.bytes(), part.start(), part.end());
   }
 
   public void close() {
-    bytes.write(CLOSE);
+    bytes.write(CLOSING, 0, 1);
   }
 
   public int size() {
     return bytes.size();
   }
 
-  public byte[] toBytes() {
-    return bytes.toByteArray();
+  /** Gives its bytes, and starts again. */
+  public byte[] take() {
+    byte[] all = bytes.toArray();
+    bytes.clear();
+    return all;
   }
 
   /** At most so many bytes of a recording. Its text starts as the whole one's does. */
@@ -72,19 +90,41 @@ public final class Recording {
             .orElseThrow();
   }
 
+  /** The labels that one thread's replays have read, so that each is decoded once. */
+  public static final class Labels {
+    private final ByteTable spellings = new ByteTable();
+    private final List<Label> known = new ArrayList<>();
+
+    private Label at(byte[] recording, int open) {
+      int name = open + 2;
+      int end = nextMark(recording, name);
+      int number = spellings.intern(0, recording, open + 1, end);
+      if (number == known.size()) {
+        int code = recording[open + 1];
+        known.add(
+            new Label(
+                KINDS[code / TYPES.length],
+                new String(recording, name, end - name, UTF_8),
+                TYPES[code % TYPES.length]));
+      }
+      return known.get(number);
+    }
+  }
+
   /**
    * Visits an element, or a document node's children, with the visitor for the first. Where the
    * recording is cut off, the open nodes are closed.
    */
-  public static void replay(byte[] recording, Function<Label, DocumentVisitor> visitors) {
-    int root = label(recording, 0).kind() == NodeKind.DOCUMENT ? nextMark(recording, 2) + 1 : 0;
-    DocumentVisitor visitor = visitors.apply(label(recording, root));
+  public static void replay(
+      byte[] recording, Labels labels, Function<Label, DocumentVisitor> visitors) {
+    int root = labels.at(recording, 0).kind() == NodeKind.DOCUMENT ? nextMark(recording, 2) + 1 : 0;
+    DocumentVisitor visitor = visitors.apply(labels.at(recording, root));
     Slice content = new Slice();
     Deque<Label> open = new ArrayDeque<>();
     for (int at = root; at < recording.length - 1; ) {
       boolean closes = recording[at] == CLOSE;
       if (!closes) {
-        open.push(label(recording, at));
+        open.push(labels.at(recording, at));
         at = nextMark(recording, at + 2);
       }
       Label label = closes ? open.pop() : open.element();
@@ -103,15 +143,6 @@ public final class Recording {
       }
     }
     open.stream().filter(label -> label.kind() != NodeKind.ATTRIBUTE).forEach(visitor::close);
-  }
-
-  private static Label label(byte[] recording, int open) {
-    int code = recording[open + 1];
-    int name = open + 2;
-    return new Label(
-        KINDS[code / TYPES.length],
-        new String(recording, name, nextMark(recording, name) - name, UTF_8),
-        TYPES[code % TYPES.length]);
   }
 
   private static int nextMark(byte[] recording, int from) {

@@ -10,10 +10,12 @@ import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.Recording;
+import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.function.IntFunction;
 
 /**
  * For each wanted row, its subtree as XML or JSON, and "" on other rows. A summary is the start of
@@ -70,14 +72,36 @@ public final class Serialization extends TextScan<byte[], Texts> {
     frame.tile().ranks(ranks);
     byte[] inHole = frame.boundary(this).inside().before();
     var player = Recording.Player.create();
-    return Texts.of(
-        frame.scratch(),
-        (row, into) -> {
-          byte[] text =
-              Bits.get(wanted, row) ? player.play(subtrees.below(ranks[row], inHole)) : NOTHING;
-          into.set(text, 0, text.length);
-        },
-        false);
+    IntFunction<byte[]> write =
+        row -> Bits.get(wanted, row) ? player.play(subtrees.below(ranks[row], inHole)) : NOTHING;
+    return Texts.of(frame.scratch(), new Kept(frame.scratch().rows(), write), false);
+  }
+
+  /** A plan reads each text twice, since it first checks the length. */
+  private static final class Kept implements Texts.Reader {
+    private static final int MOST_BYTES = 4 << 20;
+
+    private final byte[][] texts;
+    private final IntFunction<byte[]> write;
+    private int bytes;
+
+    Kept(int rows, IntFunction<byte[]> write) {
+      this.texts = new byte[rows][];
+      this.write = write;
+    }
+
+    @Override
+    public void read(int row, Slice into) {
+      byte[] text = texts[row];
+      if (text == null) {
+        text = write.apply(row);
+        if (bytes < MOST_BYTES) {
+          bytes += text.length;
+          texts[row] = text;
+        }
+      }
+      into.set(text, 0, text.length);
+    }
   }
 
   @Override

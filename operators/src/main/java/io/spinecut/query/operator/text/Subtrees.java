@@ -30,6 +30,13 @@ final class Subtrees {
   private final @Nullable ValueColumn values;
   private final long[] valued;
   private final Slice value = new Slice();
+  private final Recording recording = new Recording();
+
+  /** By the codes of the labels, once they are met. */
+  private final byte[][] openings;
+
+  /** Where the last recording ended, and so where the next most often starts. */
+  private int afterLast;
 
   Subtrees(Tile view, int mostBytes) {
     this.tile = view.expanded();
@@ -41,6 +48,7 @@ final class Subtrees {
     tile.ranks(ranks);
     codes = new int[room];
     labels = tile.labels(codes);
+    openings = new byte[labels.size()][];
     values = tile.value(ROWS);
     valued = new long[Bits.words(room)];
     if (values != null) {
@@ -71,20 +79,25 @@ final class Subtrees {
 
   /** The subtree of the node with a {@linkplain Tile#rank rank}. */
   byte[] below(long rank, byte[] inHole) {
-    int row = Searches.lastAtMost(ranks, tile.rows(), rank);
+    boolean follows =
+        afterLast + 1 < tile.rows() && ranks[afterLast] <= rank && rank < ranks[afterLast + 1];
+    int row = follows ? afterLast : Searches.lastAtMost(ranks, tile.rows(), rank);
     return recording(row, tile.rows(), depths[row], inHole);
   }
 
   /** Some rows, each with the closes that follow it, until no node is open below a depth. */
   private byte[] recording(int from, int to, int depth, byte[] inHole) {
-    Recording recording = new Recording();
-    for (int row = from;
+    int row = from;
+    for (;
         row < to && (row == from || depths[row] > depth) && recording.size() < mostBytes;
         row++) {
       Label label = labels.get(codes[row]);
       int open = depths[row];
       if (label.kind().isNode()) {
-        recording.open(label);
+        if (openings[codes[row]] == null) {
+          openings[codes[row]] = Recording.opening(label);
+        }
+        recording.open(openings[codes[row]]);
         open++;
       }
       if (label.kind() == NodeKind.HOLE) {
@@ -97,7 +110,8 @@ final class Subtrees {
         recording.close();
       }
     }
+    afterLast = row;
     Heap.expect(recording.size());
-    return Recording.start(recording.toBytes(), mostBytes);
+    return Recording.start(recording.take(), mostBytes);
   }
 }
