@@ -6,9 +6,12 @@ import io.spinecut.tree.bits.ByteTable;
 final class EventIndex {
   private final long[] entries;
   private final int width;
-  private final int shift;
+  private final int mask;
 
-  /** Each holds an entry's number plus one, or 0. */
+  /**
+   * Each holds 0, or an entry's number plus one under the mask, and more of its hash above that.
+   * Most searches find nothing, and then never wait for an entry to come from memory.
+   */
   private final int[] table;
 
   /** Each entry has so many longs, and no two start alike. */
@@ -17,26 +20,30 @@ final class EventIndex {
     this.width = width;
     int count = entries.length / width;
     table = new int[4 * Integer.highestOneBit(count + 1)];
-    shift = Long.numberOfLeadingZeros(table.length - 1L);
+    mask = table.length - 1;
     for (int entry = 0; entry < count; entry++) {
-      int at = home(entries[entry * width]);
+      int hash = hash(entries[entry * width]);
+      int at = hash & mask;
       while (table[at] != 0) {
-        at = (at + 1) & (table.length - 1);
+        at = (at + 1) & mask;
       }
-      table[at] = entry + 1;
+      table[at] = (hash & ~mask) | (entry + 1);
     }
   }
 
-  private int home(long event) {
-    return (int) (ByteTable.hash(event) >>> shift);
+  private static int hash(long event) {
+    return (int) (ByteTable.hash(event) >>> Integer.SIZE);
   }
 
   /** The entry's number, or -1. */
   int find(long event) {
-    int at = home(event);
-    while (table[at] != 0 && entries[(table[at] - 1) * width] != event) {
-      at = (at + 1) & (table.length - 1);
+    int hash = hash(event);
+    for (int at = hash & mask; table[at] != 0; at = (at + 1) & mask) {
+      int entry = (table[at] & mask) - 1;
+      if (((table[at] ^ hash) & ~mask) == 0 && entries[entry * width] == event) {
+        return entry;
+      }
     }
-    return table[at] - 1;
+    return -1;
   }
 }

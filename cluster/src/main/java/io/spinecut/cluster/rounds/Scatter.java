@@ -4,11 +4,11 @@ import com.google.protobuf.ByteString;
 import io.spinecut.cluster.rounds.proto.Delivery;
 import io.spinecut.cluster.rounds.proto.Outlet;
 import io.spinecut.query.wire.Wire;
-import io.spinecut.results.rows.Buffer;
 import io.spinecut.results.store.Block;
 import io.spinecut.results.store.Blocks;
 import io.spinecut.results.store.Run;
 import io.spinecut.results.store.Shelf;
+import io.spinecut.tree.bits.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,12 +16,11 @@ import java.util.List;
 /** Writes one task's records for a {@link Spool}. A record is its fields, and then a partition. */
 public final class Scatter {
   private static final int BLOCK_BYTES = 240 << 10;
-  private static final int LONGEST_NUMBER = 10;
 
   private final Outlet outlet;
   private final int span;
-  private final Buffer fields = new Buffer(64);
-  private final Buffer[] buckets;
+  private final ByteWriter fields = new ByteWriter();
+  private final ByteWriter[] buckets;
   private final int[] counts;
   private final List<Block> blocks = new ArrayList<>();
   private final Delivery.Builder delivery = Delivery.newBuilder();
@@ -29,7 +28,7 @@ public final class Scatter {
   public Scatter(Outlet outlet) {
     this.outlet = outlet;
     span = outlet.getSpan();
-    buckets = new Buffer[Math.ceilDiv(outlet.getPartitions(), span)];
+    buckets = new ByteWriter[Math.ceilDiv(outlet.getPartitions(), span)];
     counts = new int[buckets.length];
   }
 
@@ -48,30 +47,19 @@ public final class Scatter {
   }
 
   public Scatter number(long value) {
-    put(fields, value);
+    fields.writeVarint(value);
     return this;
   }
 
   public Scatter text(byte[] bytes, int start, int end) {
-    put(fields, end - start);
-    fields.put(bytes, start, end);
+    fields.writeVarint(end - start);
+    fields.write(bytes, start, end);
     return this;
-  }
-
-  private static void put(Buffer out, long value) {
-    int at = out.extend(LONGEST_NUMBER);
-    byte[] bytes = out.bytes();
-    long rest = value;
-    for (; rest >>> 7 != 0; rest >>>= 7) {
-      bytes[at++] = (byte) (rest | 128);
-    }
-    bytes[at] = (byte) rest;
-    out.truncate(at + 1);
   }
 
   /** Ends the record. */
   public void sendTo(int partition) {
-    send(partition, fields.bytes(), 0, fields.size());
+    send(partition, fields.array(), 0, fields.size());
     fields.clear();
   }
 
@@ -85,14 +73,14 @@ public final class Scatter {
   private void send(int partition, byte[] bytes, int start, int end) {
     int bucket = partition / span;
     if (buckets[bucket] == null) {
-      buckets[bucket] = new Buffer(4 << 10);
+      buckets[bucket] = new ByteWriter();
     }
-    Buffer out = buckets[bucket];
+    ByteWriter out = buckets[bucket];
     if (span > 1) {
-      put(out, partition);
-      put(out, end - start);
+      out.writeVarint(partition);
+      out.writeVarint(end - start);
     }
-    out.put(bytes, start, end);
+    out.write(bytes, start, end);
     counts[bucket]++;
     if (out.size() >= BLOCK_BYTES) {
       pack(bucket);
@@ -100,7 +88,7 @@ public final class Scatter {
   }
 
   private void pack(int bucket) {
-    blocks.add(Blocks.pack(buckets[bucket], counts[bucket]));
+    blocks.add(Blocks.pack(buckets[bucket].array(), buckets[bucket].size(), counts[bucket]));
     delivery.addBuckets(bucket);
     buckets[bucket].clear();
     counts[bucket] = 0;

@@ -170,6 +170,6 @@ class NestingTest {
     row.forEach(cell -> Cells.write(cells, CellKind.STRING, cell));
     Buffer block = new Buffer(0);
     Rows.write(block, cells.bytes(), 0, cells.size());
-    return Blocks.pack(block, 1);
+    return Blocks.pack(block.bytes(), block.size(), 1);
   }
 }

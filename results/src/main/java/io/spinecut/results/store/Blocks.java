@@ -1,7 +1,6 @@
 package io.spinecut.results.store;
 
 import io.spinecut.results.rows.Batch;
-import io.spinecut.results.rows.Buffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,8 +11,8 @@ public final class Blocks {
   private Blocks() {}
 
   /** A block that carries so many records of any kind. */
-  public static Block pack(Buffer records, int count) {
-    return Block.carrying(records.bytes(), 0, records.size(), count, Block.NOTHING, Block.NOTHING);
+  public static Block pack(byte[] records, int size, int count) {
+    return Block.carrying(records, 0, size, count, Block.NOTHING, Block.NOTHING);
   }
 
   /** The content of a block that carries it. */
