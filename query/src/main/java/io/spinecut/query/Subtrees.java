@@ -82,11 +82,10 @@ public final class Subtrees implements PrimitiveIterator.OfLong {
         it -> new Expr.Path(it.position(), it, new Expr.ContextItem(it.position())));
   }
 
-  /** The text of each of the query's elements, in the query's own order. */
-  public static Query serialized(Query query) {
+  /** A function of each of the query's items, in the query's own order. */
+  public static Query mapped(Query query, String function) {
     return query.within(it ->
-        new Expr.SimpleMap(
-            it.position(), it, call("serialize", new Expr.ContextItem(it.position()))));
+        new Expr.SimpleMap(it.position(), it, call(function, new Expr.ContextItem(it.position()))));
   }
 
   private static Expr withoutElements(Expr nodes) {

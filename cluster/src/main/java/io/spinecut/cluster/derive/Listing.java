@@ -29,11 +29,17 @@ import java.util.Objects;
 import java.util.function.ToLongFunction;
 
 /**
- * A query's rows as a document: the JSON Lines that a download would give. A list of XML elements
- * stays XML, under a copy of its source's root.
+ * A query's rows as a document: JSON Lines. A list of XML elements stays XML, under a copy of its
+ * source's root.
  */
 public final class Listing implements Derivation {
   private static final Frame LINES = Frame.newBuilder().setFormat(Format.JSONL.toString()).build();
+
+  private enum Items {
+    ROWS,
+    XML_ELEMENTS,
+    OTHER_XML_NODES
+  }
 
   private final Query query;
   private final Parameters parameters;
@@ -60,8 +66,8 @@ public final class Listing implements Derivation {
 
   @Override
   public Outcome draft(Source source, Crew crew) {
-    boolean isXml = source.isXml() && listsElements(source.first(query));
-    Query.Result result = source.store(isXml ? Subtrees.serialized(query) : query);
+    Items items = source.isXml() ? itemsOf((Answer.Table) source.first(query)) : Items.ROWS;
+    Query.Result result = source.store(reading(items));
     StoredTable table = Objects.requireNonNull(result.table());
     long marks = table.columns().stream().mapToLong(it -> it.name().length() + 4L).sum();
     ToLongFunction<Block> textBytes =
@@ -76,7 +82,7 @@ public final class Listing implements Derivation {
     Frame lines =
         table.rows() > 0 ? LINES : LINES.toBuilder().setTail(ByteString.copyFromUtf8("\n")).build();
     crew.draft(
-        isXml ? source.root() : lines,
+        items == Items.XML_ELEMENTS ? source.root() : lines,
         slices.size(),
         at ->
             Task.newBuilder()
@@ -85,13 +91,39 @@ public final class Listing implements Derivation {
     return new Outcome(Origin.newBuilder().setRows(table.rows()), result.hints());
   }
 
-  private static boolean listsElements(Answer first) {
-    return first instanceof Answer.Table table
-        && table.columns().size() == 1
-        && !table.rows().isEmpty()
-        && table.rows().getFirst().getFirst() instanceof Answer.Node node
-        && node.jsonType().isEmpty()
-        && (node.kind().equals("element") || node.depth() == 0);
+  private Items itemsOf(Answer.Table first) {
+    if (first.columns().size() > 1) {
+      return Items.ROWS;
+    }
+    if (first.rows().isEmpty()) {
+      return mayListElements() ? Items.XML_ELEMENTS : Items.ROWS;
+    }
+    if (first.rows().getFirst().getFirst() instanceof Answer.Node node
+        && node.jsonType().isEmpty()) {
+      return node.kind().equals("element") || node.depth() == 0
+          ? Items.XML_ELEMENTS
+          : Items.OTHER_XML_NODES;
+    }
+    return Items.ROWS;
+  }
+
+  private boolean mayListElements() {
+    try {
+      return !reading(Items.XML_ELEMENTS).givesScalar();
+    } catch (SpinecutException givesValues) {
+      if (givesValues.retryable()) {
+        throw givesValues;
+      }
+      return false;
+    }
+  }
+
+  private Query reading(Items items) {
+    return switch (items) {
+      case ROWS -> query;
+      case XML_ELEMENTS -> Subtrees.mapped(query, "serialize");
+      case OTHER_XML_NODES -> Subtrees.mapped(query, "string");
+    };
   }
 
   private static Cells element(Cells serialized) {
@@ -108,7 +140,7 @@ public final class Listing implements Derivation {
       rows.forEachRow((cells, _) -> text.put(element(cells.next())));
     } else {
       var format =
-          new JsonLinesFormat(
+          JsonLinesFormat.ofValues(
               Wire.decode(listed.getHeading().toByteArray(), StoredTable::read).columns());
       for (Block block : rows.blocks()) {
         Buffer lines = format.rows(Blocks.unpack(block));

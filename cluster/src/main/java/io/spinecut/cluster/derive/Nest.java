@@ -70,7 +70,7 @@ public final class Nest implements Derivation {
     }
     Frame frame = source.isXml() ? source.root() : ARRAY;
     String key = source.isXml() ? "" : JsonCells.quoted(children.orElse(DEFAULT_CHILDREN));
-    Query.Result result = source.store(query);
+    Query.Result result = read(source);
     StoredTable table = Objects.requireNonNull(result.table());
     if (table.rows() == 0) {
       throw bad("the path selects no rows", result);
@@ -92,6 +92,23 @@ public final class Nest implements Derivation {
       long orphans = nesting.run(frame).getOrphans();
       return new Outcome(
           Origin.newBuilder().setRows(table.rows()).setOrphans(orphans), result.hints());
+    }
+  }
+
+  /** The user hasn't written this query, so its errors are put in terms of rows. */
+  private Query.Result read(Source source) {
+    try {
+      return source.store(query);
+    } catch (SpinecutException e) {
+      String cause =
+          switch (e.code()) {
+            case "NESTED_SUBTREES" -> "a row can't be inside another";
+            case "MORE_THAN_ONE" -> "a row has one id and one parent at most";
+            case "STRING_TOO_LONG" -> "a row has 256 KiB at most";
+            default -> throw e;
+          };
+      throw new SpinecutException(
+          e.kind(), e.code(), cause + ". The query that reads them says: " + e.getMessage(), e);
     }
   }
 

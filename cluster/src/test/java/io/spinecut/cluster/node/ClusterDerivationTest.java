@@ -103,6 +103,20 @@ class ClusterDerivationTest {
     admin.ingest("shop", "<shop><a n='1'>x<b/></a><c/><a n='2'/></shop>");
     into("shop", "picked", "for $a in //a order by $a/@n descending return $a").expect(201);
     assertThat(content("picked")).isEqualTo("<shop><a n=\"2\"/><a n=\"1\">x<b/></a></shop>");
+    into("shop", "picked", "//a[@n = 3]").expect(201);
+    assertThat(content("picked")).isEqualTo("<shop/>");
+  }
+
+  @Test
+  void leavesAreStoredAsValues() {
+    admin.ingest("leaves", "<r><a n='1'/><a n='x'/></r>");
+    into("leaves", "values", "//@n").expect(201);
+    assertThat(content("values")).isEqualTo("\"1\"\n\"x\"");
+    assertThat(into("leaves", "values", "//b/string()").expect(201).path("format").asText())
+        .isEqualTo("jsonl");
+    lines("leaves", "{\"a\":1.50}\n{\"a\":null}\n{\"a\":\"x\"}");
+    into("leaves", "values", "//a").expect(201);
+    assertThat(content("values")).isEqualTo("1.50\nnull\n\"x\"");
   }
 
   @Test

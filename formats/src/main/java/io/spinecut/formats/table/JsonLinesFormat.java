@@ -27,6 +27,12 @@ public final class JsonLinesFormat implements TableFormat {
     marks[columns.size()] = (bare ? "\n" : "}\n").getBytes(UTF_8);
   }
 
+  /** The same, but a JSON node is always written as its value. */
+  public static JsonLinesFormat ofValues(List<Column> columns) {
+    return new JsonLinesFormat(
+        columns.stream().map(it -> new Column(it.name(), Column.Type.JSON, 0, 0, true)).toList());
+  }
+
   @Override
   public String mediaType() {
     return "application/jsonl";
