@@ -85,6 +85,8 @@ Frames and columns of their own came together. With the columns but no table, `g
 
 ## What is left, best first
 
+Items 1 and 4 were built later: see [ranges](ranges-for-chunks.md#a-records-own-members) and [picks](picks-without-positions.md#smaller-changes).
+
 1. **Ranges for each chunk are by name,** so a window on `created_at` skips no chunk if `user/created_at` exists. The table is in the synopsis now, where the sealer can read it.
 2. Tiles of one chunk have nearly the same paths. Number them in a fixed order, and what is ruled out by names could be kept from tile to tile. Choosing the view is 44% of the smallest queries.
 3. The text of an element with children falls back. `PathRanks` already finds its stored rows, which is all that `joinText` needs.

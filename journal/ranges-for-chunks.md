@@ -54,10 +54,28 @@ On a made-up manifest of 60,000 chunks, the index took 5.8 MB, and the manifest 
 | Halving whenever a name's facts vary | A look-up of a hash asked about every piece in vain: the driver's time for form G4 rose from 0.06 to 0.26 ms. Now four probes come first: 0.06 |
 | Taking a chunk's ranges from its census | Dropped on reading the code: a draft's tiles may be sealed into another chunk, and its census stays behind |
 
+## A record's own members
+
+A window on `created_at` skipped no chunk if `account/created_at` existed.
+
+| Key of a range | Verdict |
+|---|---|
+| The path | Not built. The driver would need a frame for each path, and a chunk doesn't know the path to its roots |
+| The parent's name | Not built. Records and the items of their arrays are all named `_` |
+| **A second range, of the values on a tile's roots and their children** | Chosen. `Confines` knows the depth down to which a column is wanted, and the driver each piece's depth |
+
+On 200 MB of `mastodon` in 52 chunks, sorted by time and with a random `created_at` added to each account, four queries on a day or two weeks went from 52 tasks to 2 or 3.
+It serves paths from the root, and not `//_[…]`. A tile without a table of paths gives both ranges all of its values.
+
+## One reading of a support
+
+Six loops interpreted `Support`, each for its own purpose. `Presence` is now that one reading, folded over classes, depths or needed tests. Eleven of `Operator`'s hooks went to `FarSighted`, `Located` and `Shifts`.
+It keeps `support`, `isRuledOut` and `isNever`. This was not timed by itself.
+
 ## What is left
 
 - Versions that releases stored have no ranges until they are converted.
-- A column of few strings has only their bounds, and no word of bits. All paths with one name share its bounds.
+- A column of few strings has only their bounds, and no word of bits. Paths with one name share its bounds, but for a record's own members.
 - `xs:integer(@id)` checks for fractions, and an order on `substring(@at, 1, 10)` has no range, so both ask every chunk. So does `…/ancestor::*` of a look-up.
 - A coordinator holds every chunk's ranges until an ingest ends: up to 64 names of some 50 bytes, so up to 200 MB at 4 TB (*estimate*).
-- **The classes that decide what to skip are not one analysis,** and `Operator` keeps its hooks. This added one more caller of them, and no hook. `Relevance`, `Guards`, `Prerequisites` and `Confines` each fold a lattice over `Support` in their own loop, and could share one fold.
+- `Relevance`, `Guards`, `Prerequisites` and `Confines` share one fold, but are still four classes. `Demand`, `Errands` and `TileWork`, which go by the skeleton, are as they were.

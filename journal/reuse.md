@@ -35,7 +35,7 @@ The homes are the catalog nodes, since every coordinator knows those five, but `
 - A waiter has the runner's place on the workers. If the runner's user is flooding them, the waiter is slower than he would be alone.
 - A waiter holds a place in admission, and shows no progress.
 - A hit still costs the ledger's write, with its own copy of the answer.
-- Later pages, stored rows and pieces' summaries are not reused.
+- Later pages and stored rows are not reused.
 
 ## Tests
 
@@ -53,3 +53,35 @@ Scripts from outside should start theirs with `--jvm-option=-Dspinecut.reuse.byt
 | repeated | 43 | 77 | 179 of 180 |
 
 A miss thus cost 11 ms here, where every hand-over between threads was slow. If that holds on a quiet host, start the run beside the claim.
+
+## After an append
+
+A task is a pure function, so its output can outlive its version. Only the last option was built.
+
+| Where the outputs live | Verdict |
+|---|---|
+| On the workers | Every chunk would still get a task, and another copy would miss |
+| On the coordinator | A repeat on another coordinator would miss |
+| **With the query's home, as one string of bytes** | Chosen. The home now goes by the document's name and not its version. The claim's reply brings the outputs and the settlement takes the new ones, so no call is added |
+
+Nothing rests on the home having the right ones. Each output is known by 128 bits of a SHA-256 of the plan, the arguments, the chunk's file, and each piece's depth and boundaries.
+A query can only match the files of the version that it was allowed to pin. `KeptOutputsTest` hands queries the outputs of other queries and versions, and the fault checker's appenders ask each version with reuse too.
+
+**A wrong guess.** The first key was the task's own bytes less its positions, and it missed every chunk in both tests. An append had changed the labels on the rim, and whether the pieces' errands were alike.
+`TaskKeys` now writes what a task means: the boundaries themselves in place of shortcuts and lineages, and positions only if the pass reads any. A pass that summarizes keeps the errands and the spines' labels, since its summaries may leave out what nobody wants.
+
+Task time with reuse ÷ without, on 1 GB of `github` in 64 chunks, after each of three appends of 10 MB. Three workers shared four cores of a busy host, each query went to the next of five coordinators, and the answers were equal. Each figure is one run.
+
+| Query | Task ms without | First append | Second | Third |
+|---|---|---|---|---|
+| tasks with reuse, of 65 or 66 | | 2 | 1 | 1 |
+| a count on two fields | 92 to 149 | 0.044 | 0.027 | 0.018 |
+| a search | 16 to 20 | 0.098 | 0.050 | 0.049 |
+| a sum | 6 to 9 | **0.21** | 0.090 | 0.065 |
+| a day's window | 8 to 10 | **0.21** | 0.066 | 0.097 |
+| a look-up | 3 to 12 | **0.29** | 0.062 | 0.038 |
+
+The target of 0.1 is missed by the cheapest queries after the first append, which also rewrites the root's chunk. A lone task took 0.4 to 0.9 ms, where one among 65 took 0.05 to 0.2.
+
+**Left.** Groups, quantiles and sorted rows are merged on the workers, so no task's output comes back. A query with `doc()` or `collection()` keeps nothing. A chunk that ranges ruled out has no output, and gets a task if the next version's search doesn't rule it out.
+The keys' cost on a coordinator wasn't measured at 60,000 chunks, where the outputs about fill their 2 MB.
