@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor.Receiver;
 import io.spinecut.query.operator.sink.Listing;
@@ -27,12 +28,16 @@ final class ReusedPass {
   /** Whether each task of a pass returns all that it makes, by itself, and looks nothing up. */
   static boolean suits(Graph graph, Pass pass) {
     return !pass.isMergeable(graph)
-        && IntStream.of(pass.results()).allMatch(id -> graph.sink(id).isSmall())
+        && IntStream.of(pass.results()).mapToObj(graph::sink).allMatch(ReusedPass::isOneValue)
         && IntStream.of(pass.collected()).mapToObj(graph::sink).allMatch(ReusedPass::isReturned);
   }
 
   private static boolean isReturned(Sink<?> sink) {
-    return !sink.keepsBest() && (sink.isSmall() || sink instanceof Listing);
+    return !sink.keepsBest() && (isOneValue(sink) || sink instanceof Listing);
+  }
+
+  private static boolean isOneValue(Sink<?> sink) {
+    return sink.isSmall() && !(sink instanceof Partitioned);
   }
 
   /** Hands over the outputs that are kept, and returns the tasks of the others. */
