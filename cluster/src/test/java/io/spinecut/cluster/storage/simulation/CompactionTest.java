@@ -116,20 +116,21 @@ final class CompactionTest {
     invariants.exact(latest(), grown("<late/>"));
   }
 
-  /** Returns the first version, over a third of which appends have replaced. */
+  /** Returns the first version, over a third of which appends have replaced. They leave no
+ * small chunk, so the next append reads only the last segment. */
   private Version grow() {
     send(
         Sample.xml("<r><s>" + RECORDS.repeat(2) + "</s>" + RECORDS.repeat(5) + "</r>"),
         Optional.empty());
     Version first = latest();
-    send(Sample.xml("<w><new/></w>"), Optional.of("/r/s"));
+    send(Sample.xml("<w>" + RECORDS + "</w>"), Optional.of("/r/s"));
     send(Sample.xml("<w>" + RECORDS.repeat(8) + "</w>"), Optional.of(""));
     return first;
   }
 
   private static Sample grown(String more) {
     return Sample.xml(
-        "<r><s>" + RECORDS.repeat(2) + "<new/></s>" + RECORDS.repeat(13) + more + "</r>");
+        "<r><s>" + RECORDS.repeat(3) + "</s>" + RECORDS.repeat(13) + more + "</r>");
   }
 
   private void send(Sample source, Optional<String> under) {
