@@ -9,6 +9,8 @@ import io.spinecut.query.rows.SentRows;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
+import io.spinecut.tree.memory.MemoryUse;
+import io.spinecut.tree.memory.Room;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -65,7 +67,7 @@ public final class RunStore implements AutoCloseable {
   private final Slabs slabs;
   private long droppedNanos;
   private final long memoryBytes;
-  private final long mostInHeap;
+
   private final LongSupplier freeDiskBytes;
   private final Map<Long, Held> exchanges = new ConcurrentHashMap<>();
 
@@ -76,20 +78,28 @@ public final class RunStore implements AutoCloseable {
 
   // What the runs in memory take, and those of them that are in the heap.
   private long runBytes;
-  private long heapBytes;
+  private final Room.Share runsInHeap;
 
   /**
    * What the merges and spare tables take. They have a budget of their own, since runs are likely
    * to fill theirs.
    */
-  private long mergedBytes;
+  private final Room merging;
+
+  private final Room.Share merged;
 
   public RunStore(Path folder, long memoryBytes, LongSupplier freeDiskBytes) {
     this.folder = folder;
     this.memoryBytes = memoryBytes;
-    this.mostInHeap = Math.min(memoryBytes, Runtime.getRuntime().maxMemory() / 16);
+    this.runsInHeap = room(MemoryUse.EXCHANGE_RUNS, memoryBytes).share();
+    this.merging = room(MemoryUse.EXCHANGE_MERGES, memoryBytes);
+    this.merged = merging.share();
     this.freeDiskBytes = freeDiskBytes;
     this.slabs = new Slabs(memoryBytes);
+  }
+
+  private static Room room(MemoryUse use, long most) {
+    return use.room(Math.min(most, use.limit()));
   }
 
   long newLot() {
@@ -139,12 +149,11 @@ public final class RunStore implements AutoCloseable {
         return () -> MemorySegment.NULL;
       }
       boolean inSlab = held.runBytes + length > FIRST_BYTES && length <= Slabs.BYTES;
-      if (runBytes + length > memoryBytes || (!inSlab && heapBytes + length > mostInHeap)) {
+      if (runBytes + length > memoryBytes || (!inSlab && !runsInHeap.tryAdd(length))) {
         held.file = file = held.file != null ? held.file : new SpillFile(folder);
       } else {
         runBytes += length;
         held.runBytes += length;
-        heapBytes += inSlab ? 0 : length;
         held.heapBytes += inSlab ? 0 : length;
         room = inSlab ? held.share.take(length) : null;
       }
@@ -261,12 +270,11 @@ public final class RunStore implements AutoCloseable {
   /** Keeps it if there is room in the heap's budget. */
   synchronized void putMerge(long exchange, Merge merge) {
     long bytes = merge.table().footprint();
-    if (mergedBytes + bytes <= mostInHeap) {
+    if (merged.tryAdd(bytes)) {
       Held held = exchanges.computeIfAbsent(exchange, _ -> new Held());
       held.usedNanos = System.nanoTime();
       held.merges.computeIfAbsent(merge.buckets, _ -> new ArrayList<>()).add(merge);
       held.mergedBytes += bytes;
-      mergedBytes += bytes;
     }
   }
 
@@ -279,7 +287,7 @@ public final class RunStore implements AutoCloseable {
           long bytes = merge.table().footprint();
           merges.remove(merge);
           held.mergedBytes -= bytes;
-          mergedBytes -= bytes;
+          merged.giveBack(bytes);
           return merge;
         }
       }
@@ -292,10 +300,11 @@ public final class RunStore implements AutoCloseable {
     long bytes = table.room();
     GroupTable empty = table.successor();
     synchronized (this) {
-      if (mergedBytes + bytes <= mostInHeap / 2 && exchanges.get(exchange) instanceof Held held) {
+      if (merged.held() + bytes <= merging.size() / 2
+          && exchanges.get(exchange) instanceof Held held
+          && merged.tryAdd(bytes)) {
         held.spares.add(new Spare(kind, empty, bytes));
         held.mergedBytes += bytes;
-        mergedBytes += bytes;
       }
     }
   }
@@ -306,7 +315,7 @@ public final class RunStore implements AutoCloseable {
         if (held.spares.get(at).kind.equals(kind)) {
           Spare spare = held.spares.remove(at);
           held.mergedBytes -= spare.bytes;
-          mergedBytes -= spare.bytes;
+          merged.giveBack(spare.bytes);
           return spare.table;
         }
       }
@@ -329,8 +338,8 @@ public final class RunStore implements AutoCloseable {
         return;
       }
       runBytes -= held.runBytes;
-      heapBytes -= held.heapBytes;
-      mergedBytes -= held.mergedBytes;
+      runsInHeap.giveBack(held.heapBytes);
+      merged.giveBack(held.mergedBytes);
       held.isDropped = true;
       leave(held);
     }
@@ -356,7 +365,7 @@ public final class RunStore implements AutoCloseable {
   public synchronized Usage usage() {
     long diskBytes =
         exchanges.values().stream().mapToLong(it -> it.file == null ? 0 : it.file.size()).sum();
-    return new Usage(exchanges.size(), runBytes + mergedBytes, diskBytes, spilledBytes.sum());
+    return new Usage(exchanges.size(), runBytes + merged.held(), diskBytes, spilledBytes.sum());
   }
 
   @Override

@@ -117,9 +117,13 @@ public final class Room {
       return change(_ -> bytes, true);
     }
 
-    /** Adds bytes only if they fit, even if it is alone. Giving some back always succeeds. */
+    /** Adds bytes only if they fit, even if it is alone. */
     public boolean tryAdd(long bytes) {
       return change(before -> before + bytes, false);
+    }
+
+    public void giveBack(long bytes) {
+      var _ = tryAdd(-bytes);
     }
 
     @Override
