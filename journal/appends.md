@@ -33,7 +33,7 @@ No opaque reports are needed, since both halves of a piece have one destination,
 | Prepare a segment in the background, for the next version | The design. It writes the same bytes as the next row, and needs a kind of segment with its own lease, a chore, and a wait for when that falls behind |
 | **Merge by size, within the append** | Chosen. What is added takes in the smallest chunks while each is at most 1.5 times the sum so far, as a carry runs through a binary counter. No state outlives the append, so no crash or restore has a new case |
 
-So compaction is **not in the background**, which the issue asked for. The price is that one append now and then writes up to 24 MB of source again, about 0.4 s of CPU (*estimate*, from the table below).
+[Compaction in the background](converting-and-compacting.md) came later, on top of this. The price of merging within the append is that one append now and then writes up to 24 MB of source again, about 0.4 s of CPU (*estimate*, from the table below).
 
 A chunk keeps the holes of earlier appends until it has 6 pieces, and then takes in what small chunks hold there. Taking it in at once would make appends to two arrays in turn each rewrite the chunk.
 The first guess was 16. After 1,000 appends anywhere in 50 MB, a query then read 756 tiles where an ingest has 85, and took 1.41 to 2.13 times as long. On a document of 2 MB such appends leave 961 pieces with 16, 279 with 6, and 180 with 3, which is too few for two holes. The queries were not timed again with 6.
@@ -79,7 +79,6 @@ A fault in the new simulation, not in the system: 2 of 100 schedules never ended
 | What | Why |
 |---|---|
 | Copy a rewritten piece's untouched tiles | With slices of 64 MiB the first append at a target takes 2 s or more (*estimate*) |
-| Free dead chunks in live segments: piece 10 of the design | Appends all over a document can double its space |
 | Reuse summaries by a chunk's segment and number | A repeated query after an append still reads everything |
 | Give each try its own folder | An append that is tried again on another base leaves files in its first group, which counts as short of copies until the healer's next pass |
 | Fewer round trips | A small append makes some 15 catalog entries and 5 rounds of synced files, one after another |

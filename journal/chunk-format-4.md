@@ -132,7 +132,9 @@ Rejected on paper: a second copy of hot nested fields on the record's row. It ne
 | Strings of many values as plain bytes | No. A grid is what makes a UUID 15 bytes and a look-up a few positions. Decoding it is the kernel's to speed up |
 | A lane's set, codes and dictionary side by side | Built, in piece 1 |
 
-### 7. One converter
+### 7. One converter (built)
+
+[Converting and compacting](converting-and-compacting.md) has what was built. The samples of version 4, and the package's name, are left to do. This was the design.
 
 `NodeDigest` walks versions 1 and 2 with a `RowVisitor`, and later ones with `DocumentWalk`, and `ChunkConverter` takes only the former. Make one walk that gives any version's pieces as a stream of nodes, and feed both from it. Then one path converts 1, 2 and 3, checked by the digest as now.
 

@@ -1,6 +1,6 @@
 # Segments: versions that share files, and grow
 
-The design for `--append`, `--append --under`, and one way to store chunks, drafts and results. **Pieces 1 to 6 of [the order of building](#the-order-of-building) are built, and [appends.md](appends.md) says where they depart from this. The rest is designed and not built.**
+The design for `--append`, `--append --under`, and one way to store chunks, drafts and results. **Pieces 1 to 6 of [the order of building](#the-order-of-building) are built, and [appends.md](appends.md) says where they depart from this. [Compaction](converting-and-compacting.md) took the place of piece 10. Pieces 7 to 9 are designed and not built.**
 It goes with [the shuffle](one-shuffle.md) and [chunk 4 and manifest 3](chunk-format-4.md). Times are one thread's CPU on a busy 32-vCPU EPYC VM, three runs each. *Estimate* marks what was worked out and not run.
 "Full size" is 40 versions of 4 TB, each in 60,000 chunks and 4,000 groups, on 500 machines.
 
@@ -135,3 +135,14 @@ Each piece lands whole. The storage simulation gains its new operation in the sa
 | 10 | Links in place of segments with dead chunks | a new chore, `WorkerStore` | | disk use under scattered appends and `keep 1` |
 
 Pieces 7 and 9 can be built side by side. Piece 7 also lets a manifest go before its segment.
+
+### What reading the code for pieces 7 and 8 found
+
+They were not begun: they replace what keeps acknowledged drafts and results alive, and there was no time for long fault runs after that. The design above misses four things.
+
+| Finding | Consequence |
+|---|---|
+| Any change of a placement raises the view's revision. Then `VersionLocations` compares each running query's placements, and the healer, `Census` and the converter each make a pass | A group for each checkpoint and each result would do that many times a second. Those kinds need a revision of their own first |
+| A file of a result picks its own three workers at random, and names them in the result's index | There would be about a group for each file. Teams (piece 9) must come before piece 8, not after |
+| A result may be stored on fewer than three machines while others are dead (`excusedCopies`), which `Placements.checkDurable` refuses | The rule must differ by kind |
+| `WorkerShelf.put` sends to three workers at once, and to a fourth after 2 s. `Replicator` has one write and two copy, and waits 10 s or more for a paused worker. It also needs a `CatalogView`, which workers don't keep | The one replicator must race as the shelf does, or a paused worker would stall queries that store rows |

@@ -116,8 +116,10 @@ final class CompactionTest {
     invariants.exact(latest(), grown("<late/>"));
   }
 
-  /** Returns the first version, over a third of which appends have replaced. They leave no
- * small chunk, so the next append reads only the last segment. */
+  /**
+   * Returns the first version, over a third of which appends have replaced. They leave no small
+   * chunk, so the next append reads only the last segment.
+   */
   private Version grow() {
     send(
         Sample.xml("<r><s>" + RECORDS.repeat(2) + "</s>" + RECORDS.repeat(5) + "</r>"),
@@ -129,8 +131,7 @@ final class CompactionTest {
   }
 
   private static Sample grown(String more) {
-    return Sample.xml(
-        "<r><s>" + RECORDS.repeat(3) + "</s>" + RECORDS.repeat(13) + more + "</r>");
+    return Sample.xml("<r><s>" + RECORDS.repeat(3) + "</s>" + RECORDS.repeat(13) + more + "</r>");
   }
 
   private void send(Sample source, Optional<String> under) {
