@@ -36,6 +36,13 @@ record SavedRanges(JsonObject json) {
     return json.objects("saved").stream().mapToLong(range -> range.number("end")).max().orElse(0);
   }
 
+  /** How much is saved, in all ranges. */
+  long total() {
+    return json.objects("saved").stream()
+        .mapToLong(it -> it.number("end") - it.number("start"))
+        .sum();
+  }
+
   private List<Range> saved() {
     return json.objects("saved").stream()
         .map(range ->

@@ -425,7 +425,8 @@ final class Uploader {
         boolean mayLackACut = stops && range.end() - from < LONGEST_SLICE_BYTES;
         overrun += saved.resumePoint(range) > from ? 0 : mayLackACut ? 1 : OVERRUNS.length;
       } catch (ApiException e) {
-        retries.allow(e, from);
+        // While other ranges advance, this one is only waiting for its turn.
+        retries.allow(e, from + saved.total());
         saved = status(saved);
       }
     }

@@ -108,6 +108,29 @@ class UploaderTest {
     }
   }
 
+  @Test
+  void aRangeWaitsForItsTurnWhileOthersAdvance() throws IOException {
+    var refusals = new AtomicInteger();
+    FakeCoordinator.Script script =
+        (_, request) -> {
+          if (request.method().equals("PUT")) {
+            return refusals.incrementAndGet() <= 12 ? BUSY : COMMITTED;
+          }
+          String others = "\"saved\":[{\"start\":100,\"end\":%d}]".formatted(100 + refusals.get());
+          return refusals.get() == 0
+              ? OPEN
+              : refusals.get() > 12
+                  ? COMMITTED
+                  : new Reply(200, OPEN.body().replace("\"saved\":[]", others));
+        };
+    try (var server = new FakeCoordinator(script)) {
+      var client =
+          new SpinecutClient(
+              ClientSettings.of(List.of(server.url()), "t").withPatience(Duration.ofSeconds(2)));
+      assertThat(client.ingest(Upload.of("d", "jsonl", Source.of(file))).version()).isOne();
+    }
+  }
+
   /** Nothing is saved between the failures, and they are further apart than the patience. */
   @Test
   void waitingForAStreamCostsNoPatience() {

@@ -22,10 +22,12 @@ final class Guests {
   private static final class Guest {
     final String id;
     final Api api;
+    final boolean isLimited;
     final Set<String> toldCoordinators = new HashSet<>();
     long refusedFromMicros = Long.MAX_VALUE;
 
-    Guest(String id, Api api) {
+    Guest(String id, Api api, boolean isLimited) {
+      this.isLimited = isLimited;
       this.id = id;
       this.api = api;
     }
@@ -62,7 +64,7 @@ final class Guests {
       observe(
           reply.status() == 403 || (guest.isRevoked() && reply.status() == 401),
           guest.id + ", which may only read, asks for the tokens: " + reply.status());
-    } else if (choice == 3) {
+    } else if (choice == 3 && guest.isLimited) {
       Reply reply = client.persist(url -> guest.api.call(url, "GET", "/documents", Map.of()));
       observe(
           reply.succeeded()
@@ -76,12 +78,17 @@ final class Guests {
   }
 
   private void invite(Client client) throws InterruptedException {
+    boolean isLimited = guests.size() % 2 == 1;
     Reply reply =
         client.administer(
-            "POST", "/tokens", Map.of("user", "guest", "role", "read", "documents", "guest-*"));
+            "POST",
+            "/tokens",
+            isLimited
+                ? Map.of("user", "guest", "role", "read", "documents", "guest-*")
+                : Map.of("user", "guest", "role", "read"));
     if (observe(reply.succeeded(), "making a token: " + reply.status() + " " + reply.code())) {
       String id = reply.body().path("id").asText();
-      guests.add(new Guest(id, admin.as(reply.body().path("token").asText())));
+      guests.add(new Guest(id, admin.as(reply.body().path("token").asText()), isLimited));
       visit(client, guests.getLast());
     }
   }

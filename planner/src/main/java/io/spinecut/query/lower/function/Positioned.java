@@ -16,6 +16,7 @@ import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
+import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.bits.Bits;
 import java.math.BigDecimal;
 import java.util.List;
@@ -28,9 +29,6 @@ final class Positioned {
     Value.Nodes nodes = NodeSets.nodes(context, arguments.getFirst());
     if (!arguments.getLast().isConstant()) {
       throw Refusal.unsupported("has-position takes a position that is the same for all nodes");
-    }
-    if (context.compilation().profile().documents().entries().size() > 1) {
-      throw Refusal.unsupported("has-position is for a query on one document");
     }
     Atom given = Singles.single(context, arguments.getLast());
     Mask elements = Mask.of(Labels.ELEMENTS).and(at(Atoms.operand(context, given).amounts()));
@@ -47,9 +45,9 @@ final class Positioned {
             List.of(),
             List.of(wanted, Nodes.POSITION),
             Support.ANYWHERE,
-            frame -> !holds(frame, whole(frame.get(wanted))),
+            frame -> !holds(frame, inDocumentOf(frame, frame.get(wanted).get(0))),
             (frame, rows) -> {
-              long at = whole(frame.get(wanted));
+              long at = inDocumentOf(frame, frame.get(wanted).get(0));
               long[] found = frame.scratch().emptyMask();
               int row = holds(frame, at) ? Nodes.rowAt(frame, at) : -1;
               if (row >= 0) {
@@ -59,9 +57,12 @@ final class Positioned {
             }));
   }
 
-  private static long whole(Numbers constant) {
-    BigDecimal number = constant.get(0);
-    return BigDecimal.valueOf(number.longValue()).compareTo(number) == 0 ? number.longValue() : -1;
+  /** As the positions of all the query's documents count, or -1 if there can be none. */
+  private static long inDocumentOf(Frame frame, BigDecimal number) {
+    long own = number.longValue();
+    return BigDecimal.valueOf(own).compareTo(number) == 0 && own > 0
+        ? DocumentList.firstPosition(DocumentList.documentAt(frame.origin().start())) + own
+        : -1;
   }
 
   private static boolean holds(Frame frame, long position) {
