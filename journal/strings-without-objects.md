@@ -63,6 +63,8 @@ Two Boolean recursions ran beside the fold, for presence and for NaN, and took o
 
 ## Left
 
+[The slow tail](the-slow-tail.md) went on from here.
+
 | Form | Cost | Why |
 |---|---|---|
 | `.//text()`, `@*` | 500 to 2,500 | the expanded view has no paths, and gathers each column |

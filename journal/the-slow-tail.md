@@ -14,6 +14,9 @@ The host's load was two to three times its cores, which slowed unchanged forms b
 | A group's number goes to its members as a total, not as a set | `$r[helpful_vote = $m][1]/title` in 52,000 groups ∥ | 2,382 | 1,106 |
 | `=` on an axis numbers the tile's values, and sweeps with a mark for each (`SetMatches`) | against earlier siblings, on two documents ∥ | 1,126; 940 | 278; 288 |
 | | against the ancestors' ∥ | 676 | 419 |
+| Words are `Members` too, and two sets of a node's own meet by the same sweep | distinct words of each text ∥; `tags/_ = tokenize(…)` ∥ | 1,406; 7,298 | 428; 1,401 |
+| A join within a tile sorts up to 64 strings by insertion | `string-join` of `distinct-values` ∥; of `sort` ∥ | 346; 750 | 98; 276 |
+| The first child by a number is the first that has the extreme | a field of each span's slowest child ∥ | 738 | 273 |
 | A search of text nodes takes their strings as they are stored (`TextSearches`) | `.//text()[contains(…)]` on threads; on events | 240; 579 | 42; 204 |
 | A search in markup joins no element in which one value has the word, and takes lengths from their own planes | whole articles; threads ∥ | 272; 435 | 226; 299 |
 | `=` and prefixes on prose test one bit and a length for each chosen string | `tag[@v = 'survey']`, twice | 159 | 94 |
@@ -34,7 +37,7 @@ passes over a run 64 bytes at a time. It gets two tries for each byte, and then 
 ## The heaviest path
 
 The fold had [won back its 30%](strings-without-objects.md#the-heaviest-path) already. Q3 had another fault: on a chain no tile has a leaf, so no limit ruled one out, and each was visited again.
-That visit tried every boundary, among them an empty hole, where the tile's last node is a leaf and its sums are computed. It now tries only the boundary that was asked for.
+That visit tried every boundary, among them an empty hole, where the tile's last node is a leaf and its sums are computed. It now tries only the boundary that was asked for. The chain went from 77 to 31, where the balanced tree takes 19 to 29.
 
 ## What failed
 
@@ -52,7 +55,8 @@ The aim was about 100 for every natural query. These miss it.
 |---|---|---|
 | anything that reads all of the prose, such as a word count | 300 to 1,100 | copying, checking and spelling it is 150 to 200 |
 | a group's first string, in very many groups | 1,100 | each key is hashed three times, and each group's string travels as an object. One pass would do if the position were lowered together with its use |
-| `string-join` of a sorted or distinct sequence | 700 | a tree of objects for each node |
+| `string-join` over ancestors; going through a node's distinct values | 900 to 1,200 | a tree of objects for each node |
+| `math:sqrt` | 700 to 900 | a big integer's root for each row |
 | `=` on an axis | 300 to 400 | hashing each string on both sides. Rows that see beyond their tile still make a set of one |
 | `contains(., …)` on whole records | 230 to 550 | every column is searched, and short strings are decoded for it |
 | `//*[contains(., …)]`, `@*`, `string-length` of an element with children | 400 to 2,700 | they unfold or expand the tile |

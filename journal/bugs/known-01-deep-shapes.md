@@ -68,6 +68,9 @@ The earlier 34, 3.5 and 3.3 were on 32 or 48 MB. None was timed at 64 workers.
 
 ## Still open
 
+After `GroupTotals.column` was rewritten, the five groupings by depth of `bench/chain.txt` took 0.7, 1.3, 1.7, 1.1 and 1.6 times as long on a chain: one run on one thread of a busy host, with 200 MB and 14 rows a page.
+That leaves out the cause in the first row below, and 64 workers weren't timed again.
+
 | Kind | Ratio | Why |
 |---|---|---|
 | A page of groups by depth; sorted by a sum; a top ten | 2.5 to 2.7; 3.9 to 4.0; 2.1 to 2.2, at 64 workers | Each task lists its own first 1,000 groups, where the balanced answer has 13 rows. Listing a few rows first and then only the pieces that matter takes one more superstep. The top ten already works so, and is at 2.1, and a query that lists nothing is at 1.9 to 2.0. So that was not built: the grouping itself has to get cheaper. A listing no longer builds a list of all its tile's keys, which wasn't timed |

@@ -1,21 +1,26 @@
 package io.spinecut.query.operator.scan;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.column.Members;
 import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.kernel.Lazy;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.item.FieldMembers;
 import io.spinecut.query.operator.item.NumberCells;
 import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.physical.Field;
+import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Parts;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 
 /** Columns on the rows of some {@link Parts}, and the ways between those rows and their owners. */
 public final class PartColumns {
@@ -88,17 +93,48 @@ public final class PartColumns {
               && numbers.hasRoomFor(split.size() + 1L)) {
             return ofNumbers(totals(split, total.sign(), numbers, cells.valid()));
           }
-          return Cells.<V>compute(
-              frame.scratch(),
-              frame.real(),
-              row -> {
-                V total = null;
-                for (int part = split.start(row); part < split.start(row + 1); part++) {
-                  total = combiner.merge(total, cells.get(part));
-                }
-                return total;
-              });
+          return totals(frame, split, combiner, cells);
         });
+  }
+
+  /** Each total is made when it is first asked for. */
+  private static <V> Cells<V> totals(
+      Frame frame, Parts.Split<?> split, Combiner<V> combiner, Cells<V> cells) {
+    Scratch scratch = frame.scratch();
+    long[] valid = scratch.emptyMask();
+    for (int row = 0, next = -1; split.start(row) < split.size(); row++) {
+      if (next < split.start(row)) {
+        next = Bits.next(cells.valid(), split.start(row), split.size()) & Integer.MAX_VALUE;
+      }
+      valid[row >>> 6] |= next < split.start(row + 1) ? 1L << row : 0;
+    }
+    var made = new Lazy<>(() -> Cells.<V>slots(scratch.rows()));
+    return new Cells<>(
+        valid,
+        row -> {
+          V total = made.get().get(row);
+          for (int part = split.start(total == null ? row : row + 1);
+              part < split.start(row + 1);
+              part++) {
+            total = combiner.merge(total, cells.get(part));
+          }
+          made.get().set(row, total);
+          return Objects.requireNonNull(total);
+        },
+        cells.members() instanceof FieldMembers own ? ofOwners(own, split, cells.valid()) : null);
+  }
+
+  private static Members ofOwners(FieldMembers ofParts, Parts.Split<?> split, long[] valid) {
+    Scratch scratch = ofParts.frame().scratch();
+    return (rows, owners, into) -> {
+      long[] given = scratch.copy(valid);
+      int[] handed = scratch.ints();
+      for (int part = 0; part < split.size(); part++) {
+        handed[part] = owners[split.owner(part)];
+      }
+      scratch.retain(given, part -> Bits.get(rows, split.owner(part)));
+      return ofParts.find(given, handed, into);
+    };
   }
 
   /** For a caller that has seen its own cells to be numbers. */

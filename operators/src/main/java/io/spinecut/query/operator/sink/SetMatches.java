@@ -18,9 +18,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells whether a row's own values meet those that it sees on an axis, by numbering the tile's
- * values, and makes no set. Which rows it settles depends on the cut, so the caller must ask the
- * others' sets. It settles none whose sets may be past their limits.
+ * Tells whether a row's own values meet others of its own, or those that it sees on an axis, by
+ * numbering the tile's values, and makes no set. Which rows it settles depends on the cut, so the
+ * caller must ask the others' sets. It settles none whose sets may be past their limits.
  */
 public final class SetMatches {
   @SuppressWarnings("ArrayRecordComponent")
@@ -62,29 +62,45 @@ public final class SetMatches {
       Frame frame, Operator<Cells<ValueSet>> seenSets, Operator<Cells<ValueSet>> ownSets) {
     Scratch scratch = frame.scratch();
     Cells<ValueSet> own = frame.get(ownSets);
-    if (scratch.isEmpty(own.valid())
-        || !(frame.get(seenSets).values() instanceof ScannedCells<ValueSet> scan)
-        || !scan.shape().scratch().equals(scratch)
-        || scan.axis() == Axis.CHILD
-        || scan.axis() == Axis.BEFORE
-        || scan.axis() == Axis.AFTER
-        || size(scan.outside()) + size(scan.inside()) > ItemSet.MAX_ITEMS) {
+    if (scratch.isEmpty(own.valid())) {
       return null;
     }
-    long[] rows = scratch.and(scratch.and(own.valid(), frame.get(seenSets).valid()), frame.real());
+    Cells<ValueSet> seen = frame.get(seenSets);
+    long[] rows = scratch.and(scratch.and(own.valid(), seen.valid()), frame.real());
     OwnedRows askers = OwnedRows.of(scratch, own.on(rows));
-    OwnedRows holders = OwnedRows.of(scratch, scan.given());
-    if (!scratch.isWithin(rows, askers.owners())
-        || !scratch.isWithin(scan.given().valid(), holders.owners())) {
+    if (scratch.isEmpty(rows) || !scratch.isWithin(rows, askers.owners())) {
       return null;
     }
-    Sweep sweep = new Sweep(scan.shape(), scan.axis(), askers, holders);
-    int most = Math.max(1, Math.min(sweep.most, sweep.marks.length));
-    int room = ItemSet.MAX_CHARACTERS - characters(scan.outside()) - characters(scan.inside());
-    if (most + size(scan.outside()) + size(scan.inside()) > ItemSet.MAX_ITEMS
-        || room < 0
-        || !sweep.held.areShort(room / most)
-        || !sweep.sought.areShort(room / most)) {
+    OwnedRows others = OwnedRows.of(scratch, seen.on(rows));
+    if (scratch.isWithin(rows, others.owners())) {
+      Sweep sweep = new Sweep(scratch, askers, others);
+      sweep.rowByRow();
+      return sweep.fits(ItemSet.MAX_ITEMS, ItemSet.MAX_CHARACTERS)
+          ? new Verdicts(rows, sweep.met)
+          : null;
+    }
+    return seen.values() instanceof ScannedCells<ValueSet> scan
+            && scan.shape().scratch().equals(scratch)
+        ? onAxis(scan, own.on(rows), askers)
+        : null;
+  }
+
+  private static @Nullable Verdicts onAxis(
+      ScannedCells<ValueSet> scan, Cells<ValueSet> own, OwnedRows askers) {
+    Scratch scratch = scan.shape().scratch();
+    long[] rows = own.valid();
+    int items = ItemSet.MAX_ITEMS - size(scan.outside()) - size(scan.inside());
+    if (items <= 0 || List.of(Axis.CHILD, Axis.BEFORE, Axis.AFTER).contains(scan.axis())) {
+      return null;
+    }
+    OwnedRows holders = OwnedRows.of(scratch, scan.given());
+    if (!scratch.isWithin(scan.given().valid(), holders.owners())) {
+      return null;
+    }
+    Sweep sweep = new Sweep(scratch, askers, holders);
+    sweep.along(scan.shape(), scan.axis());
+    if (!sweep.fits(
+        items, ItemSet.MAX_CHARACTERS - characters(scan.outside()) - characters(scan.inside()))) {
       return null;
     }
     for (boolean outside : List.of(true, false)) {
@@ -108,36 +124,50 @@ public final class SetMatches {
 
   /** One pass over the rows, with a mark for each value. */
   private static final class Sweep {
-    final NumberedMembers sought;
-    final NumberedMembers held;
-    final int[] marks;
     final long[] met;
+    private final Scratch scratch;
+    private final NumberedMembers sought;
+    private final NumberedMembers held;
+    private final int[] marks;
 
     /** No row that seeks has or sees more members. */
-    int most;
+    private int most;
 
-    private final Scratch scratch;
-    private final int[] ends;
-    private final char[] depths;
-
-    Sweep(Shape shape, Axis axis, OwnedRows askers, OwnedRows holders) {
-      scratch = shape.scratch();
+    Sweep(Scratch scratch, OwnedRows askers, OwnedRows holders) {
+      this.scratch = scratch;
       GroupTable table = new GroupTable(1, new int[0]);
       held = new NumberedMembers(scratch, holders.found(), table);
       sought = new NumberedMembers(scratch, askers.found(), table);
       marks = new int[table.size()];
       met = scratch.emptyMask();
-      ends = shape.ends();
-      depths = shape.depths();
+    }
+
+    /** Whether no set is past so many values and characters. */
+    boolean fits(int items, int characters) {
+      int size = Math.max(1, Math.min(most, marks.length));
+      return size <= items
+          && characters >= 0
+          && held.areShort(characters / size)
+          && sought.areShort(characters / size);
+    }
+
+    /** A mark is one more than the last row that has the value. */
+    void rowByRow() {
+      for (int row = 0; row < scratch.rows(); row++) {
+        ask(row, row + 1, give(row, row + 1));
+      }
+    }
+
+    void along(Shape shape, Axis axis) {
       switch (axis) {
-        case ANCESTOR -> downward();
-        case DESCENDANT -> upward();
-        default -> byFamilies(axis);
+        case ANCESTOR -> downward(shape.ends(), shape.depths());
+        case DESCENDANT -> upward(shape.ends());
+        default -> byFamilies(shape.ends(), shape.depths(), axis);
       }
     }
 
     /** A mark is where the last subtree ends whose root has the value. */
-    private void downward() {
+    private void downward(int[] ends, char[] depths) {
       int[] above = scratch.ints();
       above[0] = 0;
       for (int row = 0; row < scratch.rows(); row++) {
@@ -147,7 +177,7 @@ public final class SetMatches {
     }
 
     /** A mark is how far from the tile's end the next row is that has the value. */
-    private void upward() {
+    private void upward(int[] ends) {
       int rows = scratch.rows();
       int[] later = scratch.ints();
       later[rows] = 0;
@@ -158,7 +188,7 @@ public final class SetMatches {
     }
 
     /** A mark is one more than the first of the latest siblings that see the value. */
-    private void byFamilies(Axis axis) {
+    private void byFamilies(int[] ends, char[] depths, Axis axis) {
       int rows = scratch.rows();
       int[] siblings = scratch.ints();
       for (int first = 0; first < rows; first++) {

@@ -10,6 +10,7 @@ import io.spinecut.query.lower.value.Atoms;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Dates;
 import io.spinecut.query.lower.value.DerivedTexts;
+import io.spinecut.query.lower.value.DistinctValues;
 import io.spinecut.query.lower.value.Fields;
 import io.spinecut.query.lower.value.Flattening;
 import io.spinecut.query.lower.value.Groups;
@@ -39,6 +40,7 @@ import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Output;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code string-join}. A document-wide sequence is listed in its order. A row's own is gathered as
@@ -132,9 +134,9 @@ final class Joins {
     Operator<Texts> known = Strings.EMPTY;
     if (!backward
         && context.isInDocument()
-        && atoms instanceof Each each
-        && each.over().route().staysInside()) {
-      var quick = new JoinsWithinTile(Carrying.where(context.wanted().operator(), sets.cells()));
+        && keysWithinTile(atoms) instanceof JoinsWithinTile.Keys keys) {
+      var quick =
+          new JoinsWithinTile(Carrying.where(context.wanted().operator(), sets.cells()), keys);
       done = Mask.of(quick.rows());
       known = quick.texts();
     }
@@ -147,6 +149,26 @@ final class Joins {
     var joined = Strings.choose(done.operator(), known, rest.concatenated().whole(context));
     return new Textual(
         Text.of(Strings.withoutStart(joined, separator.whole(context))), sets.present(), false);
+  }
+
+  /** Null unless the items come from within their node, in an order that a tile can give them. */
+  private static JoinsWithinTile.@Nullable Keys keysWithinTile(Value atoms) {
+    if (!(atoms instanceof Arranged(Value items, Arranged.Kind kind, List<SortKey> keys))) {
+      return atoms instanceof Each && DistinctValues.areWithinNode(atoms)
+          ? JoinsWithinTile.Keys.POSITION
+          : null;
+    }
+    if (!DistinctValues.areWithinNode(items)) {
+      return null;
+    }
+    if (kind == Arranged.Kind.DISTINCT) {
+      return JoinsWithinTile.Keys.VALUE;
+    }
+    return keys.size() == 2
+            && !keys.getFirst().descending()
+            && keys.getLast().equals(SortKey.DOCUMENT_ORDER)
+        ? JoinsWithinTile.Keys.VALUE_AND_POSITION
+        : null;
   }
 
   private ItemSets inOrder(Context context, Each each, List<SortKey> order, boolean backward) {

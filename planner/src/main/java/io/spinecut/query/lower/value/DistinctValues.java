@@ -160,9 +160,16 @@ public final class DistinctValues {
       return values.countDistinct();
     }
     ValueSets sets = ValueSets.of(context, Dates.comparable(context, atoms));
-    return context.isInDocument() && atoms instanceof Each each && each.over().route().staysInside()
+    return context.isInDocument() && areWithinNode(atoms)
         ? sizesBeside(context, Amounts.NONE, sets.where(context.wanted()))
         : sets.checked(context, "distinct-values", ADVICE).size();
+  }
+
+  /** Whether the items are a node's words, or come from below it, and so are mostly in its tile. */
+  public static boolean areWithinNode(Value atoms) {
+    return atoms instanceof Words
+        || atoms instanceof Parted
+        || (atoms instanceof Each each && each.over().route().staysInside());
   }
 
   /** The check on the sets that are left waits for the pass that counts, so none is made twice. */

@@ -1,6 +1,9 @@
 package io.spinecut.query.lower.value;
 
 import io.spinecut.query.logical.Labels;
+import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Gather;
+import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Link;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.PositionRange;
@@ -11,6 +14,7 @@ import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.order.Ranks;
 import io.spinecut.query.physical.Field;
+import io.spinecut.tree.JsonType;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +60,13 @@ final class Leaders {
       Route back = context.focus().back(context.wanted(), route);
       return route.keep(inRange(rows, order, range, sets -> sets.along(route).along(back)));
     }
+    if (range.high() == 1
+        && context.isInDocument()
+        && route.levels() > 0
+        && best(context, rows, route, range.fromEnd() ? SortKey.reversed(order) : order)
+            instanceof Route first) {
+      return first;
+    }
     Route open = route.from(route.functionalPrefix());
     boolean oneStep = open.moves().size() == 1 && open.moves().getFirst() instanceof Link.Move;
     Route plain = range.isBounded() || oneStep ? Walks.unpicked(open) : Walks.once(open);
@@ -75,6 +86,43 @@ final class Leaders {
         .upTo(route.functionalPrefix())
         .then(new Link.Ranked(plain, ranks, keys))
         .keep(Mask.of(route.labelsFrom(Labels.ROWS)));
+  }
+
+  /**
+   * The first of each row's own targets by one number and then by position, which takes only scans
+   * of numbers. Null for any other order.
+   */
+  private static @Nullable Route best(
+      Context context, Context rows, Route route, List<SortKey> order) {
+    SortKey key = order.getFirst();
+    if (order.size() != 2
+        || !order.getLast().value().equals(SortKey.DOCUMENT_ORDER.value())
+        || !(numbers(rows, key.value().here()) instanceof Amounts numbers)) {
+      return null;
+    }
+    Route back = context.focus().back(context.wanted(), route);
+    Gather<Amounts> extreme = key.descending() ? Gathers.MAXIMUM : Gathers.MINIMUM;
+    Amounts best = back.backward(extreme, route.backward(extreme, numbers));
+    Mask lacking = numbers.valid().not();
+    Mask lackingWin =
+        key.descending() == key.emptyGreatest()
+            ? back.backward(Gathers.ANY, route.backward(Gathers.ANY, lacking))
+            : best.valid().not();
+    Mask winners = lackingWin.and(lacking).or(lackingWin.not().and(numbers.equalTo(best)));
+    boolean last = order.getLast().descending();
+    return Positions.select(
+        route.keep(winners), last ? PositionRange.FIRST.mirrored() : PositionRange.FIRST, last);
+  }
+
+  /** Null unless the values are numbers, and those that aren't valid all tie. */
+  private static @Nullable Amounts numbers(Context rows, Atom value) {
+    if (value instanceof Atom.Numeric number) {
+      return number.nan().isNone() || number.present().isAll() ? number.amounts() : null;
+    }
+    return value instanceof Atom.Textual text
+            && !text.types().mayBe(JsonType.STRING, JsonType.BOOLEAN, JsonType.NONE)
+        ? Coercions.number(rows, Coercions.ofType(text, JsonType.NUMBER))
+        : null;
   }
 
   private static Mask leading(
