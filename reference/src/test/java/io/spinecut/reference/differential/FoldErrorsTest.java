@@ -1,5 +1,7 @@
 package io.spinecut.reference.differential;
 
+import org.junit.jupiter.api.Test;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.reference.differential.Trial.Verdict;
@@ -65,5 +67,16 @@ class FoldErrorsTest {
             .toArray();
     int at = digits[random.nextInt(digits.length)];
     return document.substring(0, at) + 'x' + document.substring(at + 1);
+  }
+
+  @Test
+  void severalItemsBesideAnEmptyResultAreNoError() {
+    for (String sum : List.of("local:f($c) + $c/v", "$c/v + local:f($c)")) {
+      for (String weight : List.of("", ",\"w\":1")) {
+        String json = "{\"w\":5,\"c\":{\"v\":1,\"v\":2" + weight + "}}";
+        Trial.Verdict verdict = Trial.of(json, Notation.JSON, IntStream.of(5)).judge("declare function local:f($n) { max(($n/w, for $c in $n/c return " + sum + ")) }; local:f(/json)");
+        assertThat(verdict.name()).as(verdict.detail()).startsWith(Trial.EQUAL);
+      }
+    }
   }
 }

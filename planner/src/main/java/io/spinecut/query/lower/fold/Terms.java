@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Reads the bodies of recursive functions that give numbers. */
 final class Terms {
@@ -55,13 +56,33 @@ final class Terms {
   /** An expression that stands where at most one number may. */
   private Term number(Site site, Expr expr) {
     return cycle.at(
-        site, expr, () -> cycle.recurses(site, expr) ? recursive(site, expr) : known(site, expr));
+        site,
+        expr,
+        () ->
+            cycle.recurses(site, expr) ? recursive(site, expr) : known(site, expr, () -> Mask.ALL));
   }
 
-  private Term known(Site site, Expr expr) {
+  /** Several items are an error only beside an operand that isn't empty. */
+  private List<Term> operands(Site site, Expr left, Expr right) {
+    if (!cycle.recurses(site, left)) {
+      Term second = number(site, right);
+      return List.of(knownBeside(site, left, second), second);
+    }
+    Term first = number(site, left);
+    return List.of(
+        first, cycle.recurses(site, right) ? number(site, right) : knownBeside(site, right, first));
+  }
+
+  private Term knownBeside(Site site, Expr expr, Term other) {
+    return cycle.at(site, expr, () -> known(site, expr, () -> present.apply(other)));
+  }
+
+  private Term known(Site site, Expr expr, Supplier<Mask> needingOne) {
     Context context = site.context();
     Value atoms = Sequences.atomize(context, cycle.translate(site, expr));
-    Singles.requireAtMostOne(context, atoms);
+    if (!Singles.isAtMostOne(atoms)) {
+      Singles.requireAtMostOne(context.liveOnly(needingOne.get()), atoms);
+    }
     Atom atom = Atoms.apply(context, NumberFunctions.operand(context, atoms), Atoms::operand);
     Atom.Numeric number = (Atom.Numeric) atom.here();
     return new Term.Known(number.amounts().orElse(Amounts.ZERO.where(number.nan())), number.nan());
@@ -73,9 +94,14 @@ final class Terms {
       case Expr.Negation(_, Expr operand) -> new Term.Negated(number(site, operand));
       case Expr.Arithmetic(_, Expr.Operator operator, Expr left, Expr right) ->
           switch (operator) {
-            case ADD -> new Term.Plus(number(site, left), number(site, right));
-            case SUBTRACT ->
-                new Term.Plus(number(site, left), new Term.Negated(number(site, right)));
+            case ADD, SUBTRACT -> {
+              List<Term> both = operands(site, left, right);
+              yield new Term.Plus(
+                  both.getFirst(),
+                  operator == Expr.Operator.ADD
+                      ? both.getLast()
+                      : new Term.Negated(both.getLast()));
+            }
             default ->
                 throw Cycle.refusal(
                     "a recursive result can't be multiplied or divided inside its own recursion: on a"
