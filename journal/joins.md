@@ -132,4 +132,5 @@ The trials' two joins across documents also agree, on stand-ins made from that d
 4. Semi-joins share `SmallSide` with joins, but still end in `Grouping.contains` and `Asking`.
 5. `min` and `max` of a difference, a `group by` that only counts, and keys of several values list their pairs, and needn't.
 6. Refused: `return ($a/x, $b/y)`; `$b[1]` of a look-up after `group by`; `every` over a path from the root; equalities joined by `or`; a second side in descending order.
-7. A run on many machines.
+7. On 240 workers, the busy hour's joins took 1.7 times as long as on 30, before the second round. Each sent 75 to 94 MB through the coordinator, and every worker fetched megabytes.
+   What is broadcast should shrink as the cluster grows.

@@ -31,6 +31,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Joins of enough rows to be exchanged and narrowed, against plain arithmetic. */
@@ -243,6 +244,30 @@ class JoinsTest {
     var executor = new Partitions(new LocalExecutor(both.chunks()));
     var _ = Query.parse(join).run(both.layout(), Page.FIRST, executor);
     assertThat(executor.mostRows > 0).as("whether rows were exchanged").isEqualTo(copies > 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " ~ ",
+      textBlock =
+          """
+          count(distinct-values(($j//v, $x//v))) ~ error MISLEADING_STRING
+          count(distinct-values(($j//v | $x//@n))) ~ error MISLEADING_STRING
+          count(for $v in ($j | $x)//v group by $k := $v return $k) ~ error MISLEADING_STRING
+          for $v in ($j | $x)//v order by $v return string($v) ~ error MISLEADING_STRING
+          count(distinct-values(($j | $x)//v/number(.))) ~ 2
+          count(distinct-values(($j//v, $x//w))) ~ 3
+          count(distinct-values($x//v)) + count(distinct-values($j//v)) ~ 4
+          """)
+  void numbersOfXmlAndJsonAreNotToldApartInSilence(String query, String answer) {
+    LocalDocument json =
+        LocalIngest.inMemory("[{\"v\":10},{\"v\":9}]", IngestOptions.of(Format.JSON));
+    LocalDocument xml =
+        LocalIngest.inMemory(
+            "<r n='9'><v>10</v><v>9</v><w>x</w></r>", IngestOptions.of(Format.XML));
+    LocalSet both = LocalSet.of(new TreeMap<>(Map.of("j", json, "x", xml)), "j");
+    assertThat(Answers.of("let $j := doc('j'), $x := doc('x') return " + query, Map.of(), both))
+        .isEqualTo(answer);
   }
 
   @Test

@@ -137,7 +137,7 @@ final class StringRule {
   void judge() {
     for (Use use : uses.values()) {
       Set<String> keys = texts(use.keys, JsonType.STRING);
-      if ((keys.stream().anyMatch(StringRule::isNumeral)
+      if ((texts(use.keys, JsonType.STRING, JsonType.NONE).stream().anyMatch(StringRule::isNumeral)
               && !texts(use.keys, JsonType.NUMBER).isEmpty())
           || (use.sorts && misleadsEitherWay(keys, keys))
           || misleadsEitherWay(texts(use.left, JsonType.STRING), texts(use.right, JsonType.STRING))

@@ -43,6 +43,7 @@ public final class StringChecks {
 
   /** For the atoms that are one key of a sort. */
   public static void ofSortKey(Context context, Value atoms) {
+    ofXmlBesideJson(context, atoms, false);
     StringForms forms = forms(atoms);
     boolean partlyQuoted = forms.mayHave(StringKind.NUMERAL) && mayBe(atoms, NUMBER);
     if (partlyQuoted || mayMislead(forms)) {
@@ -61,8 +62,23 @@ public final class StringChecks {
 
   /** For the atoms that are one key of a grouping, or the argument of {@code distinct-values}. */
   static void ofKey(Context context, Value atoms, boolean isSequence) {
-    if (mayBe(atoms, NUMBER) && forms(atoms).mayHave(StringKind.NUMERAL)) {
-      List<StringSurvey> strings = survey(context, atoms, Aim.NUMERALS, NO_FORM, STRING);
+    ofXmlBesideJson(context, atoms, isSequence);
+    if (forms(atoms).mayHave(StringKind.NUMERAL)) {
+      ofTextBesideNumbers(context, atoms, STRING, isSequence);
+    }
+  }
+
+  /** As keys, XML's values are text. */
+  private static void ofXmlBesideJson(Context context, Value atoms, boolean isSequence) {
+    if (context.compilation().profile().documents().entries().size() > 1) {
+      ofTextBesideNumbers(context, atoms, JsonType.NONE, isSequence);
+    }
+  }
+
+  private static void ofTextBesideNumbers(
+      Context context, Value atoms, JsonType text, boolean isSequence) {
+    if (mayBe(atoms, NUMBER) && mayBe(atoms, text)) {
+      List<StringSurvey> strings = survey(context, atoms, Aim.NUMERALS, NO_FORM, text);
       List<StringSurvey> numbers = survey(context, atoms, Aim.NUMBERS, NO_FORM, NUMBER);
       check(
           context,
