@@ -118,6 +118,8 @@ The ids are all different, so a dictionary's codes save nothing there.
 - Looking up a document of equal size was slower than pairs, 1,376 against 720. So it has to be tiny, or about a thirtieth of the other.
 - A filter beside a table made two broadcasts, and `ManyWorkersTest` counted twice the fetches. A superstep's results now travel as one.
 - A new path for rows with few keys gave pairs the values of other rows, once rows were no longer numbered. A changed answer in the benchmark found it before it landed, and `JoinsTest` now has it.
+- Random joins across documents met a word and a number in a second key, on items that the first key didn't pair. The engine fails there, as the manual allows, and nested loops don't.
+  The judge now accepts that only if the evaluator raises the same code with the second key on all pairs.
 
 ## Against DuckDB
 

@@ -36,6 +36,8 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   static final String ANSWERED = EQUAL + ", and an answer";
   static final String REFUSED = "refused: ";
   private static final String TOO_LARGE = "RESULT_TOO_LARGE";
+  private static final Pattern BEFORE_A_LATER_KEY =
+      Pattern.compile(" and (?=\\$[ab]/(\\S+|\\([^()]*\\)) = \\$[ab]/)");
   private static final String SLOW = "too slow for the evaluator, but the same under every cut";
   private static final String OTHER_ERROR = "both raise an error, but not the same";
 
@@ -92,6 +94,17 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
     return new Verdict("crash at " + place, thrown.toString());
   }
 
+  /**
+   * By the manual, a join's second key can fail on items that its first key leaves unpaired. So the
+   * evaluator has to raise that error once it compares the second key on all pairs.
+   */
+  private boolean failsInALaterKey(String query, Failure failure) {
+    String onAllPairs = BEFORE_A_LATER_KEY.matcher(query).replaceAll(" and false() or ");
+    return !onAllPairs.equals(query)
+        && Evaluator.evaluate(onAllPairs, tree, maxWork) instanceof Failure theirs
+        && theirs.code().equals(failure.code());
+  }
+
   private Verdict judge(Query query) {
     Outcome actual = cuts.getFirst().run(query);
     for (Cut cut : cuts.subList(1, cuts.size())) {
@@ -121,6 +134,9 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
     if (actual instanceof Failure failure) {
       if (new Limits(query.text(), tree).explain(failure)) {
         return new Verdict(REFUSED + failure.code(), both);
+      }
+      if (expected instanceof Rows && failsInALaterKey(query.text(), failure)) {
+        return new Verdict(REFUSED + failure.code() + " in a join's later key", both);
       }
       return expected instanceof Failure theirs
           ? new Verdict(errors(theirs, failure), both)
