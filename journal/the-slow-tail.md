@@ -47,6 +47,11 @@ That visit tried every boundary, among them an empty hole, where the tile's last
 | Changing case in a reused buffer | A tenth of the allocation, but only 0.80 and 0.85 of the time ∥ |
 | Listing words in bulk, for `hashtags` | No gain that we could see. The column's blocks are decoded whole for a sixth of their strings |
 
+## Sets 1 to 4
+
+With the work on groups, joins and paths as well, the 120 forms came to a mean of 54 at f9d305de, with 16 over 100, in one run on the loaded host. At c9469320 it had been 81 on a quiet one, with 22 over 100, and 78 and 86 on a busier one.
+These sets were open to tuning.
+
 ## Left
 
 The aim was about 100 for every natural query. These miss it.
