@@ -22,6 +22,7 @@ import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Reading;
 import io.spinecut.query.model.StoredCells;
 import io.spinecut.query.model.SuperstepExecutor;
+import io.spinecut.query.operator.sink.Vocabulary;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Assumptions;
 import io.spinecut.query.physical.Output;
@@ -35,7 +36,9 @@ import io.spinecut.tree.DocumentSet;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +78,7 @@ public final class Query {
   private final Planner.Accepted accepted;
   private final SetPlan sets;
   private final @Nullable KeptOutputs kept;
+  private final List<Misreading> inquiries;
 
   private Query(Source source, Program written) {
     this.source = source;
@@ -84,9 +88,15 @@ public final class Query {
     this.accepted = DeepStack.run(isDeep, () -> PLANNER.accept(form));
     this.sets = SetPlan.IN_PLACE;
     this.kept = null;
+    this.inquiries = List.of();
   }
 
   private Query(Query same, SetPlan sets, @Nullable KeptOutputs kept) {
+    this(same, sets, kept, same.inquiries);
+  }
+
+  private Query(Query same, SetPlan sets, @Nullable KeptOutputs kept, List<Misreading> inquiries) {
+    this.inquiries = inquiries;
     this.source = same.source;
     this.written = same.written;
     this.isDeep = same.isDeep;
@@ -124,6 +134,11 @@ public final class Query {
    */
   public Query reusing(KeptOutputs outputs) {
     return new Query(this, sets, outputs);
+  }
+
+  /** The same query, which also reads every tile's namespace declarations, and hands those over. */
+  public Query findingNamespaces(Consumer<Vocabulary.Found> receiver) {
+    return new Query(this, sets, kept, List.of(Misreading.findingNamespaces(receiver)));
   }
 
   public String text() {
@@ -273,7 +288,8 @@ public final class Query {
     requireDocuments(layout);
     Advice advice = PLANNER.advise(form, layout);
     List<Misreading> misreadings =
-        advice.misreadings(written, source, form.places(), layout.profile());
+        new ArrayList<>(advice.misreadings(written, source, form.places(), layout.profile()));
+    misreadings.addAll(inquiries);
     NameSearch search = misreadings.isEmpty() ? null : NameSearch.of(misreadings);
     Recipe recipe =
         PLANNER.plan(form, accepted, layout, WantedRows.of(page), search, sets, general);

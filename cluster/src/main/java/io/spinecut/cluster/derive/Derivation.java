@@ -10,11 +10,15 @@ import java.util.List;
 
 /** A way to make a document from another. */
 public interface Derivation {
-  /** The version that is read. */
+  /** The versions that are read. */
   interface Source {
+    /** Of the document that the query is sent to. */
     boolean isXml();
 
-    /** The tags of its root element, if it is XML. */
+    /** The same for any that it reads. */
+    boolean readsXml();
+
+    /** The tags of the new root, if the rows are XML. */
     Frame root();
 
     /** The query's first row, if it has one. */

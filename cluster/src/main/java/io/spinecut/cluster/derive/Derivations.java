@@ -18,8 +18,6 @@ import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.formats.source.SourceDigest;
-import io.spinecut.query.Query;
-import io.spinecut.query.model.Page;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.security.MessageDigest;
@@ -34,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -199,17 +196,15 @@ public final class Derivations implements AutoCloseable {
             .build();
     QueryVersions versions =
         NamedDocuments.hold(catalog, NamedDocuments.addTo(asked, request.derivation().query()));
-    Version version = versions.own();
-    BiFunction<Query, Page, Query.Result> runner =
-        (query, page) ->
-            queries.answerUnrecorded(
-                request.user(), versions, query, page, job.assembly::isStopped);
+    StoredSource.Runner runner =
+        (read, query, page) ->
+            queries.answerUnrecorded(request.user(), read, query, page, job.assembly::isStopped);
     Derivation.Outcome outcome;
-    try (var source = new StoredSource(version, uploads.exports(), job.crew, runner)) {
+    try (var source = new StoredSource(versions, uploads.exports(), job.crew, runner)) {
       outcome = request.derivation().draft(source, job.crew);
     }
     job.crew.begin("sealing", 0);
-    job.assembly.commit(outcome.origin().setSourceVersion(version.getNumber()).build());
+    job.assembly.commit(outcome.origin().setSourceVersion(versions.own().getNumber()).build());
     return outcome.hints();
   }
 

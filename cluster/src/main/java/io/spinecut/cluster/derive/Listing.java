@@ -33,7 +33,12 @@ import java.util.function.ToLongFunction;
  * source's root.
  */
 public final class Listing implements Derivation {
-  private static final Frame LINES = Frame.newBuilder().setFormat(Format.JSONL.toString()).build();
+  /** An empty text would be refused as a failed export. */
+  private static final Frame LINES =
+      Frame.newBuilder()
+          .setFormat(Format.JSONL.toString())
+          .setTail(ByteString.copyFromUtf8("\n"))
+          .build();
 
   private enum Items {
     ROWS,
@@ -66,7 +71,8 @@ public final class Listing implements Derivation {
 
   @Override
   public Outcome draft(Source source, Crew crew) {
-    Items items = source.isXml() ? itemsOf((Answer.Table) source.first(query)) : Items.ROWS;
+    Items items = source.readsXml() ? itemsOf((Answer.Table) source.first(query)) : Items.ROWS;
+    Frame frame = items == Items.XML_ELEMENTS ? source.root() : LINES;
     Query.Result result = source.store(reading(items));
     StoredTable table = Objects.requireNonNull(result.table());
     long marks = table.columns().stream().mapToLong(it -> it.name().length() + 4L).sum();
@@ -78,11 +84,8 @@ public final class Listing implements Derivation {
         Listed.newBuilder()
             .setHeading(ByteString.copyFrom(Wire.encode(table.heading()::write)))
             .build();
-    // An empty text would be refused as a failed export.
-    Frame lines =
-        table.rows() > 0 ? LINES : LINES.toBuilder().setTail(ByteString.copyFromUtf8("\n")).build();
     crew.draft(
-        items == Items.XML_ELEMENTS ? source.root() : lines,
+        frame,
         slices.size(),
         at ->
             Task.newBuilder()

@@ -79,7 +79,9 @@ public final class Nest implements Derivation {
       throw bad("no row has an id", result);
     }
     if (table.columns().stream().anyMatch(Column::hasNodes)) {
-      throw bad("an id is a value, and not the row itself: write string(.)", result);
+      throw bad(
+          "an id or a parent is a row, an object or an array: give the path to a value inside it",
+          result);
     }
     try (var nesting =
         new Nesting(

@@ -1,7 +1,7 @@
 package io.spinecut.cluster.derive;
 
-import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.ingest.Exports;
 import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.cluster.rounds.Crew;
@@ -11,31 +11,30 @@ import io.spinecut.formats.Format;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
+import io.spinecut.query.operator.sink.Vocabulary;
 import io.spinecut.results.store.Shelf;
-import java.util.function.BiFunction;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 
-/** A version that a derivation reads. Closing it frees the rows that it has stored. */
+/** The versions that a derivation reads. Closing it frees the rows that it has stored. */
 final class StoredSource implements Derivation.Source, AutoCloseable {
-  private final Version version;
-  private final BiFunction<Query, Page, Query.Result> runner;
-  private final Frame root;
-  private final StoredResults.Temporary rows;
-
-  StoredSource(
-      Version version, Exports exports, Crew crew, BiFunction<Query, Page, Query.Result> runner) {
-    this.version = version;
-    this.runner = runner;
-    this.root = isXml(version) ? frameOf(exports.emptyRoot(version)) : Frame.getDefaultInstance();
-    this.rows = crew.newShelf();
+  /** Answers a query on some of the versions. */
+  interface Runner {
+    Query.Result run(QueryVersions versions, Query query, Page page);
   }
 
-  private static Frame frameOf(String emptyElement) {
-    String tag = emptyElement.substring(1, emptyElement.length() - "/>".length());
-    return Frame.newBuilder()
-        .setFormat(Format.XML.toString())
-        .setHead(ByteString.copyFromUtf8("<" + tag + ">"))
-        .setTail(ByteString.copyFromUtf8("</" + tag.split(" ", 2)[0] + ">"))
-        .build();
+  private final QueryVersions versions;
+  private final Exports exports;
+  private final Runner runner;
+  private final StoredResults.Temporary rows;
+
+  StoredSource(QueryVersions versions, Exports exports, Crew crew, Runner runner) {
+    this.versions = versions;
+    this.exports = exports;
+    this.runner = runner;
+    this.rows = crew.newShelf();
   }
 
   private static boolean isXml(Version version) {
@@ -44,22 +43,45 @@ final class StoredSource implements Derivation.Source, AutoCloseable {
 
   @Override
   public boolean isXml() {
-    return isXml(version);
+    return isXml(versions.own());
+  }
+
+  @Override
+  public boolean readsXml() {
+    return !inXml().isEmpty();
+  }
+
+  /** The query's own comes first. */
+  private List<Version> inXml() {
+    return Stream.concat(Stream.of(versions.own()), versions.named().stream())
+        .distinct()
+        .filter(it -> isXml(it))
+        .toList();
   }
 
   @Override
   public Frame root() {
-    return root;
+    XmlRoot root = new XmlRoot();
+    for (Version version : inXml()) {
+      AtomicReference<Vocabulary.Found> found = new AtomicReference<>();
+      var _ =
+          runner.run(
+              QueryVersions.of(version),
+              Query.parse("count(/*)").findingNamespaces(found::set),
+              Page.FIRST);
+      root.add(exports.emptyRoot(version), Objects.requireNonNull(found.get()).declarations());
+    }
+    return root.frame();
   }
 
   @Override
   public Answer first(Query query) {
-    return runner.apply(query, new Page(0, 1)).answer();
+    return runner.run(versions, query, new Page(0, 1)).answer();
   }
 
   @Override
   public Query.Result store(Query query) {
-    return runner.apply(query, new Page(0, 0, true).storingOn(shelf()));
+    return runner.run(versions, query, new Page(0, 0, true).storingOn(shelf()));
   }
 
   @Override

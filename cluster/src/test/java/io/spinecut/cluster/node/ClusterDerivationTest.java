@@ -108,6 +108,25 @@ class ClusterDerivationTest {
   }
 
   @Test
+  void namesKeepTheirNamespacesOrAreRefused() {
+    admin.ingest(
+        "inner",
+        "<r>" + "<f/>".repeat(20_000) + "<w xmlns:k='u&amp;k'><c id='1' k:a='1'/></w></r>");
+    String hoisted = "<r xmlns:k=\"u&amp;k\"><c id=\"1\" k:a=\"1\"/></r>";
+    nest("inner", "moved", Map.of("rows", "//c", "id", "@id", "parent", "@up")).expect(201);
+    assertThat(content("moved")).isEqualTo(hoisted);
+    into("chain", "moved", "doc('inner')//c").expect(201);
+    assertThat(content("moved")).isEqualTo(hoisted);
+
+    admin.ingest("other", "<r xmlns='d' xmlns:k='other'><c xmlns='d'/></r>");
+    into("other", "moved", "//c").expect(201);
+    assertThat(into("other", "moved", "doc('inner')//c").refusal(400))
+        .isEqualTo("AMBIGUOUS_NAMESPACES");
+    admin.ingest("other", "<r a=' xmlns=\"d\"'><c xmlns='d'/><c/></r>");
+    assertThat(into("other", "moved", "//c").refusal(400)).isEqualTo("AMBIGUOUS_NAMESPACES");
+  }
+
+  @Test
   void leavesAreStoredAsValues() {
     admin.ingest("leaves", "<r><a n='1'/><a n='x'/></r>");
     into("leaves", "values", "//@n").expect(201);
