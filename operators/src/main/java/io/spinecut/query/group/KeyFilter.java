@@ -99,7 +99,7 @@ public final class KeyFilter {
             ~((text.length() < START_BYTES ? 1 : lacks(ofStarts, start(text))) << row);
       }
 
-      /** A loop for each step lets the cache misses overlap. */
+      // A loop for each step lets the cache misses overlap.
       @Override
       public void addAll(byte[] text, int[] starts, int[] lengths, int count) {
         if (hashes.length < count) {
