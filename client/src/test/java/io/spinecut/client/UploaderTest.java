@@ -110,13 +110,15 @@ class UploaderTest {
 
   @Test
   void aRangeWaitsForItsTurnWhileOthersAdvance() throws IOException {
+    Files.writeString(file, "1\n".repeat(2_000_000));
     var refusals = new AtomicInteger();
     FakeCoordinator.Script script =
         (_, request) -> {
           if (request.method().equals("PUT")) {
             return refusals.incrementAndGet() <= 12 ? BUSY : COMMITTED;
           }
-          String others = "\"saved\":[{\"start\":100,\"end\":%d}]".formatted(100 + refusals.get());
+          String others =
+              "\"saved\":[{\"start\":3000000,\"end\":%d}]".formatted(3_000_000 + refusals.get());
           return refusals.get() == 0
               ? OPEN
               : refusals.get() > 12
@@ -127,7 +129,14 @@ class UploaderTest {
       var client =
           new SpinecutClient(
               ClientSettings.of(List.of(server.url()), "t").withPatience(Duration.ofSeconds(2)));
-      assertThat(client.ingest(Upload.of("d", "jsonl", Source.of(file))).version()).isOne();
+      assertThat(
+              client
+                  .ingest(
+                      Upload.of("d", "jsonl", Source.of(file))
+                          .withId("i")
+                          .withParts(new Parts(0, 2, 1)))
+                  .version())
+          .isOne();
     }
   }
 
