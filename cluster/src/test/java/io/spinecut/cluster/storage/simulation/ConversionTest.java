@@ -189,6 +189,25 @@ final class ConversionTest {
     }
   }
 
+  @Test
+  void anEarlierReleasesConversionIsFoundAndThenConvertedUnderTheSameIdAsTheFirst() {
+    OldVersion between = OLD.converted();
+    String former = site.old.getUploadId() + Conventions.FORMERLY_CONVERTED;
+    var _ = between.write(site.cluster, former);
+
+    assertThat(site.convert()).isTrue();
+    assertThat(site.latest().getUploadId()).isEqualTo(former);
+    site.healAfter(MINUTE);
+    assertThat(catalog.uploadStates(List.of(site.old.getUploadId(), converted())))
+        .containsExactly(Upload.State.DELETED, Upload.State.UNKNOWN);
+
+    assertThat(site.convert()).isTrue();
+    assertThat(site.latest().getUploadId()).isEqualTo(converted());
+    site.healAfter(MINUTE);
+    site.invariants.healed(site.workers);
+    site.invariants.exact(site.latest(), between.sample());
+  }
+
   /** Kills the coordinator when three new files of a kind are there, and starts it again. */
   private void interruptOnce(String kind) {
     site.coordinator.process.fork(site.coordinator.conversions()::pass);

@@ -15,12 +15,18 @@ import io.spinecut.cluster.storage.Groups;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
+import io.spinecut.tree.TileLimits;
+import io.spinecut.tree.spine.ChunkReport;
 import io.spinecut.tree.spine.Manifest;
+import io.spinecut.tree.write.ChunkConverter;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +64,22 @@ record OldVersion(Sample sample, Map<FileName, byte[]> files) {
     }
   }
 
+  /** The files that a conversion makes of it. */
+  OldVersion converted() {
+    var made = new LinkedHashMap<FileName, byte[]>();
+    List<FileName> names = List.copyOf(files.keySet());
+    List<ChunkReport> reports = new ArrayList<>();
+    for (FileName name : names.subList(1, names.size())) {
+      var out = new ByteArrayOutputStream();
+      reports.add(
+          ChunkConverter.convert(MemorySegment.ofArray(bytes(name)), out, TileLimits.DEFAULT));
+      made.put(FileName.of(name.kind(), name.number(), out.toByteArray()), out.toByteArray());
+    }
+    byte[] manifest = Manifest.fromBytes(bytes(names.getFirst())).converted(reports).toBytes();
+    made.putFirst(FileName.of(FileName.Kind.MANIFEST, 0, manifest), manifest);
+    return new OldVersion(sample, made);
+  }
+
   /** Writes and commits it as that release did. */
   Version plant(SimulatedCluster cluster) {
     return plant(cluster, "");
@@ -74,7 +96,15 @@ record OldVersion(Sample sample, Map<FileName, byte[]> files) {
             OptionalLong.empty(),
             ByteString.copyFrom(Envelope.wrap(source)),
             Duration.ofHours(1));
-    Dealer dealer = new Dealer(upload.getId(), catalog.members());
+    Placement placement = write(cluster, upload.getId());
+    FileName manifest = files.keySet().iterator().next();
+    VersionInfo info = VersionInfo.of(manifest, Manifest.fromBytes(bytes(manifest)));
+    return catalog.commit(upload.getId(), upload.getAttempt(), placement, info.toBytes());
+  }
+
+  /** Puts its files on the workers, and tells the catalog nothing. */
+  Placement write(SimulatedCluster cluster, String upload) {
+    Dealer dealer = new Dealer(upload, cluster.catalog.members());
     Placement.Builder placement =
         Placement.newBuilder()
             .setChunkFormat(DIRECT.contains(this) ? Backlog.OLDEST_DIRECT_FORMAT : 0);
@@ -91,14 +121,12 @@ record OldVersion(Sample sample, Map<FileName, byte[]> files) {
                 .filter(w -> w.id.equals(holder.getId()))
                 .findAny()
                 .orElseThrow();
-        var target = Holdings.target(holder.getDiskId(), Holdings.of(upload.getId(), group, 0));
+        var target = Holdings.target(holder.getDiskId(), Holdings.of(upload, group, 0));
         names.forEach(name -> worker.store().write(target, name, out -> out.write(bytes(name))));
       }
       placement.addGroups(Groups.of(dealer.group(group), names, 0));
     }
-    FileName manifest = files.keySet().iterator().next();
-    VersionInfo info = VersionInfo.of(manifest, Manifest.fromBytes(bytes(manifest)));
-    return catalog.commit(upload.getId(), upload.getAttempt(), placement.build(), info.toBytes());
+    return placement.build();
   }
 
   private byte[] bytes(FileName name) {
