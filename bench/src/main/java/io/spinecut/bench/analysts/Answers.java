@@ -1,6 +1,7 @@
 package io.spinecut.bench.analysts;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.collectingAndThen;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
@@ -16,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Collector;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +62,14 @@ final class Answers {
   }
 
   static String median(LongStream values) {
-    NavigableMap<Long, Long> ranks = byLastRank(values);
+    return values.boxed().collect(toMedian());
+  }
+
+  static Collector<Long, ?, String> toMedian() {
+    return collectingAndThen(toRanks(), Answers::middle);
+  }
+
+  private static String middle(NavigableMap<Long, Long> ranks) {
     if (ranks.isEmpty()) {
       return "";
     }
@@ -69,16 +78,21 @@ final class Answers {
   }
 
   static String percentile(LongStream values, int percent) {
-    NavigableMap<Long, Long> ranks = byLastRank(values);
+    NavigableMap<Long, Long> ranks = values.boxed().collect(toRanks());
     return ranks.isEmpty() ? "" : cell(at(ranks, Math.ceilDiv(ranks.lastKey() * percent, 100)));
   }
 
+  private static Collector<Long, ?, NavigableMap<Long, Long>> toRanks() {
+    return collectingAndThen(
+        groupingBy((Long value) -> value, TreeMap<Long, Long>::new, counting()),
+        Answers::byLastRank);
+  }
+
   /** Each distinct value, under the count of the values at or below it. */
-  private static NavigableMap<Long, Long> byLastRank(LongStream values) {
+  private static NavigableMap<Long, Long> byLastRank(NavigableMap<Long, Long> counts) {
     NavigableMap<Long, Long> ranks = new TreeMap<>();
     long rank = 0;
-    for (var same :
-        values.boxed().collect(groupingBy(value -> value, TreeMap::new, counting())).entrySet()) {
+    for (var same : counts.entrySet()) {
       rank += same.getValue();
       ranks.put(rank, same.getKey());
     }

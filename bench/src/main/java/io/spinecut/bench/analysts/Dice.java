@@ -44,6 +44,11 @@ final class Dice {
         - 1;
   }
 
+  /** A key below the bound. Half of the draws favour a few keys, which lie anywhere. */
+  long key(long bound) {
+    return percent(50) ? below(bound) : hash(zipf(Math.min(bound, Integer.MAX_VALUE))) % bound;
+  }
+
   /** Zero or more with a long tail, as votes and lengths have. Half are below about the median. */
   int tail(double median) {
     return (int) (median * Math.exp(random.nextGaussian() * 1.2));

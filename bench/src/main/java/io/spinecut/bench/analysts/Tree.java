@@ -2,12 +2,15 @@ package io.spinecut.bench.analysts;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** A thread or a history: its nodes in document order, and each one's parent, or -1. */
@@ -69,6 +72,17 @@ record Tree<T>(List<T> nodes, int[] parents) {
     return IntStream.range(1, parents.length)
         .filter(i -> condition.test(nodes.get(parents[i]), nodes.get(i)))
         .mapToObj(nodes::get);
+  }
+
+  /** For each node but the root, a measure of its parent and it. */
+  LongStream steps(ToLongBiFunction<T, T> measure) {
+    return IntStream.range(1, parents.length)
+        .mapToLong(i -> measure.applyAsLong(nodes.get(parents[i]), nodes.get(i)));
+  }
+
+  /** Each node with its number, of those that {@link #pathSums} or {@link #subtreeSums} gave. */
+  Stream<Map.Entry<T, Long>> with(long[] numbers) {
+    return IntStream.range(0, numbers.length).mapToObj(i -> Map.entry(nodes.get(i), numbers[i]));
   }
 
   /** For each node, the weight of it and its ancestors. */

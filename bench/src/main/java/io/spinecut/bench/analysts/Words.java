@@ -1,5 +1,7 @@
 package io.spinecut.bench.analysts;
 
+import java.util.HexFormat;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** A vocabulary by rank, with English words first and made-up ones in its tail, and names. */
@@ -72,6 +74,20 @@ final class Words {
   static String login(long rank) {
     long hash = Dice.hash(rank);
     return hash % 3 == 0 ? madeUp(rank) + hash % 100 : madeUp(rank);
+  }
+
+  static String country(long person) {
+    return new Dice(1, person)
+        .pick("US", "JP", "CN", "DE", "KR", "GB", "FR", "CA", "IN", "BR", "CH", "NL", "SE", "ZA");
+  }
+
+  /** The hash or the address that stands for a key. */
+  static String hex(long key, int digits) {
+    StringBuilder text = new StringBuilder();
+    for (var random = new SplittableRandom(key); text.length() < digits; ) {
+      text.append(HexFormat.of().toHexDigits(random.nextLong()));
+    }
+    return text.substring(0, digits);
   }
 
   static String capital(String word) {
