@@ -67,12 +67,28 @@ The old form left out the start that a row shared with the one before it. Real r
 It pays where a byte costs over 3 to 8 ns. **It is a trade.** With no network, a count by `reviews`' users takes about half as much CPU again. On loopback, with a switch turned between queries, the workers' ms without and with it
 couldn't be told apart: J2 3,113, 2,583 and 2,743 against 2,216, 3,253 and 2,883; distinct 1,216, 1,383 and 1,563 against 1,390, 1,430 and 1,183. On a network that costs the processor little it would lose.
 
+### All of it together
+
+The better peer's wait ÷ ours, on 4 million events and four busy cores, in one run each. **They weren't run in turn, the generators differ, and the second had twice the load,** so only the direction can be trusted.
+The second, at d10dd446, has that day's changes to paths too, but not yet those to joins. A run on a quiet machine hit our own time limit while the peers were loading: allow ten minutes for 8 million events.
+
+| | J2 | J4 | J5 | distinct | top ten | median | All 14: least; mean |
+|---|---|---|---|---|---|---|---|
+| c9469320 | 0.31 | 0.36 | 0.35 | 0.41 | 0.33 | 0.36 | 0.17; 0.47 |
+| [Now](../docs/performance.md#json-events) | 0.53 | 0.55 | 0.52 | 0.48 | 0.51 | 0.50 | 0.27; 0.61 |
+
+Flat records of 2 GB, on the same cores with one seed, one run each: a5670f57 had 0.26 and 0.66, and d10dd446 has 0.33 and 0.77. The distinct count C4 waited 139 ms, and then 117. Most other waits there are a query's fixed cost.
+
+Counts don't depend on the load. For 9 million distinct ids on 30 workers, 45 MB are sent where [177 were](one-shuffle.md#what-each-change-gained), and there is no hop. That takes 1,740 calls, where the hop took 870.
+`bench keys --fault kill-worker`, on 3 million posts with heaps of 256 MB, was right in all 18 queries, but only one kill cost a task. The fault checker's runs are too small to lie in slabs.
+
 ## What failed
 
 - **A hash in one vector** (a sum of products, the same at any width) took 2.5 ns alone, against 5.3. In the engine it was no faster, and first queries were several times slower, in separate runs, until it was compiled.
 - **Transposing a grid in vectors** was past what the compiler inlines, so it allocated, and gained nothing.
 - Copying keys with `System.arraycopy`, or as four longs, took 1.04 to 1.09 of the time.
 - Tables of a third the size took 0.94 to 1.01, and touching slots first 0.97 to 1.0. We had blamed the cache again. It is instructions, in ten steps of under a tenth each.
+- Emptier tables took 1.01 to 1.03.
 - We suspected that the VM stops loads from passing stores. A loop in C showed that it doesn't.
 - **Vectors that are loaded and stored were allocated, in fully compiled code.** The compiler's log shows that it learned their class only at a second try. Only a profile of allocations showed it: 60% of all bytes. A cast cures it (`ExactVectors`). Spelling strings had the same fault.
 
