@@ -81,3 +81,7 @@ With disks capped at 250 MiB/s and 3,000 IOPS, at c9469320. Every worker dropped
 | `mastodon/replies-to-an-account`, a semi-join | 905 | 1,222 |
 
 The target of 300 ms is missed by `an-account`: 37 MB a worker take 140 ms at the disk's best, and it made two passes.
+
+## The same hour again
+
+The question for a second cluster of 30: with these changes and the engine's, does it carry four queries a second, and with what p99?

@@ -41,4 +41,4 @@ The rules for [cold copies](hedging.md#cold-disks) were changed after these runs
 
 - Not run: a rolling restart that waits for each rack, restarts of coordinators, an ingest beside the faults, and losses that go on past the five minutes, so that whole machines are copied meanwhile.
 - The filling of a new worker at the higher rate was not timed, nor its effect on queries.
-- Senders should give way in repairs. That needs a flag in the read request.
+- Senders didn't give way in repairs. [They do since](240-machines.md#growing).
