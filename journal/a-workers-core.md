@@ -85,3 +85,12 @@ The target of 300 ms is missed by `an-account`: 37 MB a worker take 140 ms at th
 ## The same hour again
 
 The question for a second cluster of 30: with these changes and the engine's, does it carry four queries a second, and with what p99?
+The same 593 queries in 150 s, with an ingest and no joins; all answers were right.
+
+| | p50 ms | p90 | p99 | Task ms a GB | Tasks hedged | Read from disk, GB | Ingest MB/s |
+|---|---|---|---|---|---|---|---|
+| the first run | 1,646 | 12,256 | 23,151 | 463 | 104,590 | 47 | 45 |
+| this one | 227 | 1,046 | **4,781** | 160 | 32,312 | 22 | 92 |
+
+It now carries the load, and misses the target 19 times over. **This doesn't say what gained what.** The engine had changed much, and these VMs were of family 26, which is faster than those that we profiled.
+Alone, once each, `common-track-titles` still took 2.9 s, `largest-servers` 1.3, `reviewers` 0.9 and six joins 1.1 to 4.0. So the next step is still a shuffled key's cost.
