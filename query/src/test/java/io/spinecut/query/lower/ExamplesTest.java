@@ -66,7 +66,7 @@ class ExamplesTest {
    * follow, after commas.
    */
   @ParameterizedTest
-  @ValueSource(strings = {"queries.md", "cookbook.md", "departures.md"})
+  @ValueSource(strings = {"reference/queries.md", "guide/cookbook.md", "reference/departures.md"})
   void theDocsAreRight(String page) throws IOException {
     List<MatchResult> blocks =
         BLOCK.matcher(Files.readString(DOCS.resolve(page))).results().toList();
