@@ -81,7 +81,7 @@ Our own restart of the catalog spoiled the end of that run, with 58 refusals tha
 
 ## For 500 machines
 
-[Benchmarks](../docs/benchmarks.md#at-full-size) has the commands. They were rehearsed with 49 GB on 240 workers, where Q1 to Q6 took 96, 72, 59, 61, 146 and 223 ms.
+[Benchmarks](../docs/internals/benchmarks.md#at-full-size) has the commands. They were rehearsed with 49 GB on 240 workers, where Q1 to Q6 took 96, 72, 59, 61, 146 and 223 ms.
 
 - **Don't upload from every worker.** 240 uploaders through five small coordinators moved 1 GB/s, and within three minutes half of the 30 that we looked at had given up, on `TOO_MANY_TRANSFERS` or a broken request.
   A machine of 8 cores with its own coordinator and 8 connections sent 150 to 330 MB/s.

@@ -1,7 +1,7 @@
 # Appends
 
 How `--append` and `--under` were built, and where that departs from [the design](segments.md). The problem: adding 0.35 MB to a document of 284 MB stored 276 MB more.
-[docs/appends.md](../docs/appends.md) has the figures of the result. *Estimate* marks what was worked out and not run. The designs below were compared on paper, and only the chosen one was built.
+[docs/reference/appends.md](../docs/reference/appends.md) has the figures of the result. *Estimate* marks what was worked out and not run. The designs below were compared on paper, and only the chosen one was built.
 
 ## The splice
 

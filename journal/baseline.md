@@ -32,8 +32,8 @@ later commit gave Q3 313 to 347 (below); we didn't separate the
 load's share of that from the kernels'.
 
 The very first query took 14 s, and the first of other classes up to 5.7 s: 64 JVMs were compiling the same
-loops at once on a host with no core to spare. [docs/performance.md](../docs/performance.md) and
-[docs/scaling.md](../docs/scaling.md) have figures from quiet machines.
+loops at once on a host with no core to spare. [docs/reference/performance.md](../docs/reference/performance.md) and
+[docs/reference/scaling.md](../docs/reference/scaling.md) have figures from quiet machines.
 
 ## That later run
 

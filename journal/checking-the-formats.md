@@ -1,7 +1,7 @@
 # The formats against their specifications
 
 We read the tokenizers beside XML 1.0 (fifth edition, most of sections 2 to 4.3), Namespaces in XML (sections 5 to 8) and RFC 8259. We also ran two public
-suites whole, each file in chunks of several sizes. [Formats](../docs/formats.md) lists the departures that stay.
+suites whole, each file in chunks of several sizes. [Formats](../docs/reference/formats.md) lists the departures that stay.
 
 | Suite | Cases | Result |
 |---|---|---|

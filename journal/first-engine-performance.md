@@ -1,11 +1,11 @@
 # The first engine, measured on one host
 
 These are the figures, targets and methods of release 0.1.0, as its manual gave them. "The busy hour" here is the one that `--plain` now plays.
-The manual has the current [performance](../docs/performance.md) and [scaling](../docs/scaling.md).
+The manual has the current [performance](../docs/reference/performance.md) and [scaling](../docs/reference/scaling.md).
 
 Spinecut's time grows linearly with a document's size, and hardly with its depth. At the target's 1 GB a core, the busy hour's p99
 **depends on how fast the cores are**: 0.65 s at best, and 26 s where they are three times slower and overloaded. At half that size the slow cores keep it under 1 s.
-[Benchmarks](../docs/benchmarks.md) explains the commands, which check every answer.
+[Benchmarks](../docs/internals/benchmarks.md) explains the commands, which check every answer.
 [Scaling](first-engine-scaling.md) covers many machines.
 
 ## Hardware
@@ -31,7 +31,7 @@ host, with all three copies on one disk. A "core" is a vCPU. Data is in the page
 | Q3 against DuckDB | 30× | 100× | 77× balanced, 130× on a chain | Must met on these two shapes |
 | Q3 a core against C++ on simdjson's tree | 2× | 5× | JSON: balanced 0.9×, caterpillar 1.8×, chain 9.3× | **missed**, but for the chain |
 | Deep ÷ balanced, Q1 to Q4, 64 workers | 1.2 | 1.05 | [at 10 GB](first-engine-scaling.md#measured-shape-on-64-machines), XML 1.00 and JSON 1.24; at 1 GB, 1.18 | Goal met in XML at 10 GB; **missed** by two cells in JSON |
-| The same, other classes | 2 | 1.5 | at most 1.63 in the benchmark's classes. [Some other queries](../docs/queries.md) cost more on one core | Must met by those classes |
+| The same, other classes | 2 | 1.5 | at most 1.63 in the benchmark's classes. [Some other queries](../docs/reference/queries.md) cost more on one core | Must met by those classes |
 | Speed-up, 4 to 64 machines | 70% | 90% | [44 to 61%](first-engine-scaling.md#measured-speed-up) on a 32 GB chain, and less on 5 GB | **missed** |
 | 100 GB on 1,000 workers | 500 ms | 150 ms | [122 to 224 ms](first-engine-scaling.md#measured-1000-workers) once warm; first queries up to 8.8 s | Must met once warm |
 | Query traffic a chunk, depth 10³ and 3 × 10⁸ | 1 KB | | on a chain, [at most 90 and 88 bytes](first-engine-scaling.md#measured-shape-on-64-machines) | Must met |
@@ -138,7 +138,7 @@ A second series gave 8,263, 2,719 and 1,285 ms for the baseline, and 301 and 287
 | Disk | none on the plain shapes. Text takes about 2 points more of its source, in a codec that is quicker to write. A deep document needs [several times its size](#size-faults-and-huge-values) while it is ingested |
 | Memory | the default heap is 512 MiB a worker thread, where 256 MiB a worker meant [frequent full collections](giving-way.md) |
 
-[Promises](../docs/promises.md) has the results of the fault checks.
+[Promises](../docs/reference/promises.md) has the results of the fault checks.
 
 ## Beside other engines
 
@@ -292,5 +292,5 @@ On host B in its slow hour, set up as for [the busy hour](#the-busy-hour):
   214 to 262 ms, with a median of 252.
 - **An idle worker** of 2 threads is 194 MB resident 150 s after its start, and a catalog node 300 MB. Little of that is heap:
   [the journal](the-jit.md#memory) has the parts.
-- **TLS on the API** has [its own measurements](../docs/security.md#the-cost-of-tls-on-the-api). Mutual TLS between nodes is on in
+- **TLS on the API** has [its own measurements](../docs/reference/security.md#the-cost-of-tls-on-the-api). Mutual TLS between nodes is on in
   every figure here.

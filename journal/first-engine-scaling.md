@@ -1,7 +1,7 @@
 # The first engine, measured on many machines
 
 These are the figures, targets and methods of release 0.1.0, as its manual gave them. "The busy hour" here is the one that `--plain` now plays.
-The manual has the current [performance](../docs/performance.md) and [scaling](../docs/scaling.md).
+The manual has the current [performance](../docs/reference/performance.md) and [scaling](../docs/reference/scaling.md).
 
 Each heading says whether its figures are measured, simulated or modelled. [Performance](first-engine-performance.md) has
 the figures for one host, and [the journal](scaling.md) the profiles and earlier runs.
@@ -277,5 +277,5 @@ These rules follow from the sections above, and share their limits.
 `./spinecut bench matrix --plain` prints `k` for your processor, in CPU milliseconds a gigabyte. Prefer few large workers to many small
 ones: a pass costs one call to each, each compiles its own code, and a query waits for the slowest.
 
-To fit the model to your own cluster, run [`bench shapes --trace`](../docs/benchmarks.md#the-cluster) on large documents and on a megabyte for each
+To fit the model to your own cluster, run [`bench shapes --trace`](../docs/internals/benchmarks.md#the-cluster) on large documents and on a megabyte for each
 worker, and put the medians in a file like [runs.csv](scaling-runs/runs.csv).

@@ -1,7 +1,7 @@
 # Overload
 
 **The problem.** [load/02](bugs/load-02-overload-collapsed.md) and [load/03](bugs/load-03-id-lists-stalled-everyone.md). The aim, at ten times the load that a cluster can carry: 90% of its peak answers a second, the rest refused at once,
-a quiet user within 3 times his idle wait, and back to normal in 10 s. [The manual](../docs/scheduling.md#overload) states the rules.
+a quiet user within 3 times his idle wait, and back to normal in 10 s. [The manual](../docs/internals/scheduling.md#overload) states the rules.
 
 ## Step by step
 

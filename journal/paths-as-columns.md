@@ -25,7 +25,7 @@ A shared column also has no use for its range or its dictionary: `created_at` li
 | A view of the rows that a query touches, cut out when it runs | Not built. It needs no new format, but reads and compresses every plane of labels and links, which is about what the scans cost |
 | **A table of paths beside the rows, and a frame for each path** | Chosen. It is Parquet's layout with masks in place of levels. It covers arrays, attributes and `//`. No value is stored twice. Export and the other views didn't change, and what it can't answer falls back to the stored view |
 
-The design is in [the format](../docs/storage-format.md#paths) and [the algorithm](../docs/algorithm.md#within-a-tile). It was cheap to build because sinks and operators on one row already worked on any frame.
+The design is in [the format](../docs/internals/storage-format.md#paths) and [the algorithm](../docs/internals/algorithm.md#within-a-tile). It was cheap to build because sinks and operators on one row already worked on any frame.
 A monoid gained only `toParents` and `toItems`.
 
 ## What it gained
@@ -92,4 +92,4 @@ Items 1 and 4 were built later: see [ranges](ranges-for-chunks.md#a-records-own-
 3. The text of an element with children falls back. `PathRanks` already finds its stored rows, which is all that `joinText` needs.
 4. Give `GatheredColumn` the dictionary and the timestamps of the one part that has the rows in question.
 5. A closed path could list its frequent children, such as `claims/P31`. `*[1]` needs the order among paths, which is the same in most records.
-6. Versions that releases stored have no table until [they are converted](chunk-format-4.md#7-one-converter).
+6. Versions that releases stored have no table until [they are converted](chunk-format-4.md).

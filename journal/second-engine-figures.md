@@ -1,6 +1,6 @@
 # The second engine beside the first: every run
 
-[Performance](../docs/performance.md) gives the medians. There were three series, on fresh VMs with 32 vCPUs of an AMD EPYC (family 25, AVX2). The first two ran
+[Performance](../docs/reference/performance.md) gives the medians. There were three series, on fresh VMs with 32 vCPUs of an AMD EPYC (family 25, AVX2). The first two ran
 several benchmarks side by side under `taskset`, and [the third](#series-3-one-benchmark-at-a-time) ran one at a time. Every answer was checked.
 
 | Series | Build | Seeds | The manual takes from it |

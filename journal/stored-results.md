@@ -72,7 +72,7 @@ Bounds are cut at 256 bytes, so keys that all share a longer start give one merg
 What is left is flat. Of the workers' samples, 46% are in tasks (a fifth of that compression), 14% in merges, and the rest in TLS, gRPC and files. That is 2 µs a row unsorted and 3.6 sorted,
 and all of it divides by the workers. A coordinator spends 0.35 µs a row.
 
-On 16 machines ([the figures](../docs/scaling.md#large-answers)) storing ran at 12 million rows a second unsorted and 4 sorted, and the download took longer than that: about 150 MB/s
+On 16 machines ([the figures](../docs/reference/scaling.md#large-answers)) storing ran at 12 million rows a second unsorted and 4 sorted, and the download took longer than that: about 150 MB/s
 of CSV with four ranges in flight. It wasn't profiled there. More ranges in flight would be the first thing to try for the goal.
 
 Not tried: tasks that hand whole columns to the encoder; faster levels of compression; showing the first ranges of an unsorted result while later ones are stored, which would take a

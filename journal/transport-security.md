@@ -69,7 +69,7 @@ a new JVM each time, and we did not separate its start from its cost for each by
 
 ## The guide, tried
 
-We followed [the deployment guide](../docs/deployment.md) from the release archive, in five network
+We followed [the deployment guide](../docs/guide/deployment.md) from the release archive, in five network
 namespaces on one bridge, with a client in a sixth. Each had a catalog node and a worker, run by a user other
 than root. Over HTTPS, `status` showed five voters and five machines, a 10 MB document was stored with three
 copies, and a new `read` token got the same answer as `eval` and was refused `rm`.

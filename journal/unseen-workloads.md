@@ -10,7 +10,7 @@ on the project's own mix, and 69 and 75 on two mixes written by others. `spinecu
 
 ## What their author had read
 
-The product's brief, its interface and targets, the style notes, and `docs/queries.md`, `cli.md`, `api.md` and `java-client.md`. To write the command: the build files, the launcher script,
+The product's brief, its interface and targets, the style notes, and `docs/reference/queries.md`, `cli.md`, `api.md` and `java-client.md`. To write the command: the build files, the launcher script,
 the list of subcommands, and the class names and method signatures of the client, the command line and the benchmarks' cluster helpers. Not the engine, the other generators, the other benchmarks' sources, the journal, or the pages on performance.
 
 Two leaks: `queries.md` has a section on what a query costs, and `bench keys --help` shows the names of its questions. No query was changed after it had first run.
@@ -86,7 +86,7 @@ Two questions make half of the mean: a group by `issued/date-parts/_[1]/_[1]`, a
 
 Set 2 has been spent: it was profiled. Before that it cost a mean of 431 task ms a GB, and a geometric mean of 163: see [the first gains](first-gains-and-costs.md). Sets 3 and 4 have been spent [too](#sets-3-and-4-before-they-were-profiled).
 
-Their author had read the round's brief, the targets, the style notes, the interface's "To add", `docs/queries.md` (with most of its section on cost), `docs/benchmarks.md`, this page with its table of set 1,
+Their author had read the round's brief, the targets, the style notes, the interface's "To add", `docs/reference/queries.md` (with most of its section on cost), `docs/internals/benchmarks.md`, this page with its table of set 1,
 the `analysts` package's shared classes, `HackerNews` and single lines of the other dumps, the busy hour's sources, and the generator's and client's types that those use. Not the engine, its design or the pages on performance.
 No query was changed after it had first run. The schemas are from memory, and each has one added member that refers to another record, for the joins. All twelve joins are of many records to one: none pairs many with many.
 

@@ -24,7 +24,7 @@ paths, 242 recursions that count a child twice, 161 paths that can't be walked o
 
 Of 69 model-written analysts' queries, 25 were answered before and 53 after. Seven of the other 16 pair a node with the nodes below
 it or with a key, three list or count nodes that several starts share, one asks for `ancestor::version[50]`, and five use standard features that
-[departures.md](../docs/departures.md) leaves out.
+[departures.md](../docs/reference/departures.md) leaves out.
 
 ## `for $t in //thread, $p in $t//post`
 

@@ -1,4 +1,4 @@
-// The shapes of the API's replies, as docs/api.md describes them.
+// The shapes of the API's replies, as docs/reference/api.md describes them.
 
 /**
  * @typedef {{user: string, role: string}} Caller

@@ -89,7 +89,7 @@ final class RestoreCommand extends RecordingCommand {
     }
   }
 
-  /** Follows docs/catalog.md, and leaves the new admin token in the secrets. */
+  /** Follows docs/reference/catalog.md, and leaves the new admin token in the secrets. */
   private static void restore(Rig rig, Path backup) throws IOException, InterruptedException {
     History history = rig.api().history();
     long start = history.now();

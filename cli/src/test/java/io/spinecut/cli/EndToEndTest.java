@@ -155,7 +155,7 @@ class EndToEndTest {
   @Test
   void theCookbooksCommandsPrintWhatItSays() throws IOException {
     Path docs = Path.of("../docs");
-    String session = Files.readString(docs.resolve("cookbook.md")).split("```console", -1)[1];
+    String session = Files.readString(docs.resolve("guide/cookbook.md")).split("```console", -1)[1];
     var steps =
         Pattern.compile("\n\\$ spinecut ((?:'[^']*'|[^'\n])+)\n((?s).*?)(?=\n\\$ |\n```|\\z)")
             .matcher(session)

@@ -2,7 +2,7 @@ package io.spinecut.client;
 
 import java.util.List;
 
-/** A finished query. {@code json} is the whole reply, as docs/api.md describes it. */
+/** A finished query. {@code json} is the whole reply, as docs/reference/api.md describes it. */
 public record QueryResult(JsonObject json) {
   /** What it took to answer. */
   public record Stats(

@@ -2,7 +2,7 @@ package io.spinecut.checker.history;
 
 import java.util.Locale;
 
-/** What a history is checked for. docs/promises.md states each in full. */
+/** What a history is checked for. docs/reference/promises.md states each in full. */
 public enum Promise {
   DURABLE,
   EXACT,

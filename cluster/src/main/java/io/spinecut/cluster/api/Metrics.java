@@ -22,7 +22,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** A coordinator's Prometheus metrics. docs/monitoring.md lists them. */
+/** A coordinator's Prometheus metrics. docs/reference/monitoring.md lists them. */
 public final class Metrics implements QueryService.Observer, AutoCloseable {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

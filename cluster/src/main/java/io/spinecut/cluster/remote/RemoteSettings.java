@@ -15,7 +15,7 @@ import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A worker's file of settings for sources, which docs/object-stores.md describes. No message shows
+ * A worker's file of settings for sources, which docs/reference/object-stores.md describes. No message shows
  * its content.
  */
 public final class RemoteSettings {

@@ -4,7 +4,7 @@ import io.spinecut.tree.error.Tunings;
 import java.time.Duration;
 
 /**
- * The system properties of docs/results.md.
+ * The system properties of docs/reference/results.md.
  *
  * @param scratchLease how long the runs of a coordinator that died are kept
  * @param userBytes a further limit on one user's results on one worker

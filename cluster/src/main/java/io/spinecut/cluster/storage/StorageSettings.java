@@ -4,7 +4,7 @@ import io.spinecut.tree.error.Tunings;
 import java.time.Duration;
 
 /**
- * Pacing and limits. Each has a system property, listed in docs/storage.md.
+ * Pacing and limits. Each has a system property, listed in docs/reference/storage.md.
  *
  * @param callTimeout how long a call to a worker may take, plus an allowance for its bytes
  * @param healInterval the time between two passes of the healer, when nothing has changed

@@ -513,7 +513,7 @@ class ClusterAccessTest {
     String scraped = admin.get("/metrics").body();
     List<String> named =
         Pattern.compile("spinecut_[a-z_]+")
-            .matcher(Files.readString(Path.of("../docs/monitoring.md")))
+            .matcher(Files.readString(Path.of("../docs/reference/monitoring.md")))
             .results()
             .map(match -> match.group())
             .toList();
