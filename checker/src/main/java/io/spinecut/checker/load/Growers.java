@@ -47,12 +47,14 @@ final class Growers {
 
   private final Api api;
   private final String document;
+  private final boolean pauses;
   private final NavigableMap<Long, Growth> versions = new TreeMap<>();
   private long highest;
   private int turns;
 
-  Growers(Api api, String document) {
+  Growers(Api api, String document, boolean pauses) {
     this.api = api;
+    this.pauses = pauses;
     this.document = document;
   }
 
@@ -77,7 +79,7 @@ final class Growers {
       remove(client, number);
     }
     examine(client, numbers.get(random.nextInt(numbers.size())));
-    if (++turns % TURNS_PER_PAUSE == 0) {
+    if (pauses && ++turns % TURNS_PER_PAUSE == 0) {
       pause(client, random);
     }
   }

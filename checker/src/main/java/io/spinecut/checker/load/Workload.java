@@ -53,6 +53,7 @@ public final class Workload implements AutoCloseable {
   private final List<Document> documents;
   private final String repeated;
   private final Growers growers;
+  private final Growers pausingGrowers;
   private final SetReaders sets;
   private final Derivers derivers;
   private final Shelf shelf;
@@ -117,12 +118,14 @@ public final class Workload implements AutoCloseable {
         600);
     Repeaters repeaters = new Repeaters(api, repeated, new Random(seeds.nextLong()));
     start((_, random) -> repeaters.take(random), new Random(seeds.nextLong()), 40);
-    growers = new Growers(api, "grown-" + seed);
+    growers = new Growers(api, "grown-" + seed, false);
     start(growers::take, new Random(seeds.nextLong()), 5);
     sets = new SetReaders(api, "set-" + seed + "-");
     start(sets::take, new Random(seeds.nextLong()), 10);
     derivers = new Derivers(api, seed);
     start(derivers::take, new Random(seeds.nextLong()), 20);
+    pausingGrowers = new Growers(api, "compacted-" + seed, true);
+    start(pausingGrowers::take, new Random(seeds.nextLong()), 5);
   }
 
   /** Sends one coordinator several queries at once, which differ only in their literals. */
@@ -357,6 +360,7 @@ public final class Workload implements AutoCloseable {
             client.examine(saved);
           }
           growers.examineAll(client);
+          pausingGrowers.examineAll(client);
         });
   }
 
@@ -374,6 +378,7 @@ public final class Workload implements AutoCloseable {
           }
           client.remove(repeated);
           client.remove(growers.document());
+          client.remove(pausingGrowers.document());
           for (String member : sets.documents()) {
             client.remove(member);
           }
