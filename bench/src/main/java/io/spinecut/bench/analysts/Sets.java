@@ -4,7 +4,7 @@ import java.util.List;
 
 /** The workloads. A set stops being unseen once someone has profiled the engine on it. */
 public final class Sets {
-  public static final int COUNT = 6;
+  public static final int COUNT = 8;
   static final int DOCUMENTS_A_SET = 3;
 
   private Sets() {}
@@ -18,6 +18,8 @@ public final class Sets {
           case 4 -> List.of(new Reviews(size), new Discogs(size), new Traces(size));
           case 5 -> List.of(new Contracts(size), new LegalEntities(size), new TalkPages(size));
           case 6 -> List.of(new Certificates(size), new Patents(size), new Phylogenies(size));
+          case 7 -> List.of(new Ethereum(size), new Charities(size), new Commits(size));
+          case 8 -> List.of(new ChessGames(size), new DrugReports(size), new Processes(size));
           default -> throw new IllegalArgumentException("no set " + set);
         };
     return dumps.stream().<Document<?>>map(dump -> new Document<>(dump, seed, size)).toList();

@@ -35,7 +35,7 @@ import picocli.CommandLine.Spec;
 public final class AnalystsCommand extends BaseCommand {
   @Spec private CommandSpec command;
 
-  @Option(names = "--set", paramLabel = "N", description = "1 to 5. Default: 1.")
+  @Option(names = "--set", paramLabel = "N", description = "1 to " + Sets.COUNT + ". Default: 1.")
   private int set = 1;
 
   @Option(
