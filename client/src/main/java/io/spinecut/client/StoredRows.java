@@ -22,7 +22,10 @@ import java.util.function.Function;
 public final class StoredRows {
   private static final int RANGES_AHEAD = 4;
 
-  /** {@code type} is one of those in docs/reference/results.md, and {@code nodes} says if a cell is one. */
+  /**
+   * {@code type} is one of those in docs/reference/results.md, and {@code nodes} says if a cell is
+   * one.
+   */
   public record Column(String name, String type, boolean nodes) {}
 
   /** Takes the parts of a download in order. */

@@ -20,7 +20,8 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
- * Five machines on this host, each with a voter and a worker, set up as docs/guide/deployment.md says.
+ * Five machines on this host, each with a voter and a worker, set up as docs/guide/deployment.md
+ * says.
  */
 public final class Rig implements AutoCloseable {
   private static final int MACHINES = 5;

@@ -23,7 +23,10 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** One node's settings, from one properties file. docs/reference/configuration.md describes each key. */
+/**
+ * One node's settings, from one properties file. docs/reference/configuration.md describes each
+ * key.
+ */
 public final class NodeConfig {
   /** What a node does. A catalog node is a coordinator too, unless {@code api = off}. */
   public enum Role {

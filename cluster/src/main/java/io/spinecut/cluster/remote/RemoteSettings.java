@@ -15,8 +15,8 @@ import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A worker's file of settings for sources, which docs/reference/object-stores.md describes. No message shows
- * its content.
+ * A worker's file of settings for sources, which docs/reference/object-stores.md describes. No
+ * message shows its content.
  */
 public final class RemoteSettings {
   /** Its name in the folder of secrets. */

@@ -53,7 +53,10 @@ public record ExchangeSettings(
         inlineGroups, runBytes, partitionBytes, broadcastBytes, holders, maxGroups, maxKeyBytes);
   }
 
-  /** The defaults, except where a system property of docs/reference/configuration.md gives another value. */
+  /**
+   * The defaults, except where a system property of docs/reference/configuration.md gives another
+   * value.
+   */
   public static ExchangeSettings fromSystemProperties() {
     return new ExchangeSettings(
         Math.clamp(number("inlineGroups", 10_000), 0, Integer.MAX_VALUE),

@@ -1,15 +1,15 @@
 package io.spinecut.reference.differential;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.reference.differential.Trial.Verdict;
 import io.spinecut.synthetic.Notation;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -74,7 +74,12 @@ class FoldErrorsTest {
     for (String sum : List.of("local:f($c) + $c/v", "$c/v + local:f($c)")) {
       for (String weight : List.of("", ",\"w\":1")) {
         String json = "{\"w\":5,\"c\":{\"v\":1,\"v\":2" + weight + "}}";
-        Trial.Verdict verdict = Trial.of(json, Notation.JSON, IntStream.of(5)).judge("declare function local:f($n) { max(($n/w, for $c in $n/c return " + sum + ")) }; local:f(/json)");
+        Trial.Verdict verdict =
+            Trial.of(json, Notation.JSON, IntStream.of(5))
+                .judge(
+                    "declare function local:f($n) { max(($n/w, for $c in $n/c return "
+                        + sum
+                        + ")) }; local:f(/json)");
         assertThat(verdict.name()).as(verdict.detail()).startsWith(Trial.EQUAL);
       }
     }

@@ -15,8 +15,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The uses of sets that columns answer, on trees with repeats, ties and missing values. */
 class SetsWithinTileTest {
   private static final SplittableRandom RANDOM = new SplittableRandom(3);
-  private static final List<String> WORDS = List.of("a", "b", "ab", "", "é", "z", "😀", "ﬁ", "c", "d");
-  private static final Trial TREES = Trial.of(list(16, () -> node(3)), Notation.JSON, IntStream.of(700, 3_000));
+  private static final List<String> WORDS =
+      List.of("a", "b", "ab", "", "é", "z", "😀", "ﬁ", "c", "d");
+  private static final Trial TREES =
+      Trial.of(list(16, () -> node(3)), Notation.JSON, IntStream.of(700, 3_000));
 
   @ParameterizedTest
   @ValueSource(
@@ -46,7 +48,10 @@ class SetsWithinTileTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "$r[1]/text", "$r[last()]/text", "min($r/string(text))", "max($r/tags/_/string())",
+        "$r[1]/text",
+        "$r[last()]/text",
+        "min($r/string(text))",
+        "max($r/tags/_/string())",
         "(for $x in $r order by $x/n descending return $x/text)[1]",
         "(for $x in $r order by $x/n empty greatest return $x/text)[2]",
         "(for $x in $r order by $x/text return $x/n)[last()]",
@@ -66,7 +71,9 @@ class SetsWithinTileTest {
         .formatted(
             word(),
             RANDOM.nextInt(4) == 0 ? "null" : Integer.toString(RANDOM.nextInt(4)),
-            word(), word(), word(),
+            word(),
+            word(),
+            word(),
             list(RANDOM.nextInt(4), () -> '"' + word() + '"'),
             list(levels == 0 ? 0 : RANDOM.nextInt(4), () -> node(levels - 1)));
   }

@@ -20,7 +20,8 @@ class RatisAssumptionsTest {
   @Test
   void theReleaseIsTheOneWhoseSourceWasRead() {
     assertThat(RaftServer.class.getPackage().getImplementationVersion())
-        .as("check each line of the table in docs/reference/catalog.md against the new release's source")
+        .as(
+            "check each line of the table in docs/reference/catalog.md against the new release's source")
         .isEqualTo("3.3.0");
   }
 
