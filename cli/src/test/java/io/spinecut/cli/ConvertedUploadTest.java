@@ -137,6 +137,7 @@ final class ConvertedUploadTest {
     rig.shell().withInput("b\nx\n").output("ingest", "t", table + "", "-");
     assertThat(text("t")).isEqualTo("{\"a\":1,\"b\":null}\n{\"b\":\"x\"}\n");
     assertThat(rig.shell().output("eval", table + "", table + "", "sum(//a)")).isEqualTo("2\n");
+    assertThat(rig.shell().output("eval", table + "", "--limit", "1", "sum(//a)")).isEqualTo("1\n");
 
     Path tree = file("r.xml", "<r><a>&e;</a></r>");
     byte[] dtd = "<!ENTITY e 'x'>".getBytes(UTF_8);

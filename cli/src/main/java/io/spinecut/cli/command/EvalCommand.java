@@ -33,8 +33,9 @@ import picocli.CommandLine.Parameters;
       "  spinecut generate --shape chain --size 1GB | spinecut eval - 'count(//a//b)'"
     })
 final class EvalCommand extends BaseCommand {
+  /** With an arity of two, no option could stand between the file and the query. */
   @Parameters(
-      arity = "2..*",
+      arity = "1..*",
       paramLabel = "FILE... QUERY",
       hideParamSyntax = true,
       description = {SourceOptions.HELP, QueryText.HELP})
@@ -68,6 +69,9 @@ final class EvalCommand extends BaseCommand {
 
   @Override
   protected void run() throws IOException {
+    if (arguments.size() < 2) {
+      throw new UsageException("give a FILE and a QUERY");
+    }
     if (chunkBytes < 1) {
       throw new UsageException("--chunk-size is at least 1");
     }
