@@ -120,3 +120,8 @@ and the best includes those runs; no code had been changed for these sets. Two l
 
 So a fresh set costs about twice to three times what a tuned one does. The worst were a join that compares its sides (1,128), a top ten of 844,000 titles (970), a median of a nested field in a recursive document (962),
 and such a field against its grandparent's (624). In a busy hour on 30 overloaded workers of one core, sets 3 to 5 took 463 task ms a GB, and the dear forms came in much the same order.
+
+## Sets 6 to 8
+
+With sets 1 to 4 profiled, and set 5 used in the runs on many machines, the busy hour had no nine unseen documents. Sets 6 to 8 are model-written from the manual alone, with schemas recalled from public dumps. All 90 questions were answered rightly as first written, at up to 60 MB. They have not been timed.
+Preparing their answers takes about 73 CPU seconds a GB.

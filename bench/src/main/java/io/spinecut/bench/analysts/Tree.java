@@ -6,11 +6,9 @@ import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** A thread or a history: its nodes in document order, and each one's parent, or -1. */
@@ -72,12 +70,6 @@ record Tree<T>(List<T> nodes, int[] parents) {
     return IntStream.range(1, parents.length)
         .filter(i -> condition.test(nodes.get(parents[i]), nodes.get(i)))
         .mapToObj(nodes::get);
-  }
-
-  /** For each node but the root, a measure of its parent and it. */
-  LongStream steps(ToLongBiFunction<T, T> measure) {
-    return IntStream.range(1, parents.length)
-        .mapToLong(i -> measure.applyAsLong(nodes.get(parents[i]), nodes.get(i)));
   }
 
   /** Each node with its number, of those that {@link #pathSums} or {@link #subtreeSums} gave. */

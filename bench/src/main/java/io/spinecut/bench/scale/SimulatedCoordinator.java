@@ -66,8 +66,10 @@ final class SimulatedCoordinator implements AutoCloseable {
     var version = archive.catalog().pin(request, LEASE).getVersion();
     ClusterExecutor executor =
         dispatcher.executor(id, new VersionLocations(archive.view(), version, entry.manifest()));
+    // Tasks name their manifest, and the outputs were recorded with this one.
+    var recorded = archive.miniature(version.getUploadId()).manifest();
     long start = System.nanoTime();
-    Answer answer = Query.parse(query.text()).run(entry.manifest(), Page.FIRST, executor).answer();
+    Answer answer = Query.parse(query.text()).run(recorded, Page.FIRST, executor).answer();
     long nanos = System.nanoTime() - start;
     List<SuperstepStats> timeline = executor.timeline();
     long driverNanos = nanos - timeline.stream().mapToLong(SuperstepStats::getNanos).sum();
