@@ -16,21 +16,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Some clauses as a join. Up to the last equality between the two sides, each clause goes to the
- * side that it is about. The context item counts as a variable named {@link #ITEM}.
+ * side that it is about, or stays in its place between the equalities. The context item counts as a variable named {@link #ITEM}.
  *
  * @param left filter the rows in hand, or bind values on them
  * @param right give the tuples of the other side
  * @param variables those that the other side binds
- * @param keys each with the rows in hand on its left
+ * @param steps the equalities, and any conditions between them that have not gone to their side
  * @param after are left for the pairs
  */
 record JoinClauses(
     List<Clause> left,
     List<Clause> right,
     Set<String> variables,
-    List<Expr.Comparison> keys,
+    List<Step> steps,
     List<Clause> after) {
   static final String ITEM = Context.ITEM;
+
+  sealed interface Step {}
+
+  /** It has the rows in hand on its left. */
+  record Key(Expr.Comparison equality) implements Step {}
+
+  record Condition(Expr test, boolean ofLeft) implements Step {}
 
   /**
    * Null unless an equality links the sides.
@@ -38,21 +45,24 @@ record JoinClauses(
    * @param first binds the other side's first variable, unless that is the context item
    * @param inHand the variables that depend on the rows in hand
    */
-  static @Nullable JoinClauses of(
-      Clause.@Nullable For first, List<Clause> rest, Set<String> inHand) {
+  static @Nullable JoinClauses of(Clause.@Nullable For first, List<Clause> rest, Set<String> inHand) {
     List<Clause> clauses = rest.stream().flatMap(JoinClauses::conjuncts).toList();
     // In 'for $a, $b, $c' only $c may be linked to $a, and then $b and $c together are a side.
     for (boolean takesLoops : List.of(false, true)) {
-      int keys = split(first, clauses, clauses.size(), inHand, takesLoops).keys.size();
+      long keys = split(first, clauses, clauses.size(), inHand, takesLoops).keyCount();
       for (int end = 1; keys > 0 && end <= clauses.size(); end++) {
         JoinClauses join = split(first, clauses, end, inHand, takesLoops);
-        if (join.keys.size() == keys
+ if (join.keyCount() == keys
             && !(takesLoops && end < clauses.size() && isEquality(clauses.get(end)))) {
           return join;
         }
       }
     }
     return null;
+  }
+
+  private long keyCount() {
+    return steps.stream().filter(Key.class::isInstance).count();
   }
 
   private static Stream<Clause> conjuncts(Clause clause) {
@@ -67,7 +77,7 @@ record JoinClauses(
       int end,
       Set<String> given,
       boolean takesLoops) {
-    JoinClauses join =
+ JoinClauses join =
         new JoinClauses(
             new ArrayList<>(),
             new ArrayList<>(first == null ? List.of() : List.of(first)),
@@ -90,7 +100,14 @@ record JoinClauses(
       boolean canMove = Collections.disjoint(uses, late);
       clause.binds().forEach(inHand::remove);
       if (canMove && key(clause, inHand, join.variables) instanceof Expr.Comparison key) {
-        join.keys.add(key);
+        join.steps.add(new Key(key));
+      } else if (canMove
+          && !(ofLeft && ofRight)
+          && !join.steps.isEmpty()
+          && !takesLoops
+ && clause instanceof Clause.Where(_, Expr test)
+          && clauses.subList(at, end).stream().allMatch(Clause.Where.class::isInstance)) {
+        join.steps.add(new Condition(test, !ofRight));
       } else if (canMove && !ofLeft && (ofRight || (takesLoops && clause instanceof Clause.For))) {
         join.right.add(clause);
         join.variables.addAll(clause.binds());

@@ -31,7 +31,7 @@ final class JoinTotals {
   private record Product(Amounts left, Amounts right) {}
 
   private final Translator translator;
-  private final Joiner join;
+  private Joiner join;
   private Mask leftPresent = Mask.ALL;
   private Mask rightPresent = Mask.ALL;
 
@@ -69,7 +69,8 @@ final class JoinTotals {
     if (!matched.rest().isEmpty()) {
       return null;
     }
-    // One side alone may give any number of items.
+    join = new Joiner(translator, matched.left(), matched.right(), join.clauses());
+// One side alone may give any number of items.
     boolean alone = isOfOneSide(result);
     List<Product> items =
         alone ? products(call("count", result)) : List.of(new Product(Amounts.ONE, Amounts.ONE));

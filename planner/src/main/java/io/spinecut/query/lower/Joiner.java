@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param right the tuples of the other side, with its variables
  */
 record Joiner(Translator translator, Context left, Context right, JoinClauses clauses) {
-  /** The matches of each row in hand, and the clauses that they still have to pass. */
-  record Matched(Nodes matches, List<Clause> rest) {}
+  /** The matches of each row in hand, the clauses that they still have to pass, and the rows that the steps have left each side. */
+  record Matched(Nodes matches, List<Clause> rest, Context left, Context right) {}
 
   /** Those of some document-wide nodes that pass a predicate, or null unless it looks a key up. */
   static @Nullable Nodes lookUp(
@@ -56,18 +56,11 @@ record Joiner(Translator translator, Context left, Context right, JoinClauses cl
   /** Some keys may come before the other side's natural order. */
   Matched match(List<SortKey> order) {
     Equijoin join = new Equijoin(left, right);
-    for (Expr.Comparison key : clauses.keys()) {
-      var _ =
-          left.compilation()
-              .at(
-                  key.position(),
-                  () -> {
-                    join.on(
-                        translator.translate(left, key.left()),
-                        translator.translate(right, key.right()),
-                        key.general());
-                    return join;
-                  });
+    take(join, clauses.steps().getFirst());
+    int checks = left.compilation().checkCount();
+    clauses.steps().stream().skip(1).forEach(step -> take(join, step));
+    if (!left.compilation().hopes()) {
+      checkOnlyPaired(left.compilation().withdrawChecks(checks));
     }
     Nodes matches = join.matches(order);
     List<Clause> rest = clauses.after();
@@ -76,7 +69,7 @@ record Joiner(Translator translator, Context left, Context right, JoinClauses cl
         rest = rest.subList(1, rest.size())) {
       Set<String> uses = JoinClauses.uses(where);
       if (Collections.disjoint(uses, clauses.variables())) {
-        Context asked = left.compilation().hopes() ? left : left.liveOnly(matches.route().exists());
+        Context asked = left.compilation().hopes() ? join.left() : left.liveOnly(matches.route().exists());
         matches = keep(translator.test(asked, where.condition()), matches, Mask.ALL);
       } else if (!usesLeft(uses)) {
         matches = keep(Mask.ALL, matches, translator.test(onMatches(matches), where.condition()));
@@ -84,7 +77,47 @@ record Joiner(Translator translator, Context left, Context right, JoinClauses cl
         break;
       }
     }
-    return new Matched(matches, rest);
+    return new Matched(matches, rest, join.left(), join.right());
+  }
+
+  /**
+   * Lets each step fail only on the rows that those before it pair. No row is read for that unless
+   * a constant says that some step fails on all rows.
+   */
+  private void checkOnlyPaired(Mask failsOnAll) {
+    if (failsOnAll.isNone()) {
+      return;
+    }
+    Equijoin join = new Equijoin(left.where(failsOnAll), right.where(failsOnAll));
+    int checks = left.compilation().checkCount();
+    take(join, clauses.steps().getFirst());
+    var _ = left.compilation().withdrawChecks(checks);
+    for (JoinClauses.Step step : clauses.steps().subList(1, clauses.steps().size())) {
+      join.spareUnpaired();
+      take(join, step);
+    }
+  }
+
+  private void take(Equijoin join, JoinClauses.Step step) {
+    switch (step) {
+      case JoinClauses.Condition(Expr test, boolean ofLeft) ->
+          join.keep(
+              ofLeft ? translator.test(join.left(), test) : Mask.ALL,
+              ofLeft ? Mask.ALL : translator.test(join.right(), test));
+      case JoinClauses.Key(Expr.Comparison key) -> {
+        var _ =
+          left.compilation()
+              .at(
+                  key.position(),
+                  () -> {
+                    join.on(
+                        translator.translate(join.left(), key.left()),
+                        translator.translate(join.right(), key.right()),
+                        key.general());
+                    return join;
+                  });
+      }
+    }
   }
 
   /** It stays a join even where no row can pass. */

@@ -270,6 +270,44 @@ class JoinsTest {
         .isEqualTo(answer);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          $a/k = $b/k and $a/v = $b/v ~ 2
+          $a/k = $b/k and $a/v = $b/v and $a/one = $b/one ~ 2
+          $a/one = $b/one and $a/k = $b/k and $b/v = $a/v ~ 2
+          $a/v = $b/v and $a/k = $b/k ~ error NOT_A_NUMBER
+          $a/one = $b/one and $a/v = $b/v ~ error NOT_A_NUMBER
+          $a/k = $b/one and $a/v + 0 = $b/k + 4 ~ 1
+          $a/one = $b/k and $a/k + 4 = $b/v + 0 ~ 1
+          $a/k = $b/k and $a/k + 4 = $b/v + 0 ~ error NOT_A_NUMBER
+          $a/k = $b/v + 0 and $b/k = 1 and $a/one = $b/one ~ error NOT_A_NUMBER
+          $a/one = $b/k and $b/v > 1 and $a/k = $b/k ~ 1
+          $a/k = $b/k and $a/k < 2 and $a/k + 4 = $b/v + 0 ~ 1
+          $a/one = $b/one and $b/v > 1 and $a/one = $b/k ~ error NOT_A_NUMBER
+          """)
+  void anEqualityGuardsWhatFollowsIt(String condition, String answer) {
+    LocalDocument rows =
+        LocalIngest.inMemory(
+            "[{\"k\":1,\"one\":1,\"v\":5},{\"k\":2,\"one\":1,\"v\":\"x\"}]",
+            IngestOptions.of(Format.JSON));
+    String query = "count(for $a in /json/_, $b in /json/_ where " + condition + " return $a)";
+    assertThat(Answers.of(query, rows)).isEqualTo(answer);
+  }
+
+  @Test
+  void thePairsOfAFirstKeyAreNotListedToGuardASecond() {
+    String query =
+        """
+        count(for $a in /json/_[id != 1], $b in /json/_
+        where $a/group = $b/group and $a/id = (if ($b/id = 1) then $b/name else $b/id) + 0 return $a)
+        """;
+    assertThat(Answers.of(query, POSTS)).isEqualTo("" + (ROWS - 1));
+  }
+
   @Test
   void reversedPairsTakeAPosition() {
     String pairs = "for $r in reverse(/json/_[id = (10, 20)]), $p in /json/_ where $r/re = $p/id";

@@ -130,7 +130,7 @@ public final class TreeNode {
     return root().naming instanceof Naming known ? known.all : List.of(root());
   }
 
-  DocumentList.Entry version() {
+  public DocumentList.Entry version() {
     if (!(root().naming instanceof Naming known)) {
       throw SpinecutException.invalid("UNSUPPORTED", "the document has no name");
     }
@@ -138,7 +138,7 @@ public final class TreeNode {
   }
 
   /** Its place among the nodes of all those documents. */
-  long order() {
+  public long order() {
     return (root().naming instanceof Naming known ? (long) known.index << Integer.SIZE : 0)
         + position;
   }

@@ -58,12 +58,12 @@ class SeveralDocumentsTest {
   }
 
   @Test
-  void aSecondKeyCanFailOnItemsThatTheFirstLeavesUnpaired() {
+  void aSecondKeyCannotFailOnItemsThatTheFirstLeavesUnpaired() {
     String document = "{'a':[{'j':2,'k':'true'}],'b':[{'j':2,'k':3}]}".replace('\'', '"');
     String join =
         "for $a in /json/a/_, $b in /json/b/_ where $a/j + 1 = $b/j and $a/k = $b/(k, o/k) return 1";
     assertThat(Trial.of(document, Notation.JSON, IntStream.of(9)).judge(join).name())
-        .isEqualTo(Trial.REFUSED + "NOT_A_NUMBER in a join's later key");
+        .isEqualTo(Trial.EQUAL + ", and empty or 0");
   }
 
   @Test

@@ -36,8 +36,6 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   static final String ANSWERED = EQUAL + ", and an answer";
   static final String REFUSED = "refused: ";
   private static final String TOO_LARGE = "RESULT_TOO_LARGE";
-  private static final Pattern BEFORE_A_LATER_KEY =
-      Pattern.compile(" and (?=\\$[ab]/(\\S+|\\([^()]*\\)) = \\$[ab]/)");
   private static final String SLOW = "too slow for the evaluator, but the same under every cut";
   private static final String OTHER_ERROR = "both raise an error, but not the same";
 
@@ -45,7 +43,7 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   private static final int LONG_PLANS = 4;
 
   private static final int MAX_SHOWN = 300;
-  private static final Pattern POSITION = Pattern.compile("position ([0-9]+)");
+  private static final Pattern POSITION = Pattern.compile("position ([0-9]+)(?: in the document '([^']*)')?");
 
   /** What became of a case. */
   record Verdict(String name, String detail) {
@@ -94,17 +92,6 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
     return new Verdict("crash at " + place, thrown.toString());
   }
 
-  /**
-   * By the manual, a join's second key can fail on items that its first key leaves unpaired. So the
-   * evaluator has to raise that error once it compares the second key on all pairs.
-   */
-  private boolean failsInALaterKey(String query, Failure failure) {
-    String onAllPairs = BEFORE_A_LATER_KEY.matcher(query).replaceAll(" and false() or ");
-    return !onAllPairs.equals(query)
-        && Evaluator.evaluate(onAllPairs, tree, maxWork) instanceof Failure theirs
-        && theirs.code().equals(failure.code());
-  }
-
   private Verdict judge(Query query) {
     Outcome actual = cuts.getFirst().run(query);
     for (Cut cut : cuts.subList(1, cuts.size())) {
@@ -134,9 +121,6 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
     if (actual instanceof Failure failure) {
       if (new Limits(query.text(), tree).explain(failure)) {
         return new Verdict(REFUSED + failure.code(), both);
-      }
-      if (expected instanceof Rows && failsInALaterKey(query.text(), failure)) {
-        return new Verdict(REFUSED + failure.code() + " in a join's later key", both);
       }
       return expected instanceof Failure theirs
           ? new Verdict(errors(theirs, failure), both)
@@ -210,8 +194,8 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
    * engine's is never the later one.
    */
   private String errors(Failure expected, Failure actual) {
-    int ours = culprit(expected);
-    int theirs = culprit(actual);
+    long ours = culprit(expected);
+    long theirs = culprit(actual);
     if (ours >= 0 && theirs > ours) {
       return "names a later node";
     }
@@ -220,15 +204,23 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
         : OTHER_ERROR;
   }
 
-  /** The position of the node that an error names, or -1. An attribute counts as its element. */
-  private int culprit(Failure failure) {
+  /**
+   * The place of the node that an error names among those of all documents, or -1. An attribute
+   * counts as its element.
+   */
+  private long culprit(Failure failure) {
     Matcher match = POSITION.matcher(failure.message());
-    if (!match.find() || tree.documents().size() > 1) {
-      return -1;
-    }
-    TreeNode node = tree.nodeAt(Integer.parseInt(match.group(1)));
-    return (node.kind() == NodeKind.ATTRIBUTE ? node.along(Axis.PARENT).getFirst() : node)
-        .position();
+    // A verdict on strings shows examples, and not which documents they are in.
+    if (!match.find() || (tree.documents().size() > 1 && failure.code().equals("MISLEADING_STRING"))) { return -1; }
+    TreeNode document =
+        match.group(2) == null
+            ? tree
+            : tree.documents().stream()
+                .filter(it -> it.version().name().equals(match.group(2)))
+                .findFirst()
+                .orElseThrow();
+    TreeNode node = document.nodeAt(Integer.parseInt(match.group(1)));
+    return (node.kind() == NodeKind.ATTRIBUTE ? node.along(Axis.PARENT).getFirst() : node).order();
   }
 
   private static boolean matches(List<List<Cell>> expected, List<List<Cell>> actual) {

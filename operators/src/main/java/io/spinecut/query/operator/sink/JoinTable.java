@@ -1,5 +1,6 @@
 package io.spinecut.query.operator.sink;
 
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.exchange.Partitioned;
@@ -77,6 +78,28 @@ public final class JoinTable extends Partitioned {
             groups[listed[at]] = found.groups()[at];
           }
           return new GroupTable.Found(found.table(), groups);
+        });
+  }
+
+  /** The rows of a mask with a key, or one among several, that the table has. It has no identity. */
+  public Operator<long[]> hasKeyOf(Operator<long[]> rows, JoinKey sought) {
+    List<Operator<?>> inputs = inputs(rows, sought, List.of());
+    inputs.add(this);
+    return Operator.local(
+        "look up",
+        List.of("any key"),
+        inputs,
+        Support.within(0),
+        frame -> {
+          JoinKey.Entries asked = sought.read(frame, Carrying.rows(frame, rows), List.of());
+          int[] groups = frame.get(this).lookUp(asked.count(), asked.keys()).groups();
+          long[] found = frame.scratch().emptyMask();
+          for (int at = 0; at < asked.count(); at++) {
+            if (groups[at] != GroupTable.ABSENT) {
+              Bits.set(found, asked.rows()[at]);
+            }
+          }
+          return found;
         });
   }
 

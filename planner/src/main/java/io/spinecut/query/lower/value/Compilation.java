@@ -338,9 +338,13 @@ public final class Compilation {
     if (inDocument) {
       facts.add(new Text.Name(false).column().operator());
       facts.add(Nodes.POSITION);
+      if (namesDocuments) {
+        facts.add(InDocuments.names(profile.documents()));
+      }
     }
+    boolean named = namesDocuments;
     Operator<Texts> subject =
-        RowFunctions.text("subject of an error", facts, row -> subject(row, inDocument));
+        RowFunctions.text("subject of an error", facts, row -> subject(row, inDocument, named));
     int place = position;
     checks.add(
         new Output.Check(
@@ -368,18 +372,23 @@ public final class Compilation {
   }
 
   /** The node's name on one line, and the end of the message on the next. */
-  private static String subject(RowFunctions.Row row, boolean inDocument) {
+  private static String subject(RowFunctions.Row row, boolean inDocument, boolean named) {
     String found = row.text(0).isEmpty() ? "" : "; found '" + quoted(row.text(0)) + "'";
     if (!inDocument) {
       return "\n" + found;
     }
-    return quoted(row.text(1)) + "\n" + found + place(row.text(1), row.number(2));
+    String document = named ? " '" + row.text(3) + "'" : "";
+    return quoted(row.text(1)) + "\n" + found + place(row.text(1), row.number(2), document);
   }
 
   static String place(String name, @Nullable Number position) {
+    return place(name, position, "");
+  }
+
+  private static String place(String name, @Nullable Number position, String document) {
     String node = name.isEmpty() ? "the node" : "'" + quoted(name) + "'";
     long within = DocumentList.withinDocument(position == null ? 0 : position.longValue());
-    return " (at " + node + ", position " + within + " in the document)";
+    return " (at " + node + ", position " + within + " in the document" + document + ")";
   }
 
   static String quoted(String text) {

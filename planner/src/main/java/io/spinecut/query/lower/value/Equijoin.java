@@ -1,5 +1,6 @@
 package io.spinecut.query.lower.value;
 
+import org.jspecify.annotations.Nullable;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Labels;
@@ -30,40 +31,72 @@ public final class Equijoin {
   /** The values of one side of an equality in each case, on that side's rows. */
   private record Cases(List<Value> values) {}
 
-  private final Context left;
-  private final Context right;
   private final List<Cases> lefts = new ArrayList<>();
   private final List<Cases> rights = new ArrayList<>();
+  private Context left;
+  private Context right;
+
+  /** By the equalities so far, if a value is to be checked against only these. */
+  private @Nullable Partners partners;
 
   public Equijoin(Context left, Context right) {
     this.left = left;
     this.right = right;
   }
 
+  public Context left() {
+    return left;
+  }
+
+  public Context right() {
+    return right;
+  }
+
+  /** Leaves each side only some of its rows. */
+  public void keep(Mask ofLeft, Mask ofRight) {
+    left = left.where(ofLeft);
+    right = right.where(ofRight);
+  }
+
+  /** From now on a row can fail only beside those with which the equalities so far pair it. */
+  public void spareUnpaired() {
+    partners = new Partners(listed(left, List.of(), lefts), listed(right, List.of(), rights));
+    right = right.liveOnly(partners.route().forward(left.live()));
+    left = left.liveOnly(partners.route().exists());
+  }
+
   /** Adds {@code own = other}, or unless it is {@code general}, {@code own eq other}. */
   public void on(Value own, Value other, boolean general) {
     Cases first = new Cases(new ArrayList<>());
     Cases second = new Cases(new ArrayList<>());
+    Value ofLeft = atoms(left, own, general);
+    Value ofRight = atoms(right, other, general);
+    int checks = left.compilation().checkCount();
     var _ =
         ValueComparison.of(
             Context.outermost(left.compilation()),
             Relation.EQUAL,
-            all(left, own, general),
-            all(right, other, general),
+            new Value.Table(left, List.of(), ofLeft),
+new Value.Table(right, List.of(), ofRight),
             (a, b) -> {
               addCases(a.sources().getFirst(), b.sources().getFirst(), first, second);
               return Mask.NONE;
             });
+    if (partners != null) {
+      var _ = left.compilation().withdrawChecks(checks);
+      Value beside = new Value.Each(new Value.Nodes(partners.route(), null), ofRight);
+      var _ = ValueComparison.of(left, Relation.EQUAL, ofLeft, beside, (_, _) -> Mask.NONE);
+    }
     lefts.add(first);
     rights.add(second);
   }
 
-  private static Value all(Context rows, Value value, boolean general) {
+  private static Value atoms(Context rows, Value value, boolean general) {
     Value atoms = Dates.comparable(rows, Sequences.atomize(rows, value));
     if (!general) {
       Singles.requireAtMostOne(rows, atoms);
     }
-    return new Value.Table(rows, List.of(), atoms);
+    return atoms;
   }
 
   private static void addCases(Value own, Value other, Cases first, Cases second) {

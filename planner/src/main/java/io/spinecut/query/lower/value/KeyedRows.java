@@ -101,6 +101,13 @@ record KeyedRows(
     return table(new JoinKey.Single(fields()), List.of());
   }
 
+  /** Those of these rows that share a key with any of some others. */
+  Mask meeting(KeyedRows others) {
+    return rows.wanted().isNone() || others.rows.wanted().isNone()
+        ? Mask.NONE
+        : Mask.of(others.table(others.key(), List.of()).hasKeyOf(rows.wanted().operator(), key()));
+  }
+
   private JoinKey key() {
     return lists == null ? new JoinKey.Single(fields()) : new JoinKey.Several(lists);
   }
