@@ -21,8 +21,8 @@ public final class KeyFilter {
   /** With more keys than this it passes all. */
   public static final int MOST_KEYS = 4_000_000;
 
-  /** About one in 200 other keys then passes. */
-  private static final int KEYS_PER_WORD = 4;
+  /** A hash that is among so many recent ones is not listed again. */
+  private static final int RECENT = 256;
 
   private static final int START_BYTES = 2 * Long.BYTES;
 
@@ -228,12 +228,19 @@ public final class KeyFilter {
     }
 
     private void add(long[] more, int[] starts, IntUnaryOperator places) {
+      long[] recent = new long[RECENT];
+      int kept = 0;
       for (int at = 0; at < more.length; at++) {
-        more[at] =
+        long both =
             (long) starts[places.applyAsInt(at)] << Integer.SIZE
                 | Integer.toUnsignedLong((int) more[at]);
+        int slot = (int) both & (RECENT - 1);
+        more[kept] = both;
+        // An unused slot holds 0.
+        kept += recent[slot] != both || both == 0 ? 1 : 0;
+        recent[slot] = both;
       }
-      add(more);
+      add(Arrays.copyOf(more, kept));
     }
 
     private void add(long[] more) {
@@ -267,19 +274,19 @@ public final class KeyFilter {
       firsts.addAll(in);
     }
 
-    public KeyFilter build() {
+    public KeyFilter build(int bitsAKey) {
       if (tooMany) {
         return passingAll();
       }
-      long[] ofKeys = filter(0);
-      long[] ofStarts = hasShortKeys ? new long[0] : filter(Integer.SIZE);
+      long[] ofKeys = filter(0, bitsAKey);
+      long[] ofStarts = hasShortKeys ? new long[0] : filter(Integer.SIZE, bitsAKey);
       // Starts that many keys share set fewer bits.
       boolean tellApart = size > 0 && 10 * setBits(ofStarts) >= 9 * setBits(ofKeys);
       return new KeyFilter(ofKeys, tellApart ? ofStarts : new long[0], firsts);
     }
 
-    private long[] filter(int shift) {
-      long[] words = new long[size / KEYS_PER_WORD + 1];
+    private long[] filter(int shift, int bitsAKey) {
+      long[] words = new long[size * bitsAKey / Long.SIZE + 1];
       for (int at = 0; at < size; at++) {
         int hash = (int) (hashes[at] >>> shift);
         words[word(hash, words.length)] |= bits(hash);

@@ -126,6 +126,11 @@ public interface Frame {
     return 0;
   }
 
+  /** For a sink that the driver makes of constants: how many workers would be sent its result. */
+  default int workers() {
+    return 1;
+  }
+
   /**
    * Each row's group, or null if the rows are all of a table's groups in the order of their keys.
    */

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Some clauses as a join. Up to the last equality between the two sides, each clause goes to the
- * side that it is about, or stays in its place between the equalities. The context item counts as a variable named {@link #ITEM}.
+ * side that it is about, or stays in its place between the equalities. The context item counts as a
+ * variable named {@link #ITEM}.
  *
  * @param left filter the rows in hand, or bind values on them
  * @param right give the tuples of the other side
@@ -45,14 +46,15 @@ record JoinClauses(
    * @param first binds the other side's first variable, unless that is the context item
    * @param inHand the variables that depend on the rows in hand
    */
-  static @Nullable JoinClauses of(Clause.@Nullable For first, List<Clause> rest, Set<String> inHand) {
+  static @Nullable JoinClauses of(
+      Clause.@Nullable For first, List<Clause> rest, Set<String> inHand) {
     List<Clause> clauses = rest.stream().flatMap(JoinClauses::conjuncts).toList();
     // In 'for $a, $b, $c' only $c may be linked to $a, and then $b and $c together are a side.
     for (boolean takesLoops : List.of(false, true)) {
       long keys = split(first, clauses, clauses.size(), inHand, takesLoops).keyCount();
       for (int end = 1; keys > 0 && end <= clauses.size(); end++) {
         JoinClauses join = split(first, clauses, end, inHand, takesLoops);
- if (join.keyCount() == keys
+        if (join.keyCount() == keys
             && !(takesLoops && end < clauses.size() && isEquality(clauses.get(end)))) {
           return join;
         }
@@ -77,7 +79,7 @@ record JoinClauses(
       int end,
       Set<String> given,
       boolean takesLoops) {
- JoinClauses join =
+    JoinClauses join =
         new JoinClauses(
             new ArrayList<>(),
             new ArrayList<>(first == null ? List.of() : List.of(first)),
@@ -105,7 +107,7 @@ record JoinClauses(
           && !(ofLeft && ofRight)
           && !join.steps.isEmpty()
           && !takesLoops
- && clause instanceof Clause.Where(_, Expr test)
+          && clause instanceof Clause.Where(_, Expr test)
           && clauses.subList(at, end).stream().allMatch(Clause.Where.class::isInstance)) {
         join.steps.add(new Condition(test, !ofRight));
       } else if (canMove && !ofLeft && (ofRight || (takesLoops && clause instanceof Clause.For))) {

@@ -70,7 +70,7 @@ final class JoinTotals {
       return null;
     }
     join = new Joiner(translator, matched.left(), matched.right(), join.clauses());
-// One side alone may give any number of items.
+    // One side alone may give any number of items.
     boolean alone = isOfOneSide(result);
     List<Product> items =
         alone ? products(call("count", result)) : List.of(new Product(Amounts.ONE, Amounts.ONE));

@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * @param right the tuples of the other side, with its variables
  */
 record Joiner(Translator translator, Context left, Context right, JoinClauses clauses) {
-  /** The matches of each row in hand, the clauses that they still have to pass, and the rows that the steps have left each side. */
+  /**
+   * The matches of each row in hand, the clauses that they still have to pass, and the rows that
+   * the steps have left each side.
+   */
   record Matched(Nodes matches, List<Clause> rest, Context left, Context right) {}
 
   /** Those of some document-wide nodes that pass a predicate, or null unless it looks a key up. */
@@ -69,7 +72,8 @@ record Joiner(Translator translator, Context left, Context right, JoinClauses cl
         rest = rest.subList(1, rest.size())) {
       Set<String> uses = JoinClauses.uses(where);
       if (Collections.disjoint(uses, clauses.variables())) {
-        Context asked = left.compilation().hopes() ? join.left() : left.liveOnly(matches.route().exists());
+        Context asked =
+            left.compilation().hopes() ? join.left() : left.liveOnly(matches.route().exists());
         matches = keep(translator.test(asked, where.condition()), matches, Mask.ALL);
       } else if (!usesLeft(uses)) {
         matches = keep(Mask.ALL, matches, translator.test(onMatches(matches), where.condition()));
@@ -106,16 +110,16 @@ record Joiner(Translator translator, Context left, Context right, JoinClauses cl
               ofLeft ? Mask.ALL : translator.test(join.right(), test));
       case JoinClauses.Key(Expr.Comparison key) -> {
         var _ =
-          left.compilation()
-              .at(
-                  key.position(),
-                  () -> {
-                    join.on(
-                        translator.translate(join.left(), key.left()),
-                        translator.translate(join.right(), key.right()),
-                        key.general());
-                    return join;
-                  });
+            left.compilation()
+                .at(
+                    key.position(),
+                    () -> {
+                      join.on(
+                          translator.translate(join.left(), key.left()),
+                          translator.translate(join.right(), key.right()),
+                          key.general());
+                      return join;
+                    });
       }
     }
   }

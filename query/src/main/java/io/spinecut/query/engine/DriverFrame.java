@@ -21,6 +21,7 @@ final class DriverFrame extends TilelessFrame {
   private final IntFunction<Object> results;
   private final LongSupplier firstGroup;
   private int @Nullable [] chosenGroups;
+  private int workers = 1;
 
   DriverFrame(
       Graph graph,
@@ -36,6 +37,13 @@ final class DriverFrame extends TilelessFrame {
   /** The frame of one row. */
   static DriverFrame ofConstants(Graph graph, IntFunction<Object> results) {
     return new DriverFrame(graph, results, new Scratch(), 1, () -> 0);
+  }
+
+  /** What a sink of one row makes of other sinks' results, for so many workers. */
+  static Object collectConstant(Graph graph, int id, IntFunction<Object> results, int workers) {
+    DriverFrame frame = ofConstants(graph, results);
+    frame.workers = workers;
+    return graph.sink(id).collect(graph.sink(id).start(), frame);
   }
 
   /** What a sink that doesn't read the document makes of other sinks' results. */
@@ -133,6 +141,11 @@ final class DriverFrame extends TilelessFrame {
   @SuppressWarnings("unchecked")
   public <R> R result(Sink<R> sink) {
     return (R) results.apply(graph.id(sink));
+  }
+
+  @Override
+  public int workers() {
+    return workers;
   }
 
   @Override

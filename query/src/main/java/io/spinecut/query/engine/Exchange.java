@@ -160,6 +160,10 @@ final class Exchange implements AutoCloseable {
     return requireNonNull(executor);
   }
 
+  int workers() {
+    return executor == null ? 1 : Math.max(1, executor.workers());
+  }
+
   UnaryOperator<String> addresses() {
     return executor().addresses();
   }

@@ -129,7 +129,7 @@ final class Results {
       throw new IllegalStateException(graph.operator(id).name() + " is read before its pass");
     }
     if (GroupSources.sourceOf(graph, id) < 0) {
-      exchange.finish(id, DriverFrame.collect(graph, id, this::get, () -> 0));
+      exchange.finish(id, DriverFrame.collectConstant(graph, id, this::get, exchange.workers()));
       return;
     }
     GroupSources.Needs needs = requireNonNull(sources().of(id));

@@ -26,6 +26,7 @@ final class ManyWorkers implements ExchangeExecutor {
   final LongAdder bytesFromDriver = new LongAdder();
   final LongAdder bytesToDriver = new LongAdder();
   int supersteps;
+  int passes;
   int repeatedChunks;
 
   /** The worker of the last superstep's middle task. */
@@ -77,6 +78,7 @@ final class ManyWorkers implements ExchangeExecutor {
   @Override
   public void streamAvoiding(
       Set<String> holders, Superstep step, boolean again, Receiver receiver) {
+    passes++;
     repeatedChunks += again ? step.tasks().size() : 0;
     deal(
         step,

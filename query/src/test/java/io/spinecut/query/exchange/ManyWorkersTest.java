@@ -74,6 +74,16 @@ class ManyWorkersTest {
     assertThat(join.fetches.sum()).isLessThan(4 * mostCalls);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, true", "120, false"})
+  void theKeysOfALargeSideComeToTheDriverOnlyOnFewWorkers(int count, boolean come) {
+    String join = "count(for $a in /r/x[@k < 100], $b in /r/x where $a/@ref = $b/@id return $a)";
+    long pairs = IntStream.range(0, ROWS / 2).filter(at -> at % FEW < 100).count();
+    ManyWorkers workers = workers(count);
+    assertThat(answer(join, workers)).isEqualTo(pairs);
+    assertThat(workers.passes).isEqualTo(come ? 3 : 2);
+  }
+
   @Test
   void whereEachWorkerGathersItsOwnRangesARowIsSentOnce() {
     ManyWorkers workers = workers(16);

@@ -308,6 +308,27 @@ class JoinsTest {
     assertThat(Answers.of(query, POSTS)).isEqualTo("" + (ROWS - 1));
   }
 
+  @ParameterizedTest
+  @CsvSource({"/json/_, 40000", "/json/_[n != 77], 4000"})
+  void aCommonNullMeetsTheOneEmptyKeyOfTheOtherSide(String side, String pairs) {
+    LocalDocument rows =
+        LocalIngest.inMemory(
+            LongStream.range(0, 40_000)
+                .mapToObj(n ->
+                    "{\"n\":%d,\"id\":\"%s\",\"re\":%s}\n"
+                        .formatted(
+                            n, n == 77 ? "" : "p" + n, n % 10 == 0 ? "\"p" + n + "\"" : "null"))
+                .collect(Collectors.joining()),
+            IngestOptions.of(Format.parse("jsonl")).withTileRows(500));
+    assertThat(
+            Answers.of(
+                "count(for $r in /json/_, $p in "
+                    + side
+                    + " where $r/re = $p/id and $r/n + $p/n >= 0 return $r)",
+                rows))
+        .isEqualTo(pairs);
+  }
+
   @Test
   void reversedPairsTakeAPosition() {
     String pairs = "for $r in reverse(/json/_[id = (10, 20)]), $p in /json/_ where $r/re = $p/id";

@@ -80,7 +80,9 @@ record Untyped(String text, JsonType type, TreeNode node) {
   }
 
   SpinecutException fault(String code, String what) {
-    String document = node.documents().size() > 1 ? " in the document '" + node.version().name() + "'" : "";
-    return SpinecutException.invalid(code, "the value at position " + node.position + document + " is " + what);
+    String document =
+        node.documents().size() > 1 ? " in the document '" + node.version().name() + "'" : "";
+    return SpinecutException.invalid(
+        code, "the value at position " + node.position + document + " is " + what);
   }
 }

@@ -39,7 +39,9 @@ record Limits(String query, TreeNode document) {
       case "RESULT_TOO_LARGE" -> peaks().joined() > MAX_JOINED;
       // The evaluator raises those that name a node too.
       case "MISLEADING_PATH" ->
-          !failure.message().contains(" in the document)") && !failure.message().contains(" in the document '") && nodes().anyMatch(this::misleads);
+          !failure.message().contains(" in the document)")
+              && !failure.message().contains(" in the document '")
+              && nodes().anyMatch(this::misleads);
       case "MISLEADING_STRING" ->
           failure.message().startsWith("timestamps of one minute")
               && query.contains("sort(distinct-values(")

@@ -43,7 +43,8 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   private static final int LONG_PLANS = 4;
 
   private static final int MAX_SHOWN = 300;
-  private static final Pattern POSITION = Pattern.compile("position ([0-9]+)(?: in the document '([^']*)')?");
+  private static final Pattern POSITION =
+      Pattern.compile("position ([0-9]+)(?: in the document '([^']*)')?");
 
   /** What became of a case. */
   record Verdict(String name, String detail) {
@@ -211,7 +212,10 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
   private long culprit(Failure failure) {
     Matcher match = POSITION.matcher(failure.message());
     // A verdict on strings shows examples, and not which documents they are in.
-    if (!match.find() || (tree.documents().size() > 1 && failure.code().equals("MISLEADING_STRING"))) { return -1; }
+    if (!match.find()
+        || (tree.documents().size() > 1 && failure.code().equals("MISLEADING_STRING"))) {
+      return -1;
+    }
     TreeNode document =
         match.group(2) == null
             ? tree

@@ -1,6 +1,5 @@
 package io.spinecut.query.operator.sink;
 
-import io.spinecut.tree.bits.Bits;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.exchange.Partitioned;
@@ -16,6 +15,7 @@ import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Operator.Scope;
 import io.spinecut.query.physical.Support;
+import io.spinecut.tree.bits.Bits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -81,7 +81,9 @@ public final class JoinTable extends Partitioned {
         });
   }
 
-  /** The rows of a mask with a key, or one among several, that the table has. It has no identity. */
+  /**
+   * The rows of a mask with a key, or one among several, that the table has. It has no identity.
+   */
   public Operator<long[]> hasKeyOf(Operator<long[]> rows, JoinKey sought) {
     List<Operator<?>> inputs = inputs(rows, sought, List.of());
     inputs.add(this);

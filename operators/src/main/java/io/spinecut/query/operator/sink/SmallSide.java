@@ -1,6 +1,5 @@
 package io.spinecut.query.operator.sink;
 
-import io.spinecut.query.column.Numbers;
 import io.spinecut.query.group.FirstParts;
 import io.spinecut.query.group.KeyFilter;
 import io.spinecut.query.kernel.Relation;
@@ -38,38 +37,29 @@ public final class SmallSide {
   /** Whole keys aren't read if their starts leave at most one row in so many. */
   private static final int ENOUGH_BY_STARTS = 3;
 
-  /** Exchanging fewer rows takes less time than a pass. */
-  private static final int FEWEST_ROWS = 20_000;
-
   private final Finished filter;
 
   /**
    * The rows of one side, with their keys, if they are fewer than the others.
    *
-   * @param hashed the same rows whenever they are fewer. They may be known only in a later pass
+   * @param hashed whenever they are fewer, the rows whose keys have to pass. They may be known only
+   *     in a later pass
    */
   public SmallSide(
       Operator<long[]> rows, Operator<long[]> hashed, List<Field> keys, Operator<long[]> others) {
-    Operator<Numbers> own = Totals.count(sample(rows));
-    Operator<Numbers> other = Totals.count(sample(others));
+    FilterSize size = new FilterSize(Totals.count(sample(rows)), Totals.count(sample(others)));
     Operator<long[]> isSmall =
         Operator.cheap(
             Operator.Scope.CONSTANT,
-            "fewer",
+            "positive",
             List.of(),
-            List.of(own, other),
-            frame -> {
-              long few = SPACING * frame.get(own).get(0).longValueExact();
-              long many = SPACING * frame.get(other).get(0).longValueExact();
-              return few <= KeyFilter.MOST_KEYS && many > Math.max(FEWEST_ROWS, few)
-                  ? frame.scratch().all()
-                  : frame.scratch().none();
-            });
-    filter = new Finished(isSmall, new Hashes(Logic.and(isSmall, hashed), keys));
+            List.of(size),
+            frame -> frame.get(size) > 0 ? frame.scratch().all() : frame.scratch().none());
+    filter = new Finished(size, new Hashes(Logic.and(isSmall, hashed), keys));
   }
 
   /** Those of some rows that are in the sample. */
-  static Operator<long[]> sample(Operator<long[]> rows) {
+  public static Operator<long[]> sample(Operator<long[]> rows) {
     Operator<long[]> drawn =
         new Filter(Operator.Scope.DOCUMENT, "a sample of the tiles", List.of(), List.of()) {
           @Override
@@ -243,12 +233,12 @@ public final class SmallSide {
 
   /** The driver makes it, and workers are sent it. */
   private static final class Finished extends Sink<KeyFilter> {
-    private final Operator<long[]> isSmall;
+    private final FilterSize size;
     private final Hashes hashes;
 
-    Finished(Operator<long[]> isSmall, Hashes hashes) {
-      super("filter of keys", List.of(), List.of(isSmall, hashes));
-      this.isSmall = isSmall;
+    Finished(FilterSize size, Hashes hashes) {
+      super("filter of keys", List.of(), List.of(size, hashes));
+      this.size = size;
       this.hashes = hashes;
     }
 
@@ -264,7 +254,7 @@ public final class SmallSide {
 
     @Override
     public KeyFilter collect(KeyFilter all, Frame frame) {
-      return frame.scratch().isEmpty(frame.get(isSmall)) ? all : frame.get(hashes).build();
+      return frame.get(size) == 0 ? all : frame.get(hashes).build(frame.get(size));
     }
 
     @Override

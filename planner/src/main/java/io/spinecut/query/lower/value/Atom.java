@@ -74,8 +74,13 @@ public sealed interface Atom extends Value {
 
     @Override
     public Numeric via(Route route) {
-      return new Numeric(
-          route.backward(Gathers.MAXIMUM, amounts), route.backward(Gathers.ANY, nan), unit);
+      Amounts carried = route.backward(Gathers.MAXIMUM, amounts);
+      if (unit != Unit.NUMBER && route.hasJoin() && !carried.isConstant()) {
+        // A date with its zone is too long for a join's table to hold cheaply, and is seldom read.
+        Mask valid = route.backward(Gathers.MAXIMUM, Dates.instants(amounts, unit)).valid();
+        carried = new Amounts(carried.operator(), valid, null);
+      }
+      return new Numeric(carried, route.backward(Gathers.ANY, nan), unit);
     }
 
     @Override

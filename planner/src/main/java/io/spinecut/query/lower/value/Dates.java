@@ -219,7 +219,7 @@ public final class Dates {
     return zones.ofFloor("offset", DAY, code -> 60 * ZonedDate.offsetOf(code));
   }
 
-  private static Amounts instants(Amounts stamps, Unit unit) {
+  static Amounts instants(Amounts stamps, Unit unit) {
     if (reread(stamps, Kind.INSTANT) instanceof Amounts instants) {
       return instants;
     }

@@ -1,6 +1,5 @@
 package io.spinecut.query.lower.value;
 
-import org.jspecify.annotations.Nullable;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Labels;
@@ -18,6 +17,7 @@ import io.spinecut.query.physical.Operator;
 import io.spinecut.tree.NodeKind;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Relates the rows of two contexts by some equalities. {@link ValueComparison} checks each side
@@ -77,7 +77,7 @@ public final class Equijoin {
             Context.outermost(left.compilation()),
             Relation.EQUAL,
             new Value.Table(left, List.of(), ofLeft),
-new Value.Table(right, List.of(), ofRight),
+            new Value.Table(right, List.of(), ofRight),
             (a, b) -> {
               addCases(a.sources().getFirst(), b.sources().getFirst(), first, second);
               return Mask.NONE;
@@ -137,22 +137,39 @@ new Value.Table(right, List.of(), ofRight),
     KeySlices slices = own.slices(others);
     return new Value.Nodes(
         new KeyLookup(
-                narrowed(own, ofLeft.getFirst(), others).with(slices),
-                narrowed(others, ofRight.getFirst(), own).with(slices))
+                narrowed(own, ofLeft.getFirst(), others, ofRight.getFirst()).with(slices),
+                narrowed(others, ofRight.getFirst(), own, ofLeft.getFirst()).with(slices))
             .route(),
         null);
   }
 
-  /** Without most of the rows that have no match, if the other side turns out smaller. */
-  private static KeyedRows narrowed(KeyedRows side, KeyParts first, KeyedRows other) {
+  /**
+   * Without most of the rows that have no match, if the other side turns out smaller. Null often
+   * stands for no key at all, so its rows don't count, and stay only if the other side has it too.
+   */
+  private static KeyedRows narrowed(
+      KeyedRows side, KeyParts first, KeyedRows other, KeyParts othersFirst) {
     Mask rows = side.rows().wanted();
-    if (rows.isNone() || other.rows().wanted().isNone()) {
+    Mask others = other.rows().wanted();
+    if (rows.isNone() || others.isNone()) {
       return side;
     }
-    Operator<long[]> others = other.rows().wanted().operator();
-    SmallSide small = new SmallSide(others, others, other.fields(), rows.operator());
+    Mask empty = first.empty();
+    Mask othersEmpty = othersFirst.empty();
+    SmallSide small =
+        new SmallSide(
+            others.and(othersEmpty.not()).operator(),
+            others.operator(),
+            other.fields(),
+            rows.and(empty.not()).operator());
+    Mask kept = rows;
+    if (!empty.isNone() && !othersEmpty.isNone()) {
+      Mask isCommon = Mask.of(SmallSide.sample(rows.and(empty).operator())).any();
+      Mask isMatched = isCommon.and(others).and(othersEmpty).any();
+      kept = rows.and(isCommon.and(isMatched.not()).and(empty).not());
+    }
     return side.where(
-        Mask.of(small.mayMatch(first.mayOccur(small).and(rows).operator(), side.fields())));
+        Mask.of(small.mayMatch(first.mayOccur(small).and(kept).operator(), side.fields())));
   }
 
   private static boolean isSingle(Context rows, Cases cases, boolean hopes) {

@@ -1,5 +1,6 @@
 package io.spinecut.query.lower.value;
 
+import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.operator.sink.SmallSide;
 import java.util.ArrayList;
@@ -72,6 +73,25 @@ final class KeyParts {
       present = present.and(parts.present);
     }
     return new KeyedRows(rows.where(present), order, List.copyOf(atoms), null);
+  }
+
+  /** The rows whose value is null or the empty string, if only one case has strings. */
+  Mask empty() {
+    int[] strings =
+        IntStream.range(0, cases.size()).filter(at -> typeOf(at) == Atom.Textual.class).toArray();
+    if (strings.length != 1) {
+      return Mask.NONE;
+    }
+    return live.get(strings[0])
+        .and(
+            Comparisons.any(
+                rows.liveOnly(Mask.NONE),
+                cases.get(strings[0]),
+                (inner, atom) ->
+                    atom.here() instanceof Atom.Textual own
+                        ? own.present()
+                            .and(Comparisons.texts(inner, Relation.EQUAL, own.text(), Text.of("")))
+                        : Mask.NONE));
   }
 
   /** All rows that may match the other side, given that this is the first equality. */

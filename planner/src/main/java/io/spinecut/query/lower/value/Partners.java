@@ -7,9 +7,10 @@ import io.spinecut.query.lower.path.Matching;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.physical.Operator;
+
 /**
- * From each of some rows to the others that share any of its keys. To tell whether any of those
- * has something it may meet one twice, and so it lists no pairs for that.
+ * From each of some rows to the others that share any of its keys. To tell whether any of those has
+ * something it may meet one twice, and so it lists no pairs for that.
  */
 record Partners(KeyedRows from, KeyedRows to) implements Crossing {
   @Override

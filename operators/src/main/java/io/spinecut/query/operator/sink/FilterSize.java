@@ -1,0 +1,101 @@
+package io.spinecut.query.operator.sink;
+
+import io.spinecut.query.column.Numbers;
+import io.spinecut.query.group.KeyFilter;
+import io.spinecut.query.physical.Frame;
+import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Sink;
+import io.spinecut.query.wire.Wire;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * How many bits a key a join's filter is to have, or 0 if the wait is shorter without one. The
+ * driver gathers the keys and every worker gets the whole filter, while the rows that it saves are
+ * shared among them. So it shrinks as the cluster grows.
+ */
+final class FilterSize extends Sink<Integer> {
+  /** Exchanging fewer rows takes less time than a pass. */
+  private static final int FEWEST_ROWS = 20_000;
+
+  /** A filter of so few keys costs little anywhere, and may skip tiles. */
+  private static final int FEW_KEYS = 50_000;
+
+  // Nanoseconds. journal/joins.md has the sources.
+  private static final double EXCHANGE_A_ROW = 1_500;
+  private static final double GATHER_A_KEY = 20;
+
+  /** A broadcast's two hops each send it as often as the root of the number of workers. */
+  private static final double SEND_A_BIT = 3.0 / Byte.SIZE;
+
+  /**
+   * @param passing the share of other keys that pass
+   */
+  private record Option(int bits, double passing) {}
+
+  private static final List<Option> OPTIONS =
+      List.of(new Option(16, 0.005), new Option(8, 0.033), new Option(4, 0.17));
+
+  private final Operator<Numbers> own;
+  private final Operator<Numbers> others;
+
+  /** From the rows that the sample has of the filter's side, and of the other. */
+  FilterSize(Operator<Numbers> own, Operator<Numbers> others) {
+    super("bits a key", List.of(), List.of(own, others));
+    this.own = own;
+    this.others = others;
+  }
+
+  static int bits(long few, long many, int workers) {
+    if (few > KeyFilter.MOST_KEYS || many <= Math.max(FEWEST_ROWS, few)) {
+      return 0;
+    }
+    if (few <= FEW_KEYS) {
+      return OPTIONS.getFirst().bits;
+    }
+    // Half of the keys are taken to have a match of their own, which passes anyway.
+    double unfiltered = EXCHANGE_A_ROW * (many - few / 2.0) / workers;
+    double least = unfiltered;
+    int best = 0;
+    for (Option option : OPTIONS) {
+      double nanos =
+          few * (GATHER_A_KEY + SEND_A_BIT * option.bits * Math.sqrt(workers))
+              + option.passing * unfiltered;
+      if (nanos < least) {
+        least = nanos;
+        best = option.bits;
+      }
+    }
+    return best;
+  }
+
+  @Override
+  public boolean isSmall() {
+    return true;
+  }
+
+  @Override
+  public Integer start() {
+    return 0;
+  }
+
+  @Override
+  public Integer collect(Integer none, Frame frame) {
+    return bits(
+        SmallSide.SPACING * frame.get(own).get(0).longValueExact(),
+        SmallSide.SPACING * frame.get(others).get(0).longValueExact(),
+        frame.workers());
+  }
+
+  @Override
+  public void write(Integer bits, DataOutput out) throws IOException {
+    Wire.writeLong(out, bits);
+  }
+
+  @Override
+  public Integer read(DataInput in) throws IOException {
+    return Wire.readInt(in);
+  }
+}
