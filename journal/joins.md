@@ -121,6 +121,33 @@ The ids are all different, so a dictionary's codes save nothing there.
 - Random joins across documents met a word and a number in a second key, on items that the first key didn't pair. The engine fails there, as the manual allows, and nested loops don't.
   The judge now accepts that only if the evaluator raises the same code with the second key on all pairs.
 
+## The third round
+
+A later key's needless errors are [fixed](bugs/joins-a-later-key-failed-on-unpaired-items.md), and the judge's excuse is gone.
+
+Four workers on four vCPUs, 1 GB a document and 4 million events. Medians of one series each, not in turn, on a host whose load rose to 90. So only the counts are firm, and no change was timed by itself. The answers didn't change.
+
+| | Before: wait ms (CPU ms) | After |
+|---|---|---|
+| `contracts/join-before-their-framework` | 1,056 to 1,423 (3,770 to 5,040) | 488 to 674 (1,610 to 2,365) |
+| `join-plain` | 222 to 435 (740 to 1,490) | 297 to 334 (925 to 1,060) |
+| `reviews/join-lowered-ratings` | 168 to 245 (570 to 900) | **382** (1,385), the first series on restarted JVMs, with the same passes and partitions |
+| `legal-entities/join-where-parents-are` | 168 to 238 (570 to 820) | 240 (790) |
+
+| Change | Why | By itself |
+|---|---|---|
+| Null keys don't count toward a side's size, and stay out unless the other side has one | Four contracts in five have `"framework": null`. So the sides looked equal, neither was filtered, and a million rows went to slices of a key with no match | With the next: 244 to 252 partitions became 28 |
+| A date's presence crosses a join as its instant | The date with its zone is a `BigDecimal` in a table, and travelled only to say that it was there | Three totals a row became two. Reading and writing it was 13% of the profile, and is gone from it |
+| `FilterSize` counts the workers | Every worker gets the whole filter, but saves only its share of the rows | On 120 workers in one process, 156,000 keys against 400,000 rows take two passes and no filter. **Not timed on many machines** |
+| A hash that was just listed isn't listed again | A common key would fill the filter, now that it isn't counted | Not measured |
+
+`FilterSize`'s 1,500 ns a row is about the first join's task time over its 2.6 million rows, before these changes. Its 3 ns a byte, times the root of the workers, is a rough match to the 160 to 270 ms seen on 240. Its 20 ns a key on the driver is a guess.
+The limit of 8 MB on a broadcast table stays: by our reckoning, asking's further rounds cost as much on many workers.
+
+**`join-plain` still misses the peer.** Of a worker's samples, spelling ids and probing their starts is 27%, numbering keys 13%, Netty and TLS 10%, the JIT 8%, partitions 8% (with their share of the numbering) and opening pieces 7%.
+Its task time is 28 ms for the sample, 99 for the filter, 437 for the sides and 241 for the partitions. In `discogs/join-issued-abroad` every row has both keys, so nothing is filtered, and both sides are exchanged whole.
+Finding rows' positions, which only tell them apart, is 8% there and in the contracts' join.
+
 ## Against DuckDB
 
 Nine joins on a Stack Exchange dump, an OpenStreetMap extract and XMark gave the same rows as DuckDB, 4,332 in all, compared without their order. They cover outer and anti-joins, three sides, keys with several values and a second document.
@@ -135,4 +162,4 @@ The trials' two joins across documents also agree, on stand-ins made from that d
 5. `min` and `max` of a difference, a `group by` that only counts, and keys of several values list their pairs, and needn't.
 6. Refused: `return ($a/x, $b/y)`; `$b[1]` of a look-up after `group by`; `every` over a path from the root; equalities joined by `or`; a second side in descending order.
 7. On 240 workers, the busy hour's joins took 1.7 times as long as on 30, before the second round. Each sent 75 to 94 MB through the coordinator, and every worker fetched megabytes.
-   What is broadcast should shrink as the cluster grows.
+   Filters now shrink as the cluster grows, which has yet to be timed there.
