@@ -330,7 +330,7 @@ class EndToEndTest {
     String second = shell.output("ingest", "once", "-", "--id", "upload-1", "--json");
     assertThat(JsonObject.parse(second.getBytes(UTF_8)).number("version"))
         .isEqualTo(JsonObject.parse(first.getBytes(UTF_8)).number("version"));
-    assertThat(shell.output("describe", "once")).contains("post");
+    assertThat(shell.output("describe", "once")).containsPattern("(?s)post.*\noutline.*post");
     assertThat(shell.output("ls")).contains("once");
     shell.output("rm", "once");
     assertThat(shell.error(WRONG_INPUT, "query", "once", "1")).contains("NO_SUCH_DOCUMENT");

@@ -106,7 +106,9 @@ final class Attempt {
     http.setRequestProperty("Authorization", "Bearer " + token);
     http.setRequestProperty("Accept", "*/*");
     request.headers.forEach(http::setRequestProperty);
-    byte[] bytes = request.bytes == null && !request.repeatable ? new byte[0] : request.bytes;
+    // The JDK turns a GET that has a body, even an empty one, into a POST.
+    boolean needsBody = !request.repeatable && !request.method.equals("GET");
+    byte[] bytes = request.bytes == null && needsBody ? new byte[0] : request.bytes;
     http.setDoOutput(bytes != null || request.stream != null);
     if (request.stream != null) {
       http.setChunkedStreamingMode(BUFFER_BYTES);

@@ -67,7 +67,8 @@ final class Client {
           acknowledged =
               inRanges ? sendRanges() : call(u -> u.put(request, null, body(0, Long.MAX_VALUE)));
         } catch (SpinecutException e) {
-          refusal = e.kind() == SpinecutException.Kind.INVALID || removedVersion(e) > 0 ? e : null;
+          boolean appendIsGone = request.under().isPresent() && removedVersion(e) > 0;
+          refusal = e.kind() == SpinecutException.Kind.INVALID || appendIsGone ? e : null;
           cluster.count("upload failed with " + e.code());
           process.sleep(Duration.ofMillis(30));
         }
