@@ -108,3 +108,40 @@ Where the script ended, every request had a reply, but the quiet user was refuse
 | neither | 7.5 s | 1.0 s |
 
 With the prediction it was 1.7 and 9.2 s in the first ten seconds. These are single runs. The prediction and the head start are back, and the pacing stays out.
+
+## Where the quiet user's time goes
+
+`bench overload --size 100MB --seconds 15 --seed 1` at 61857593, on a cluster from `up --no-warmup`. Nine nodes and the load shared four cores of an otherwise quiet host. It is one run, with none of the release beside it, and can't be compared with those on 14 cores above.
+
+| | Aim | Seen |
+|---|---|---|
+| answers a second, of 410 sent | 90% of the peak | 49.5: 121% of the peak just before, and **63%** of the one just after |
+| a refusal, at the median and at p99 | at once | 11 ms, **2.1 s** |
+| neither answered nor refused | 0 | 0 |
+| the quiet user: idle, median, p90, in ms | median within 3 times | 21, **343 (16 times)**, 4,045 |
+| back to normal | 10 s | 1.0 s |
+
+A second quiet user asked a query on a document of 11 KB throughout, and split each wait by the reply's `stats`. These are medians of 5 s, in ms, so the parts don't add up. Two queries of the first 5 s got no answer, and are left out.
+
+| | Idle, afterwards | First 5 s of the crowd | Next 5 s |
+|---|---|---|---|
+| the whole wait | 11 to 15 | 303 | 201 |
+| in admission's line | 0 | 14 | 0 |
+| in supersteps | 1.7 | 136 | 123 |
+| the rest of the evaluation | under 1 | 25 | 16 |
+| outside it: HTTP, the token and the ledger | 9 to 12 | 125 | 60 |
+| `GET /health`, for comparison | 2 | 21 | 12 |
+
+So admission lets him pass, and the time goes after it. The kernel's `schedstat` shows one cause: a thread of gRPC waited 1.7 to 4.4 ms for a core each time it ran, against 0.1 to 0.2 ms when idle, and a query changes threads many times.
+Tasks had only 14% of the cores, and the compilers more than that. So this run mostly shows cold JVMs that are short of cores. How much of a superstep is spent in a worker's own line was not measured.
+
+Not tried: fewer than 8 places on each coordinator, where five coordinators' 40 are here 0.8 s of work and not the intended 0.1 s; and a higher niceness for task threads.
+
+**The scripts, at the same commit.** Each ran twice on those four cores.
+
+| | Beside two other test clusters, with the host's load near 80 | Alone |
+|---|---|---|
+| load/02 | **shows its bug:** the quiet user got 1 answer, and about 13,000 requests no reply | holds: every request had a reply. His median in each 10 s was 3.5, 17.9, 1.4, 0.7 and 0.4 s |
+| load/03, the bystander's longest wait (limit: 10 s) | **shows its bug:** 27.3 s | holds: 6.4 s |
+
+Nothing was changed between the two. A coordinator that is starved enough still leaves requests without a reply.
