@@ -60,7 +60,19 @@ A worker marks its heap about once a second, since tasks' large arrays come on t
 With 1 million rows in tasks of 12,000, so that buckets were split and ranking had a dozen rounds, a worker was killed in one run and paused in another. The trees were right, and neither run started again.
 
 **No quiet figure exists.** A comparison on a quiet host of 32 cores ran three shapes of 20 million rows under a limit of 80 s a run, with the cluster's start. All six runs hit the limit, and their output was lost in a pipe.
-**Nor have 300 million rows been run:** at the 270 bytes a row that the disks held at most, they need 80 GB. The largest checked run is 4 million.
+**Nor have 300 million rows been run:** at the 270 bytes a row that the disks held at most, they need 80 GB. The largest checked run is 20 million.
+
+## At 20 million rows
+
+One run of the chain, the first after a start, took 104 s and gave the right tree. Seven workers of 256 MiB shared seven vCPUs with the catalog, on a host at a load of 80.
+That is 27,500 rows a second a core, about what a first nest of 4 million gives, so nothing showed that grows faster than the rows.
+Reading took about 22 s, matching 16, ranking 39, placing 14, writing 7 and sealing 4. The target allows 29 s for all, so no one stage explains the miss.
+
+Three costs grow with the number of workers. They were found by reading the code, and **none has been timed**:
+
+- Each round deals the teams again (`Assembly.teams`), in 16 × workers × workers steps on the coordinator: 4 million at 500.
+- Each task carries the list of all workers once for each of its two to five shelves, and the coordinator parses and builds each anew (`StoredResults.addressNow`).
+- Each read of a block shuffles that list, to choose among three holders (`WorkerShelf.read`).
 
 ## Left, in order
 
