@@ -71,3 +71,5 @@ Both scenarios **failed**, though no answer was wrong and nothing acknowledged w
 - `query -o parquet` through the launcher still exited with 70, five times of five.
 - Four writes got no success in 200 s. For at least one, the test's S3 server was answering 500.
 - Four files of temporary rows were left 75 s after the last `rm`. A dead coordinator's may stay for five minutes, and the run didn't wait for that.
+
+The S3 server's log later showed that it couldn't read any of those four objects. The stuck writers left the later faults with few writes. The launcher is [fixed](bugs/cli-parquet-without-arrows-flags.md), but this check wasn't repeated after that.
