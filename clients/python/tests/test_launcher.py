@@ -1,4 +1,4 @@
-"""Commands through the real launcher, whose flags and class path a test inside a JVM never meets."""
+"""Commands through the real launcher, whose flags a test inside a JVM never meets."""
 
 import io
 import os
