@@ -96,7 +96,7 @@ public final class NestCommand extends BaseCommand {
       for (Shape shape : shapes) {
         measure(testbed, shape);
       }
-      terminal.println("every tree was right");
+      terminal.println(testbed.ingestOnly() ? "the rows are stored" : "every tree was right");
     }
   }
 
@@ -110,6 +110,9 @@ public final class NestCommand extends BaseCommand {
     if (stores) {
       terminal.err().println("Storing " + name + "...");
       client.ingest(Upload.of(name, format, Source.of(flat.open())));
+    }
+    if (testbed.ingestOnly()) {
+      return;
     }
     Map<String, String> checks = flat.checks();
     for (int run = 0; run < runs.count(); run++) {

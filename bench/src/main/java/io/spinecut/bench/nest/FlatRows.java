@@ -52,7 +52,9 @@ public record FlatRows(long rows, long arity, int textBytes, boolean isXml, long
         text.append(isXml ? "\" up=\"" : ",\"up\":").append(id((node - 1) / arity));
       }
       text.append(isXml ? "\" text=\"" : ",\"text\":\"");
-      letters.ints(textBytes, 'a', 'i').forEach(text::appendCodePoint);
+      for (int at = 0; at < textBytes; at++) {
+        text.append((char) letters.nextInt('a', 'i'));
+      }
       text.append(isXml ? "\"/>\n" : "\"}\n");
     }
     return text.append(isXml && end == rows ? "</rows>\n" : "").toString().getBytes(UTF_8);

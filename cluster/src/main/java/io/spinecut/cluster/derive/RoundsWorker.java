@@ -1,5 +1,7 @@
 package io.spinecut.cluster.derive;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.ingest.IngestEndpoint;
@@ -32,27 +34,43 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
   private final IngestWorker ingest;
   private final IngestEndpoint memory;
   private final IngestWorker.Compute compute;
-  private final Shelf.Opener shelves;
+  private final Shelf.Opener opener;
+  private final Cache<Long, ByteString> sharedAddresses =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(16).build();
 
   public RoundsWorker(
       IngestWorker ingest,
       IngestEndpoint memory,
       IngestWorker.Compute compute,
-      Shelf.Opener shelves) {
+      Shelf.Opener opener) {
     this.ingest = ingest;
     this.memory = memory;
     this.compute = compute;
-    this.shelves = shelves;
+    this.opener = opener;
   }
 
   @Override
   public void perform(Task task, StreamObserver<Report> reply) {
-    long bytes = task.getInputsList().stream().mapToLong(Input::getBytes).sum();
-    Supplier<Report> work = () -> task.hasDrafting() ? draft(task) : scatter(task);
-    Replies.unary(reply, () -> memory.within(GROWTH * bytes, () -> Heap.within(work)));
+    Replies.unary(reply, () -> perform(task));
   }
 
-  private Report scatter(Task task) {
+  private Report perform(Task task) {
+    ByteString shared =
+        task.getSharedAddress().isEmpty()
+            ? sharedAddresses.getIfPresent(task.getSharedAddressId())
+            : sharedAddresses.get(task.getSharedAddressId(), _ -> task.getSharedAddress());
+    if (shared == null) {
+      return Report.newBuilder().setLacksAddress(true).build();
+    }
+    Shelf.Opener shelves =
+        own -> opener.open(ByteString.copyFrom(own).concat(shared).toByteArray());
+    long bytes = task.getInputsList().stream().mapToLong(Input::getBytes).sum();
+    Supplier<Report> work =
+        () -> task.hasDrafting() ? draft(task, shelves) : scatter(task, shelves);
+    return memory.within(GROWTH * bytes, () -> Heap.within(work));
+  }
+
+  private Report scatter(Task task, Shelf.Opener shelves) {
     List<Inlet> inputs = task.getInputsList().stream().map(it -> Inlet.fetch(it, shelves)).toList();
     List<Scatter> outputs = task.getOutletsList().stream().map(Scatter::new).toList();
     Report.Builder report =
@@ -61,8 +79,8 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
     return report.build();
   }
 
-  private Report draft(Task task) {
-    Passage passage = spell(task);
+  private Report draft(Task task, Shelf.Opener shelves) {
+    Passage passage = spell(task, shelves);
     SourceSlice slice = passage.toSlice();
     TokenizeRequest request =
         TokenizeRequest.newBuilder()
@@ -74,7 +92,7 @@ public final class RoundsWorker extends RoundsGrpc.RoundsImplBase {
     return Report.newBuilder().setDraft(ingest.tokenize(request, slice.bytes(), () -> {})).build();
   }
 
-  private Passage spell(Task task) {
+  private Passage spell(Task task, Shelf.Opener shelves) {
     Inlet input = Inlet.fetch(task.getInputs(0), shelves);
     return compute(() -> Steps.spell(task, input));
   }

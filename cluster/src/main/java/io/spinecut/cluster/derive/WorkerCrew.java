@@ -1,5 +1,8 @@
 package io.spinecut.cluster.derive;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -17,6 +20,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -30,6 +34,8 @@ final class WorkerCrew implements Crew {
   private final StoredResults results;
   private final Function<String, Channel> channels;
   private final String user;
+  private final Cache<ByteString, Long> addressIds =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
   private final AtomicReference<Derivations.Progress> progress =
       new AtomicReference<>(new Derivations.Progress("reading", 1, 0, 0));
 
@@ -88,15 +94,21 @@ final class WorkerCrew implements Crew {
   }
 
   private Report perform(Task.Builder task, Member worker) {
-    task.getInputsBuilderList().forEach(it -> it.setShelf(results.addressNow(it.getShelf())));
-    task.getOutletsBuilderList().forEach(it -> it.setShelf(results.addressNow(it.getShelf())));
+    ByteString shared = results.sharedAddress();
+    task.setSharedAddressId(addressIds.get(shared, _ -> ThreadLocalRandom.current().nextLong()));
+    Report report = call(task.build(), worker);
+    if (report.getLacksAddress()) {
+      report = call(task.setSharedAddress(shared).build(), worker);
+    }
+    progress.updateAndGet(Derivations.Progress::withOneMore);
+    return report;
+  }
+
+  private Report call(Task task, Member worker) {
     try {
-      Report report =
-          RoundsGrpc.newBlockingStub(channels.apply(worker.getAddress()))
-              .withDeadlineAfter(PATIENCE)
-              .perform(task.build());
-      progress.updateAndGet(Derivations.Progress::withOneMore);
-      return report;
+      return RoundsGrpc.newBlockingStub(channels.apply(worker.getAddress()))
+          .withDeadlineAfter(PATIENCE)
+          .perform(task);
     } catch (StatusRuntimeException e) {
       throw e.getStatus().getCode() == Status.Code.UNIMPLEMENTED
           ? SpinecutException.unavailable(

@@ -44,6 +44,8 @@ public final class Assembly {
   private SliceChain chain = new SliceChain(Format.XML);
   private List<SavedSlice> slices = List.of();
   private long dealt;
+  private List<Member> teamed = List.of();
+  private List<List<Long>> teamsByTurn = List.of();
   private volatile @Nullable SpinecutException stopReason;
 
   Assembly(Services services, Manifests manifests, Upload record) {
@@ -125,10 +127,22 @@ public final class Assembly {
         .build();
   }
 
-  /** By turn. They are dealt anew for each round, since workers come and go. */
+  /** By turn. A deal takes workers × workers steps, so it stands until they change. */
   private List<List<Long>> teams() {
-    Dealer dealer =
-        services.replicator().persist(() -> new Dealer(id(), services.roster().workers()));
+    return services
+        .replicator()
+        .persist(() -> {
+          List<Member> workers = services.roster().workers();
+          if (teamed.isEmpty() || !workers.equals(teamed)) {
+            teamsByTurn = deal(workers);
+            teamed = workers;
+          }
+          return teamsByTurn;
+        });
+  }
+
+  private List<List<Long>> deal(List<Member> workers) {
+    Dealer dealer = new Dealer(id(), workers);
     return IntStream.iterate(0, turn -> dealer.turn(turn) == turn, turn -> turn + 1)
         .mapToObj(turn -> Roster.disks(dealer.group(turn)))
         .toList();

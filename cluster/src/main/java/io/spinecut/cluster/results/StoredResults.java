@@ -3,7 +3,6 @@ package io.spinecut.cluster.results;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Channel;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
@@ -67,6 +66,10 @@ public final class StoredResults {
    */
   private final Cache<ResultName, String> lost =
       Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(Duration.ofMinutes(1)).build();
+
+  /** By the identity of the list of members. */
+  private final Cache<List<Member>, ByteString> sharedAddresses =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
   /** The channels should carry no queries. */
   public StoredResults(Catalog catalog, CatalogView view, Function<String, Channel> channels) {
@@ -288,14 +291,9 @@ public final class StoredResults {
     }
   }
 
-  /** The address of the same shelf, with the workers as they are now. */
-  public ByteString addressNow(ByteString address) {
-    try {
-      ShelfAddress old = ShelfAddress.parseFrom(address);
-      return address(old.getLastingUpload(), old.getScratchUpload()).toByteString();
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalArgumentException("unreadable address of a shelf", e);
-    }
+  /** What completes a shelf's {@linkplain Shelf#ownAddress own address}: the workers as of now. */
+  public ByteString sharedAddress() {
+    return sharedAddresses.get(view.members(), _ -> address("", "").toByteString());
   }
 
   /** For rows that only this coordinator reads. */

@@ -23,12 +23,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -75,6 +75,11 @@ final class WorkerShelf implements Shelf {
   @Override
   public byte[] address() {
     return address.toByteArray();
+  }
+
+  @Override
+  public byte[] ownAddress() {
+    return address.toBuilder().clearKeepers().clearExcusedCopies().build().toByteArray();
   }
 
   int excusedCopies() {
@@ -167,24 +172,17 @@ final class WorkerShelf implements Shelf {
             .setOffset(extent.offset())
             .setLength(extent.length())
             .build();
-    Map<Boolean, List<Keeper>> byLikelihood =
-        shuffled(workers).stream()
-            .collect(
-                Collectors.partitioningBy(
-                    keeper -> file.disks().contains(keeper.getDisk()) && !keeper.getThoughtDead()));
-    List<Keeper> likely = Objects.requireNonNull(byLikelihood.get(true));
+    Predicate<Keeper> isHolder = keeper -> file.disks().contains(keeper.getDisk());
+    Predicate<Keeper> likely = isHolder.and(keeper -> !keeper.getThoughtDead());
     // The healer may have copied the file to any other worker.
-    List<Keeper> others =
-        Objects.requireNonNull(byLikelihood.get(false)).stream()
-            .filter(
-                it -> file.disks().contains(it.getDisk()) || file.lasting() && !it.getThoughtDead())
-            .toList();
+    Predicate<Keeper> others =
+        it -> it.getThoughtDead() ? isHolder.test(it) : file.lasting() && !isHolder.test(it);
     AtomicReference<byte[]> first = new AtomicReference<>();
     List<Reply<byte[]>> replies = new ArrayList<>();
-    for (List<Keeper> keepers : List.of(likely, others)) {
+    for (Predicate<Keeper> asked : List.of(likely, others)) {
       replies.addAll(
           shelves.race(
-              shelves.bestFirst(keepers),
+              shelves.bestFirst(shuffled(workers.stream().filter(asked).toList())),
               1,
               READ_PATIENCE,
               (keeper, worker) -> {

@@ -19,7 +19,7 @@ public record Inlet(List<Block> blocks) {
   /** Describes stored blocks to the task that is to read them. */
   public static Input describe(List<Block> stored, Shelf shelf) {
     return Input.newBuilder()
-        .setShelf(ByteString.copyFrom(shelf.address()))
+        .setShelf(ByteString.copyFrom(shelf.ownAddress()))
         .setRun(ByteString.copyFrom(Wire.encode(new Run(stored)::write)))
         .setBytes(stored.stream().mapToLong(Block::size).sum())
         .build();

@@ -76,7 +76,7 @@ public final class Spool implements AutoCloseable {
 
   public Outlet outlet() {
     return Outlet.newBuilder()
-        .setShelf(ByteString.copyFrom(files.shelf().address()))
+        .setShelf(ByteString.copyFrom(files.shelf().ownAddress()))
         .setPartitions(partitions)
         .setSpan(span)
         .setSeed(seed)

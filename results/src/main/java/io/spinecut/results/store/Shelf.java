@@ -15,6 +15,11 @@ public interface Shelf {
 
   byte[] address();
 
+  /** The address without the part that all shelves of a cluster share, which may follow it. */
+  default byte[] ownAddress() {
+    return address();
+  }
+
   /**
    * Stores a new file as safely as this shelf can, and returns its name.
    *
