@@ -4,8 +4,10 @@ The command converts Arrow to Parquet itself, and Arrow needs `java.nio` opened.
 
 Client commands now get it. `test_launcher.py` runs the real launcher, and failed without the fix.
 
-## Still open
+## The fast start was lost too
 
-Since Parquet came, the launcher's fast start is never made. `Training` runs on the small jar, where verifying `RemoteRows` loads `ArrowToParquet`, which isn't there. The launcher hides that failure, and runs every command on the whole class path. We haven't timed what that costs.
+Since Parquet came, the launcher's cache of classes was never made. `Training` runs on the small jar, where verifying `RemoteRows` loaded `ArrowToParquet`, which isn't there. The launcher hides that failure, and ran every command on the whole class path.
 
-A fix has to keep that class out of `RemoteRows`, send `-o parquet` to the whole class path, and test that `lean.aot` exists. Until then no test runs a command on the small jar, so others may lack classes too.
+`ParquetOutput` now keeps that class out of `RemoteRows`, and the launcher gives the whole class path to a command that names Parquet. `test_launcher.py` checks that `Main` comes from the cache, and runs the client commands on the small jar.
+
+A small `query` on four busy vCPUs, as the mean of five, three times in turn: 372 (the cluster's first queries), 164 and 151 ms with the cache, and 362, 384 and 439 without.

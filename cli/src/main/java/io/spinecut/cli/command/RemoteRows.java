@@ -2,6 +2,7 @@ package io.spinecut.cli.command;
 
 import io.spinecut.cli.output.AnswerPrinter;
 import io.spinecut.cli.output.OutputFormat;
+import io.spinecut.cli.output.ParquetOutput;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.Answer;
 import io.spinecut.client.ApiException;
@@ -9,7 +10,6 @@ import io.spinecut.client.QueryResult;
 import io.spinecut.client.RowFormat;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.client.StoredRows;
-import io.spinecut.cluster.results.ArrowToParquet;
 import io.spinecut.formats.table.CellsFormat;
 import io.spinecut.query.model.Page;
 import io.spinecut.results.rows.Batch;
@@ -98,9 +98,9 @@ final class RemoteRows {
   private void download(StoredRows stored) throws IOException {
     if (options.format == OutputFormat.PARQUET) {
       // Arrow comes in ranges, side by side, and a fault costs only those in flight.
-      ArrowToParquet file = new ArrowToParquet(terminal.out());
-      stored.download(RowFormat.ARROW, options.offset, options.limit, file);
-      file.finish();
+      ParquetOutput.write(
+          terminal.out(),
+          arrow -> stored.download(RowFormat.ARROW, options.offset, options.limit, arrow));
       return;
     }
     RowFormat format = RowFormat.valueOf(options.format.name());
