@@ -89,7 +89,7 @@ public final class Assembly {
         count,
         at ->
             services
-                .replicator()
+                .newFiles()
                 .computeOnce(
                     teams.get(Math.floorMod(first + at, teams.size())),
                     worker -> task.apply(at, worker)));
@@ -112,9 +112,9 @@ public final class Assembly {
   }
 
   private SavedSlice save(int slice, int turn, List<List<Long>> teams, Drafter drafter) {
-    Replicator.Stored draft =
+    NewFiles.Stored draft =
         services
-            .replicator()
+            .newFiles()
             .store(
                 teams.get(turn),
                 upload.drafts(),
@@ -130,7 +130,7 @@ public final class Assembly {
   /** By turn. A deal takes workers × workers steps, so it stands until they change. */
   private List<List<Long>> teams() {
     return services
-        .replicator()
+        .newFiles()
         .persist(() -> {
           List<Member> workers = services.roster().workers();
           if (teamed.isEmpty() || !workers.equals(teamed)) {

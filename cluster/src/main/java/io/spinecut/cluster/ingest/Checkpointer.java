@@ -132,7 +132,7 @@ final class Checkpointer {
     byte[] content = Envelope.wrap(checkpoint);
     FileName file = FileName.of(FileName.Kind.CHECKPOINT, check.end(), content);
     List<Long> beside = checkpoint.getSlicesList().getLast().getDraft().getDisksList();
-    List<Long> disks = services.replicator().store(beside, upload.drafts(), file, content).disks();
+    List<Long> disks = services.newFiles().store(beside, upload.drafts(), file, content).disks();
     SavedFile saved = SavedFile.newBuilder().setFile(file.toString()).addAllDisks(disks).build();
     return Segment.newBuilder()
         .setCheckpoint(saved)

@@ -126,7 +126,9 @@ final class Conversion {
     List<Held> seen = found.like(Holdings.of(upload, group, 0));
     long latest = seen.stream().mapToLong(held -> held.holding().getSince()).max().orElse(0);
     SequencedSet<Long> holders = new LinkedHashSet<>();
-    seen.forEach(held -> holders.add(held.worker().getDiskId()));
+    seen.stream()
+        .sorted(Comparator.comparingLong(Held::bytes).reversed())
+        .forEachOrdered(held -> holders.add(held.worker().getDiskId()));
     holders.addAll(home.getDisksList());
     return new Pile(
         group,
@@ -189,7 +191,7 @@ final class Conversion {
     byte[] content = after.toBytes();
     FileName file = FileName.of(FileName.Kind.MANIFEST, 0, content);
     Pile first = piles.getFirst();
-    keep(first, services.replicator().store(disks(first), first.holding, file, content));
+    keep(first, services.newFiles().store(disks(first), first.holding, file, content));
     manifests.remember(commit(piles, file, after), file, after);
     return true;
   }
@@ -236,8 +238,8 @@ final class Conversion {
     ConvertedGroup.Builder group = ConvertedGroup.newBuilder();
     Throttle throttle = new Throttle(peers.concurrency(), peers.settings().convertBytesPerSecond());
     for (int chunk : pile.chunks) {
-      Replicator.Maker converter = (worker, target) -> chunks.make(chunk, worker, target);
-      Replicator.Stored stored = services.replicator().store(disks(pile), pile.holding, converter);
+      NewFiles.Maker converter = (worker, target) -> chunks.make(chunk, worker, target);
+      NewFiles.Stored stored = services.newFiles().store(disks(pile), pile.holding, converter);
       keep(pile, stored);
       group.addReports(stored.product().getReport());
       advance(1);
@@ -246,7 +248,7 @@ final class Conversion {
     if (chunks.isRepeatable()) {
       byte[] content = Envelope.wrap(group.build());
       FileName file = FileName.of(FileName.Kind.CHECKPOINT, pile.index, content);
-      services.replicator().store(disks(pile), Holdings.drafts(upload), file, content);
+      services.newFiles().store(disks(pile), Holdings.drafts(upload), file, content);
     }
     return group.build();
   }
@@ -325,13 +327,14 @@ final class Conversion {
   }
 
   private Group confirm(Pile pile, List<FileName> files) {
+    files.forEach(file -> pile.holders.addAll(peers.census().latest().disks(pile.holding, file)));
     List<Member> holders =
-        services.replicator().confirm(disks(pile), pile.holding, files, pile.moved);
+        services.newFiles().confirm(disks(pile), pile.holding, files, pile.moved);
     Roster.disks(holders).reversed().forEach(pile.holders::addFirst);
     return Groups.of(holders, files, pile.holding.getSince());
   }
 
-  private static void keep(Pile pile, Replicator.Stored stored) {
+  private static void keep(Pile pile, NewFiles.Stored stored) {
     stored.disks().reversed().forEach(pile.holders::addFirst);
   }
 

@@ -116,7 +116,7 @@ final class FetchTasks {
       } else if (e.code().equals(RemoteFiles.UNAVAILABLE)) {
         cutOff.put(worker.getDiskId(), services.peers().concurrency().nanoTime());
       } else if (e.retryable()) {
-        services.roster().suspect(worker);
+        services.roster().suspects().add(worker);
       }
       throw e;
     } finally {
@@ -142,9 +142,7 @@ final class FetchTasks {
         .fork(() -> {
           SavedFile draft = slice.getDraft();
           List<Long> disks =
-              services
-                  .replicator()
-                  .adopt(draft.getFile(), maker.getDiskId(), group, upload.drafts());
+              services.newFiles().adopt(draft.getFile(), maker.getDiskId(), group, upload.drafts());
           return slice.toBuilder()
               .setTurn(turn)
               .setDraft(draft.toBuilder().addAllDisks(disks))
@@ -158,7 +156,7 @@ final class FetchTasks {
     Member worker =
         Collections.min(
             workers,
-            Comparator.comparing(services.roster()::isSuspect)
+            Comparator.comparing(services.roster().suspects()::contains)
                 .thenComparing(this::isCutOff)
                 .thenComparingDouble(it ->
                     (running.getOrDefault(it.getDiskId(), 0) + 1.0) / Math.max(1, it.getCores()))

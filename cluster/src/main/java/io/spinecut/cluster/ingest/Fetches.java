@@ -134,7 +134,7 @@ public final class Fetches {
         if (!e.retryable() || e.code().equals(RemoteFiles.UNAVAILABLE) || tries == LIST_TRIES) {
           throw e;
         }
-        services.roster().suspect(worker);
+        services.roster().suspects().add(worker);
       }
     }
   }

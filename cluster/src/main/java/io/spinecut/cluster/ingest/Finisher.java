@@ -74,7 +74,7 @@ final class Finisher {
   /** An append's chunks that are empty or hold the source's root. They go with the drafts. */
   private final Set<Integer> temporary = new HashSet<>();
 
-  private List<Replicator.Stored> sealed = List.of();
+  private List<NewFiles.Stored> sealed = List.of();
   private long sealedDepth;
 
   Finisher(Services services, Manifests manifests, OpenUpload upload, SavedWork work) {
@@ -130,7 +130,7 @@ final class Finisher {
   Version commit(Manifest manifest, SkippedLines skipped, Catalog.Sharing sharing) {
     byte[] content = manifest.toBytes();
     FileName file = FileName.of(FileName.Kind.MANIFEST, 0, content);
-    add(0, file, services.replicator().store(draftDisks(0), holding(0), file, content));
+    add(0, file, services.newFiles().store(draftDisks(0), holding(0), file, content));
     long baseBytes = manifest.sourceBytes() - chain.bytes();
     Version version =
         commit(
@@ -181,13 +181,13 @@ final class Finisher {
   }
 
   /** Stores more chunks, which are numbered on from the sealed ones, and returns their reports. */
-  List<ByteString> addChunks(List<Replicator.Maker> makers) {
-    List<Replicator.Stored> made =
+  List<ByteString> addChunks(List<NewFiles.Maker> makers) {
+    List<NewFiles.Stored> made =
         concurrency.map(
             makers,
             makers.size(),
-            maker -> services.replicator().store(draftDisks(0), holding(0), maker));
-    for (Replicator.Stored chunk : made) {
+            maker -> services.newFiles().store(draftDisks(0), holding(0), maker));
+    for (NewFiles.Stored chunk : made) {
       chunkGroups.add(0);
       add(0, FileName.parse(chunk.product().getFile()), chunk);
     }
@@ -240,14 +240,14 @@ final class Finisher {
     }
   }
 
-  private void add(int group, FileName file, Replicator.Stored stored) {
+  private void add(int group, FileName file, NewFiles.Stored stored) {
     piles.get(group).files.add(file);
     piles.get(group).holders.addAll(stored.disks());
   }
 
-  private Replicator.Stored seal(ChunkPlan plan) {
+  private NewFiles.Stored seal(ChunkPlan plan) {
     heartbeat();
-    Replicator.Maker sealer =
+    NewFiles.Maker sealer =
         (worker, target) ->
             services
                 .network()
@@ -256,12 +256,12 @@ final class Finisher {
     List<Long> disks = draftDisks(plan.chunk());
     Holding holding = holdingOf(plan.chunk());
     if (chain.isMalformed()) {
-      Product report = services.replicator().makeOnce(disks, holding, sealer);
-      return new Replicator.Stored(report, List.of());
+      Product report = services.newFiles().makeOnce(disks, holding, sealer);
+      return new NewFiles.Stored(report, List.of());
     }
     return plan.incoming().stream().mapToLong(Run::levels).sum() <= FEW_LEVELS
-        ? services.replicator().makeOnEach(disks, holding, sealer)
-        : services.replicator().store(disks, holding, sealer);
+        ? services.newFiles().makeOnEach(disks, holding, sealer)
+        : services.newFiles().store(disks, holding, sealer);
   }
 
   private SealRequest.Builder request(ChunkPlan plan, Member sealer) {
@@ -324,7 +324,7 @@ final class Finisher {
   private Group confirm(Pile pile) {
     List<Member> holders =
         services
-            .replicator()
+            .newFiles()
             .confirm(List.copyOf(pile.holders), holding(pile.index), pile.files, List.of());
     pile.holders.addAll(Roster.disks(holders));
     return Groups.of(holders, pile.files, 0);

@@ -140,9 +140,9 @@ final class Receiver {
 
   private SavedSlice.Builder save(
       TokenizeRequest request, SliceMemory.Payload payload, List<Long> group, int turn) {
-    Replicator.Stored draft =
+    NewFiles.Stored draft =
         services
-            .replicator()
+            .newFiles()
             .store(
                 group,
                 upload.drafts(),

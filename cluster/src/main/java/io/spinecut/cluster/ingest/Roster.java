@@ -1,16 +1,15 @@
 package io.spinecut.cluster.ingest;
 
 import io.spinecut.cluster.catalog.proto.Member;
-import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.ingest.proto.SavedFile;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.Spread;
+import io.spinecut.cluster.storage.Suspects;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Source;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -29,11 +27,16 @@ import java.util.function.Supplier;
  */
 final class Roster {
   private final Peers peers;
-  private final Map<Long, Long> suspectedNanos = new ConcurrentHashMap<>();
+  private final Suspects suspects;
   private final Map<Long, Integer> jobs = new ConcurrentHashMap<>();
 
   Roster(Peers peers) {
     this.peers = peers;
+    suspects = new Suspects(peers.concurrency(), peers.settings().callTimeout().multipliedBy(3));
+  }
+
+  Suspects suspects() {
+    return suspects;
   }
 
   /** The workers that the catalog lets take copies. */
@@ -41,52 +44,11 @@ final class Roster {
     return peers.view().members().stream().filter(Spread::takesCopies).toList();
   }
 
-  void suspect(Member worker) {
-    suspectedNanos.put(worker.getDiskId(), peers.concurrency().nanoTime());
-  }
-
-  boolean isSuspect(Member worker) {
-    Long since = suspectedNanos.get(worker.getDiskId());
-    long term = 3 * peers.settings().callTimeout().toNanos();
-    return since != null && peers.concurrency().nanoTime() - since < term;
-  }
-
-  /**
-   * Three workers on three machines: the preferred disks where they are sound, and stand-ins for
-   * the rest. A group always gets the same stand-in, so that a failure doesn't multiply the groups.
-   */
-  List<Member> team(List<Long> preferred) {
-    List<Member> team = new ArrayList<>();
-    for (long disk : preferred) {
-      List<Member> sound =
-          peers.view().holder(disk).filter(w -> Spread.takesCopies(w) && !isSuspect(w)).stream()
-              .toList();
-      if (team.size() < Conventions.COPIES) {
-        Spread.next(team, sound, _ -> 0).ifPresent(team::add);
-      }
-    }
-    while (team.size() < Conventions.COPIES) {
-      List<Member> workers = workers();
-      Spread.requireMachines(workers);
-      long seed =
-          team.stream().mapToLong(Member::getDiskId).sum()
-              + preferred.stream().mapToLong(d -> d).sum();
-      List<Member> trusted = workers.stream().filter(worker -> !isSuspect(worker)).toList();
-      team.add(
-          Spread.next(team, trusted, w -> new SplittableRandom(seed ^ w.getDiskId()).nextDouble())
-              .or(() ->
-                  Spread.next(team, workers, w -> suspectedNanos.getOrDefault(w.getDiskId(), 0L)))
-              .orElseThrow());
-    }
-    return team;
-  }
-
   /** The member with the fewest jobs for its cores; a suspect only if all are. */
   Member idlest(List<Member> team) {
     return team.stream()
         .min(
-            Comparator.comparingLong((Member w) ->
-                    isSuspect(w) ? suspectedNanos.getOrDefault(w.getDiskId(), 0L) : Long.MIN_VALUE)
+            Comparator.comparingLong(suspects::nanosLeft)
                 .thenComparingDouble(
                     w -> (jobs.getOrDefault(w.getDiskId(), 0) + 1.0) / Math.max(1, w.getCores())))
         .orElseThrow();
@@ -105,7 +67,7 @@ final class Roster {
   /** The disks that a draft or a checkpoint was saved on, and those that it has been copied to. */
   Set<Long> holders(SavedFile file, Holding drafts) {
     Set<Long> disks = new LinkedHashSet<>(file.getDisksList());
-    disks.addAll(peers.census().latest().disks(drafts.getUpload(), FileName.parse(file.getFile())));
+    disks.addAll(peers.census().latest().disks(drafts, FileName.parse(file.getFile())));
     return disks;
   }
 
@@ -122,7 +84,7 @@ final class Roster {
   private List<Source> sources(Collection<Long> disks, LongFunction<Holding> folders) {
     return disks.stream()
         .flatMap(disk -> peers.view().holder(disk).stream())
-        .sorted(Comparator.comparing(w -> MemberStates.isDead(w) || isSuspect(w)))
+        .sorted(Comparator.comparing(w -> MemberStates.isDead(w) || suspects.contains(w)))
         .map(worker -> Holdings.source(worker.getAddress(), folders.apply(worker.getDiskId())))
         .toList();
   }

@@ -7,5 +7,5 @@ record Services(
     Peers peers,
     IngestService.Network network,
     Roster roster,
-    Replicator replicator,
+    NewFiles newFiles,
     SliceMemory memory) {}

@@ -37,7 +37,7 @@ record Splicing(
         near(
             before.chunkCount() + source.chunkOf(0),
             (worker, at) -> service(worker).rewrite(request(splice.wrapper(), worker, at).build()));
-    List<Replicator.Maker> makers = new ArrayList<>();
+    List<NewFiles.Maker> makers = new ArrayList<>();
     for (Rewrite rewrite : splice.rewrites()) {
       int number = source.chunkCount() + makers.size();
       makers.add((worker, at) -> {
@@ -75,10 +75,10 @@ record Splicing(
   }
 
   /** Asks a worker that has the chunk, if one is sound. */
-  private Product near(int chunk, Replicator.Maker question) {
+  private Product near(int chunk, NewFiles.Maker question) {
     finisher.heartbeat();
     return services
-        .replicator()
+        .newFiles()
         .makeOnce(List.copyOf(folders(chunk).keySet()), upload.drafts(), question);
   }
 

@@ -102,7 +102,7 @@ public final class Uploads {
     Roster roster = new Roster(peers);
     var memory = new SliceMemory(peers.concurrency(), pool);
     this.catalog = peers.catalog();
-    this.services = new Services(peers, network, roster, new Replicator(peers, roster), memory);
+    this.services = new Services(peers, network, roster, new NewFiles(peers, roster), memory);
     this.checkpoints = new Checkpoints(services);
     this.manifests = manifests;
     this.appender = new Appender(services, manifests, targets, new Turns(peers));

@@ -5,40 +5,41 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Ticker;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Channel;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.state.MemberStates;
+import io.spinecut.cluster.results.proto.PutRequest;
 import io.spinecut.cluster.results.proto.ShelfAddress;
-import io.spinecut.cluster.results.proto.ShelfAddress.Keeper;
 import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.Concurrency;
+import io.spinecut.cluster.storage.Race;
+import io.spinecut.cluster.storage.Replicator;
+import io.spinecut.cluster.storage.Suspects;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Room;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How one node reaches the workers that keep results, without waiting for any that is in trouble.
  */
 final class Shelves implements Shelf.Opener {
-  /** How one call ended. */
-  record Reply<T>(Keeper keeper, @Nullable T value, @Nullable SpinecutException failure) {}
-
   /** A worker between two restarts. */
   private record Life(long disk, long revision) {
-    Life(Keeper keeper) {
-      this(keeper.getDisk(), keeper.getRevision());
+    Life(Member keeper) {
+      this(keeper.getDiskId(), keeper.getRevision());
     }
   }
 
@@ -47,6 +48,12 @@ final class Shelves implements Shelf.Opener {
 
   /** By then a worker that is down has been marked dead, and is no longer asked to take files. */
   private static final Duration LONG_FAILURE = Duration.ofSeconds(20);
+
+  /** A query waits for its rows, and the only worker with room for them may be the last. */
+  private static final Replicator.Effort WRITING =
+      new Replicator.Effort(Duration.ofSeconds(2), Integer.MAX_VALUE);
+
+  private static final Concurrency THREADS = Concurrency.system();
 
   private final Ticker clock;
 
@@ -59,11 +66,9 @@ final class Shelves implements Shelf.Opener {
   private final @Nullable Keeping own;
 
   /** The disks of workers that lately failed a call or were late. They are asked last. */
-  private final Cache<Long, Boolean> doubted =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .expireAfterWrite(Duration.ofSeconds(10))
-          .build();
+  private final Suspects doubted = new Suspects(THREADS, Duration.ofSeconds(10));
+
+  private final Replicator replicator = new Replicator(THREADS, doubted);
 
   /** For a coordinator. */
   Shelves(Function<String, Channel> channels) {
@@ -97,90 +102,73 @@ final class Shelves implements Shelf.Opener {
   }
 
   /** Waits until a worker may be asked for so many more bytes. */
-  Room.Place turnToRead(Keeper keeper, int bytes) {
+  Room.Place turnToRead(Member keeper, int bytes) {
     return readingByDisk
-        .computeIfAbsent(keeper.getDisk(), _ -> new WaitingLine(Room.apart(READING_BYTES)))
+        .computeIfAbsent(keeper.getDiskId(), _ -> new WaitingLine(Room.apart(READING_BYTES)))
         .enter(bytes);
   }
 
-  boolean hasLongFailed(Keeper keeper) {
+  boolean hasLongFailed(Member keeper) {
     return unreachedSinceNanos.getIfPresent(new Life(keeper)) instanceof Long since
         && clock.read() - since >= LONG_FAILURE.toNanos();
   }
 
   /** The same workers: this one first, and those in doubt or thought dead last. */
-  List<Keeper> bestFirst(List<Keeper> keepers) {
-    Set<Long> late = Set.copyOf(doubted.asMap().keySet());
+  List<Member> bestFirst(List<Member> keepers) {
+    Set<Long> late =
+        keepers.stream()
+            .filter(doubted::contains)
+            .map(Member::getDiskId)
+            .collect(Collectors.toSet());
     return keepers.stream()
         .sorted(
-            Comparator.comparing(Keeper::getThoughtDead)
-                .thenComparing(it -> late.contains(it.getDisk()))
-                .thenComparing(it -> it.getDisk() != ownDisk))
+            Comparator.comparing(MemberStates::isDead)
+                .thenComparing(it -> late.contains(it.getDiskId()))
+                .thenComparing(it -> it.getDiskId() != ownDisk))
         .toList();
   }
 
-  /**
-   * Calls workers in turn until so many have succeeded, or all have replied. One more is called
-   * whenever one fails, and whenever none has replied for the time given.
-   *
-   * @return the replies so far, failures included
-   */
-  <T> List<Reply<T>> race(
-      List<Keeper> keepers, int wanted, Duration patience, BiFunction<Keeper, Keeping, T> call) {
-    BlockingQueue<Reply<T>> arrivals = new LinkedBlockingQueue<>();
-    List<Reply<T>> replies = new ArrayList<>();
-    Set<Keeper> running = new LinkedHashSet<>();
-    Iterator<Keeper> next = keepers.iterator();
-    int due = wanted;
-    for (int missing = wanted; missing > 0; ) {
-      for (; due > 0 && next.hasNext(); due--) {
-        Keeper keeper = next.next();
-        running.add(keeper);
-        Thread.ofVirtual().name("result").start(() -> arrivals.add(attempt(keeper, call)));
-      }
-      if (running.isEmpty()) {
-        break;
-      }
-      Reply<T> reply = poll(arrivals, patience);
-      if (reply == null) {
-        running.forEach(keeper -> doubted.put(keeper.getDisk(), true));
-        due++;
-        continue;
-      }
-      running.remove(reply.keeper);
-      replies.add(reply);
-      missing -= reply.failure == null ? 1 : 0;
-      due += reply.failure == null ? 0 : 1;
-    }
-    return replies;
+  /** Sends a file to three machines, of which this is one if it can be. */
+  Replicator.Outcome put(List<Member> keepers, PutRequest request) {
+    long seed = ThreadLocalRandom.current().nextLong();
+    BiFunction<Member, Keeping, Boolean> put =
+        (keeper, worker) -> {
+          worker.put(request.toBuilder().setDisk(keeper.getDiskId()).build());
+          return true;
+        };
+    return replicator.replicate(
+        new Replicator.Choice(keepers, List.of(ownDisk), seed),
+        WRITING,
+        keeper -> attempt(keeper, put));
   }
 
-  private <T> Reply<T> attempt(Keeper keeper, BiFunction<Keeper, Keeping, T> call) {
+  /** Calls workers in turn until one succeeds. Returns the replies so far, failures included. */
+  <T> List<Race.Reply<T>> race(
+      List<Member> keepers, Duration patience, BiFunction<Member, Keeping, T> call) {
+    Iterator<Member> next = keepers.iterator();
+    Race<T> race = new Race<>(THREADS, doubted, keeper -> attempt(keeper, call));
+    race.run(1, patience, () -> next.hasNext() ? Optional.of(next.next()) : Optional.empty());
+    return Stream.concat(race.failures().stream(), race.successes().stream()).toList();
+  }
+
+  private <T> T attempt(Member keeper, BiFunction<Member, Keeping, T> call) {
     try {
       Keeping worker =
-          own != null && keeper.getDisk() == ownDisk
+          own != null && keeper.getDiskId() == ownDisk
               ? own
               : new RemoteKeeping(channels, keeper.getAddress());
       T value = call.apply(keeper, worker);
       unreachedSinceNanos.invalidate(new Life(keeper));
-      return new Reply<>(keeper, value, null);
+      return value;
     } catch (RuntimeException | Error e) {
       SpinecutException failure = RpcErrors.fromStatus(e);
       if (!failure.code().equals("NO_COPY")) {
-        doubted.put(keeper.getDisk(), true);
+        doubted.add(keeper);
       }
       if (failure.code().equals("NODE_UNREACHABLE")) {
         var _ = unreachedSinceNanos.get(new Life(keeper), _ -> clock.read());
       }
-      return new Reply<>(keeper, null, failure);
-    }
-  }
-
-  private static <T> @Nullable T poll(BlockingQueue<T> queue, Duration patience) {
-    try {
-      return queue.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (InterruptedException e) {
-      throw Concurrency.interrupted();
+      throw failure;
     }
   }
 }

@@ -376,19 +376,6 @@ public final class StoredResults {
     var address = ShelfAddress.newBuilder().setLastingUpload(lasting).setScratchUpload(scratch);
     List<Member> members = view.members();
     address.setExcusedCopies(excusedCopies(members));
-    for (Member member : members) {
-      if (member.getRole() == Member.Role.WORKER) {
-        address
-            .addKeepersBuilder()
-            .setDisk(member.getDiskId())
-            .setAddress(member.getAddress())
-            .setMachine(member.getMachine())
-            .setCores(member.getCores())
-            .setRevision(member.getRevision())
-            .setThoughtDead(MemberStates.isDead(member))
-            .setTakesFiles(Spread.takesCopies(member));
-      }
-    }
-    return address.build();
+    return address.addAllKeepers(Keepers.of(members)).build();
   }
 }

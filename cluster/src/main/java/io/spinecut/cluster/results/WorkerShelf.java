@@ -1,14 +1,18 @@
 package io.spinecut.cluster.results;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.state.Conventions;
-import io.spinecut.cluster.results.Shelves.Reply;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.results.proto.GetRequest;
 import io.spinecut.cluster.results.proto.MergeRequest;
 import io.spinecut.cluster.results.proto.PutRequest;
 import io.spinecut.cluster.results.proto.ShelfAddress;
 import io.spinecut.cluster.results.proto.ShelfAddress.Keeper;
 import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.Race.Reply;
+import io.spinecut.cluster.storage.Replicator;
+import io.spinecut.cluster.storage.Spread;
 import io.spinecut.cluster.storage.WorkerStore;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.results.store.Ahead;
@@ -21,7 +25,6 @@ import io.spinecut.tree.memory.Heap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -48,7 +51,6 @@ final class WorkerShelf implements Shelf {
   static final String NO_ROOM = "NO_ROOM_FOR_RESULT";
 
   private static final Duration READ_PATIENCE = Duration.ofMillis(250);
-  private static final Duration WRITE_PATIENCE = Duration.ofSeconds(2);
   private static final Duration MERGE_PATIENCE = Duration.ofSeconds(5);
   private static final long SLOWEST_MERGED_BYTES_PER_SECOND = 4 << 20;
 
@@ -101,26 +103,16 @@ final class WorkerShelf implements Shelf {
             .setFile(name)
             .setContent(UnsafeByteOperations.unsafeWrap(content))
             .build();
-    Set<String> machines = new HashSet<>();
-    List<Keeper> keepers =
-        shelves.bestFirst(shuffled(address.getKeepersList())).stream()
-            .filter(keeper -> keeper.getTakesFiles() && machines.add(keeper.getMachine()))
-            .toList();
-    List<Reply<Long>> replies =
-        shelves.race(
-            keepers,
-            Conventions.COPIES,
-            WRITE_PATIENCE,
-            (keeper, worker) -> {
-              worker.put(request.toBuilder().setDisk(keeper.getDisk()).build());
-              return keeper.getDisk();
-            });
-    List<Long> disks = values(replies);
+    Replicator.Outcome outcome = shelves.put(Keepers.in(address), request);
+    List<Long> disks = outcome.holders().stream().map(Member::getDiskId).toList();
     boolean isTemporary = address.getLastingUpload().equals(address.getScratchUpload());
     int missing =
         (isTemporary ? 1 : Conventions.COPIES - address.getExcusedCopies()) - disks.size();
     if (missing > 0) {
-      throw replies.stream().filter(this::failedInPassing).count() < missing
+      List<Reply<Boolean>> replies = outcome.failures();
+      List<Member> hopes =
+          replies.stream().filter(this::failedInPassing).map(Reply::worker).toList();
+      throw Spread.machines(hopes) < missing
           ? noRoom(disks.size(), causes(replies))
           : SpinecutException.unavailable(
               "RESULT_UNAVAILABLE", "too few workers took the rows" + causes(replies));
@@ -133,11 +125,11 @@ final class WorkerShelf implements Shelf {
    * late may have a hung disk, which is as good as full. So is one that has long refused this node,
    * and yet answers its coordinator.
    */
-  private boolean failedInPassing(Reply<Long> reply) {
+  private boolean failedInPassing(Reply<?> reply) {
     return reply.failure() instanceof SpinecutException failure
         && (failure.code().equals(WorkerStore.DRAINING)
             || failure.code().equals(RemoteKeeping.SILENT)
-            || RemoteKeeping.isBreak(failure) && !shelves.hasLongFailed(reply.keeper()));
+            || RemoteKeeping.isBreak(failure) && !shelves.hasLongFailed(reply.worker()));
   }
 
   static SpinecutException noRoom(long machines, String causes) {
@@ -182,8 +174,8 @@ final class WorkerShelf implements Shelf {
     for (Predicate<Keeper> asked : List.of(likely, others)) {
       replies.addAll(
           shelves.race(
-              shelves.bestFirst(shuffled(workers.stream().filter(asked).toList())),
-              1,
+              shelves.bestFirst(
+                  shuffled(workers.stream().filter(asked).map(Keepers::member).toList())),
               READ_PATIENCE,
               (keeper, worker) -> {
                 try (var _ = shelves.turnToRead(keeper, extent.length())) {
@@ -198,7 +190,7 @@ final class WorkerShelf implements Shelf {
         return values(replies).getFirst();
       }
     }
-    replies.removeIf(reply -> !file.disks().contains(reply.keeper().getDisk()));
+    replies.removeIf(reply -> !file.disks().contains(reply.worker().getDiskId()));
     throw unreadable(file, replies);
   }
 
@@ -220,7 +212,7 @@ final class WorkerShelf implements Shelf {
     String code = "RESULT_UNAVAILABLE";
     if (replies.stream().filter(WorkerShelf::hasNoCopy).count() == file.disks().size()) {
       code = LOST;
-    } else if (replies.stream().allMatch(it -> hasNoCopy(it) || it.keeper().getThoughtDead())) {
+    } else if (replies.stream().allMatch(it -> hasNoCopy(it) || MemberStates.isDead(it.worker()))) {
       code = HOLDERS_DOWN;
     }
     return SpinecutException.unavailable(
@@ -235,12 +227,12 @@ final class WorkerShelf implements Shelf {
   /** Each worker has as many at a time as it has cores, up to a few. */
   @Override
   public List<Run> merge(List<Merge> merges) {
-    List<Keeper> all = shuffled(address.getKeepersList());
-    List<Keeper> live = all.stream().filter(keeper -> !keeper.getThoughtDead()).toList();
-    List<Keeper> workers = live.isEmpty() ? all : live;
-    List<Keeper> seats = new ArrayList<>();
+    List<Member> all = shuffled(Keepers.in(address));
+    List<Member> live = all.stream().filter(keeper -> !MemberStates.isDead(keeper)).toList();
+    List<Member> workers = live.isEmpty() ? all : live;
+    List<Member> seats = new ArrayList<>();
     for (int seat = 0; seat < MOST_MERGES_PER_WORKER; seat++) {
-      for (Keeper worker : workers) {
+      for (Member worker : workers) {
         if (seat < Math.max(1, worker.getCores())) {
           seats.add(worker);
         }
@@ -258,7 +250,7 @@ final class WorkerShelf implements Shelf {
     return runs;
   }
 
-  private Run merge(Merge merge, Keeper firstChoice) {
+  private Run merge(Merge merge, Member firstChoice) {
     if (stopped.getAsBoolean()) {
       throw SpinecutException.unavailable("QUERY_STOPPED", "this attempt at the query has ended");
     }
@@ -267,12 +259,11 @@ final class WorkerShelf implements Shelf {
             .setShelf(address.toByteString())
             .setMerge(UnsafeByteOperations.unsafeWrap(Wire.encode(merge::write)))
             .build();
-    List<Keeper> candidates = new ArrayList<>(List.of(firstChoice));
-    candidates.addAll(shuffled(address.getKeepersList()));
+    List<Member> candidates = new ArrayList<>(List.of(firstChoice));
+    candidates.addAll(shuffled(Keepers.in(address)));
     List<Reply<byte[]>> replies =
         shelves.race(
             shelves.bestFirst(candidates).stream().distinct().limit(MOST_MERGE_ATTEMPTS).toList(),
-            1,
             MERGE_PATIENCE.plusSeconds(merge.bytes() / SLOWEST_MERGED_BYTES_PER_SECOND),
             (_, worker) -> worker.merge(request));
     return values(replies).stream()
@@ -291,8 +282,8 @@ final class WorkerShelf implements Shelf {
                 "RESULT_UNAVAILABLE", "no worker could sort the result" + causes(replies)));
   }
 
-  private static List<Keeper> shuffled(List<Keeper> keepers) {
-    List<Keeper> copy = new ArrayList<>(keepers);
+  private static List<Member> shuffled(List<Member> keepers) {
+    List<Member> copy = new ArrayList<>(keepers);
     Collections.shuffle(copy, ThreadLocalRandom.current());
     return copy;
   }
@@ -308,7 +299,7 @@ final class WorkerShelf implements Shelf {
     return replies.stream()
         .map(reply ->
             reply.failure() instanceof SpinecutException failure
-                ? "; " + reply.keeper().getAddress() + ": " + failure.getMessage()
+                ? "; " + reply.worker().getAddress() + ": " + failure.getMessage()
                 : "")
         .filter(cause -> !cause.isEmpty())
         .limit(Conventions.COPIES)

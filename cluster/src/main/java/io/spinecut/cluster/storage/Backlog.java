@@ -34,6 +34,14 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
     return current(view).filter(placement -> !placement.getOutlivedVersion()).toList();
   }
 
+  /** The uploads that conversions and compactions have begun to write, and not switched to. */
+  static List<String> begun(CatalogView view) {
+    return current(view)
+        .filter(placement -> placement.getConvertedChunks() > 0)
+        .map(placement -> Conventions.converted(placement.getUploadId()))
+        .toList();
+  }
+
   /** The placements that no conversion has replaced. */
   private static Stream<Placement> current(CatalogView view) {
     List<Placement> all = view.placements();

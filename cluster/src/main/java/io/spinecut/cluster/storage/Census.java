@@ -30,9 +30,20 @@ import org.jspecify.annotations.Nullable;
 public final class Census {
   static final long LEAST_REST_NANOS = Duration.ofMillis(500).toNanos();
 
-  private record Listing(List<FileName> files, long digest) {}
+  private record Listing(List<FileName> files, long digest, long openDigest) {
+    Listing(List<FileName> files) {
+      this(files, FileName.digest(files), FileName.openDigest(files));
+    }
 
-  /** What one survey's workers have of the uploads that are open. */
+    /** An earlier release gives no digest of drafts. */
+    boolean matches(Inventory.Entry entry) {
+      return digest == entry.getDigest()
+          && openDigest == entry.getOpenDigest()
+          && (openDigest != 0 || !Holdings.isDrafts(entry.getHolding()));
+    }
+  }
+
+  /** What one survey's workers have of the uploads that are open, or being converted. */
   private record Sight(
       Survey survey,
       Set<String> open,
@@ -44,14 +55,21 @@ public final class Census {
       listed.putAll(folders);
       folders.forEach((folder, listing) -> {
         for (FileName name : listing.files) {
-          var file = new OpenFiles.File(folder.getHolding().getUpload(), name);
-          holders.computeIfAbsent(file, _ -> new ArrayList<>()).add(worker);
+          // A conversion tells a rival's manifest by its fewer copies.
+          if (name.kind() != FileName.Kind.MANIFEST) {
+            var file = new OpenFiles.File(folder.getHolding(), name);
+            holders.computeIfAbsent(file, _ -> new ArrayList<>()).add(worker);
+          }
         }
       });
     }
 
+    boolean isPromised(OpenFiles.File file) {
+      return !survey.conversions.contains(file.upload());
+    }
+
     boolean lacks(OpenFiles.File file) {
-      return open.contains(file.upload()) && !holders.containsKey(file);
+      return open.contains(file.upload()) && isPromised(file) && !holders.containsKey(file);
     }
   }
 
@@ -137,11 +155,13 @@ public final class Census {
 
   private Sight look(Survey survey, Set<OpenFiles.File> expected, Peers peers) {
     List<Survey.Report> reports = List.copyOf(survey.reports());
-    Set<String> open = openUploads(reports, expected, peers);
+    Set<String> open = openUploads(survey, expected, peers);
     List<Optional<Map<Target, Listing>>> answers =
         open.isEmpty()
             ? reports.stream().map(_ -> Optional.of(Map.<Target, Listing>of())).toList()
-            : peers.concurrency().map(reports, Survey.WIDTH, report -> list(report, open, peers));
+            : peers
+                .concurrency()
+                .map(reports, Survey.WIDTH, report -> list(survey, report, open, peers));
     var sight = new Sight(survey, open, new HashMap<>(), new LinkedHashMap<>(), new HashSet<>());
     for (int at = 0; at < reports.size(); at++) {
       Member worker = reports.get(at).member();
@@ -170,12 +190,11 @@ public final class Census {
         .toList();
   }
 
-  private static Set<String> openUploads(
-      List<Survey.Report> reports, Set<OpenFiles.File> expected, Peers peers) {
+  private static Set<String> openUploads(Survey survey, Set<OpenFiles.File> expected, Peers peers) {
     Stream<String> reported =
-        reports.stream()
+        survey.reports().stream()
             .flatMap(report -> report.entries().keySet().stream())
-            .filter(Holdings::isDrafts)
+            .filter(holding -> isUnplaced(holding, survey))
             .map(Holding::getUpload);
     List<String> uploads =
         Stream.concat(reported, expected.stream().map(OpenFiles.File::upload))
@@ -185,24 +204,34 @@ public final class Census {
     List<Upload.State> states =
         uploads.isEmpty() ? List.of() : peers.catalog().uploadStates(uploads);
     return IntStream.range(0, uploads.size())
-        .filter(at -> states.get(at) == Upload.State.OPEN)
+        .filter(at ->
+            states.get(at)
+                == (survey.conversions.contains(uploads.get(at))
+                    ? Upload.State.UNKNOWN
+                    : Upload.State.OPEN))
         .mapToObj(uploads::get)
         .collect(Collectors.toSet());
   }
 
-  private Optional<Map<Target, Listing>> list(Survey.Report report, Set<String> open, Peers peers) {
+  /** A conversion's group that has moved was placed, in a history that a restore has undone. */
+  private static boolean isUnplaced(Holding holding, Survey survey) {
+    return Holdings.isDrafts(holding)
+        || (holding.getSince() == 0 && survey.conversions.contains(holding.getUpload()));
+  }
+
+  private Optional<Map<Target, Listing>> list(
+      Survey survey, Survey.Report report, Set<String> open, Peers peers) {
     Map<Target, Listing> folders = new LinkedHashMap<>();
     for (Inventory.Entry entry : report.entries().values()) {
       Holding holding = entry.getHolding();
-      if (!Holdings.isDrafts(holding) || !open.contains(holding.getUpload())) {
+      if (!isUnplaced(holding, survey) || !open.contains(holding.getUpload())) {
         continue;
       }
       Target folder = Holdings.target(report.member().getDiskId(), holding);
       Listing listing = listings.get(folder);
-      if (listing == null || listing.digest == 0 || listing.digest != entry.getOpenDigest()) {
+      if (listing == null || !listing.matches(entry)) {
         try {
-          List<FileName> files = peers.storage(report.member()).list(holding);
-          listing = new Listing(files, FileName.openDigest(files));
+          listing = new Listing(peers.storage(report.member()).list(holding));
         } catch (SpinecutException unreachable) {
           return Optional.empty();
         }
@@ -244,7 +273,7 @@ public final class Census {
     Duration grace = calm ? peers.settings().healInterval() : Duration.ZERO;
     Map<OpenFiles.File, OpenFiles.Sighting> sightings = new LinkedHashMap<>();
     holders.forEach((file, workers) -> {
-      boolean isShort = new OpenFiles.Sighting(workers, List.of(), now, false).isShort();
+      boolean isShort = new OpenFiles.Sighting(workers, List.of(), now, false, false).isShort();
       OpenFiles.Sighting last = before.files().get(file);
       long since = last != null && last.isShort() == isShort ? last.sinceNanos() : now;
       boolean settled =
@@ -254,7 +283,8 @@ public final class Census {
               || now - since >= grace.toNanos();
       List<Member> absent =
           last != null ? absent(last, silentDisks) : workers.isEmpty() ? silent : List.of();
-      sightings.put(file, new OpenFiles.Sighting(workers, absent, since, settled));
+      sightings.put(
+          file, new OpenFiles.Sighting(workers, absent, since, settled, sight.isPromised(file)));
     });
     Map<Long, Long> draining = new HashMap<>();
     members.stream()

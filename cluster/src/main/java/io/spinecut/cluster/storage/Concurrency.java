@@ -3,6 +3,7 @@ package io.spinecut.cluster.storage;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -72,6 +73,13 @@ public interface Concurrency {
     for (long millis = 1; !condition.getAsBoolean(); millis = Math.min(2 * millis, 16)) {
       sleep(Duration.ofMillis(millis));
     }
+  }
+
+  /** Waits until some of the work that was forked here is done, but no longer than the limit. */
+  default void awaitAny(Collection<? extends Pending<?>> pending, Duration limit) {
+    long start = nanoTime();
+    pollUntil(
+        () -> pending.stream().anyMatch(Pending::isDone) || nanoTime() - start >= limit.toNanos());
   }
 
   /** Waits for all of them, then throws the first failure if there was one. */

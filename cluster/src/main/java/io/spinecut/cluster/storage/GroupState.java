@@ -7,10 +7,12 @@ import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
+import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.cluster.storage.proto.Target;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** One placement group, beside what a survey found on its disks. */
 record GroupState(Placement placement, int index, Survey survey) {
@@ -76,6 +78,16 @@ record GroupState(Placement placement, int index, Survey survey) {
       holders.add(worker);
     }
     return Collections.unmodifiableList(holders);
+  }
+
+  /** What gives an assigned worker these files, which must be all of the group's. */
+  Repair repair(Member worker, List<FileName> files) {
+    Holding holding = holding(worker.getDiskId());
+    List<Source> sources = survey.sources(placement.getUploadId(), index);
+    sources.remove(Holdings.source(worker.getAddress(), holding));
+    Collections.rotate(sources, index);
+    return new Repair(
+        worker, holding, files, sources, copies(), OptionalLong.of(group().getDigest()));
   }
 
   long copies() {

@@ -32,9 +32,6 @@ public final class Healer {
   private final Manifests manifests;
   private final Fills fills;
 
-  /** Apart from the others, whose backlog may last hours. */
-  private final Fills openFileFills;
-
   private Setbacks setbacks;
   private Map<String, Assignment> assignments = Map.of();
   private volatile boolean leads;
@@ -48,7 +45,6 @@ public final class Healer {
     this.peers = peers;
     this.manifests = manifests;
     this.fills = new Fills(peers.concurrency());
-    this.openFileFills = new Fills(peers.concurrency());
     this.setbacks = new Setbacks(peers);
     this.passedNanos = peers.concurrency().nanoTime() - peers.settings().healInterval().toNanos();
   }
@@ -85,11 +81,7 @@ public final class Healer {
   }
 
   private boolean isDue(long sinceLastNanos) {
-    boolean wanted =
-        busy
-            || fills.hasNews()
-            || openFileFills.hasNews()
-            || peers.view().revision() != seenRevision;
+    boolean wanted = busy || fills.hasNews() || peers.view().revision() != seenRevision;
     return sinceLastNanos >= peers.settings().healInterval().toNanos()
         || wanted && sinceLastNanos >= Survey.REST_NANOS_PER_MEMBER * peers.view().members().size();
   }
@@ -107,7 +99,7 @@ public final class Healer {
     var planner =
         new PlacementPlanner(peers.view(), assignments.values(), survey, setbacks, receivers);
     Map<String, Placement> placements = new LinkedHashMap<>();
-    Repairs repairs = new Repairs(peers, manifests, setbacks);
+    Repairs repairs = new Repairs(peers, manifests, setbacks, fills);
     boolean changed = false;
     for (Assignment before : assignments.values()) {
       PlacementPlanner.Plan plan = planner.plan(before);
@@ -117,10 +109,11 @@ public final class Healer {
       repairs.consider(after, plan, survey);
     }
     new Sweeper(peers, survey, placements).run();
-    changed |= repairs.run(fills);
-    OpenFiles open = peers.census().take(members, survey, peers);
-    return new OpenFileRepairs(peers, survey, setbacks, receivers).run(open, openFileFills)
-        || changed;
+    // The groups don't wait for the census, which may have much to ask the catalog.
+    repairs.start();
+    planner.plan(peers.census().take(members, survey, peers)).forEach(repairs::add);
+    repairs.start();
+    return fills.await() || changed;
   }
 
   private void readAssignments() {

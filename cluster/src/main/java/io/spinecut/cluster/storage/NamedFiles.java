@@ -38,7 +38,7 @@ final class NamedFiles {
         byte[] record = part.getValue().toByteArray();
         if (part.getKey().equals(Conventions.FILES_PART)) {
           for (String name : Envelope.unwrap(record, FileNames.parser()).getFilesList()) {
-            named.add(new File(upload, FileName.parse(name)));
+            named.add(new File(Holdings.drafts(upload), FileName.parse(name)));
           }
         } else if (part.getKey().startsWith(Conventions.SEGMENT_PREFIX)) {
           File next = file(upload, Envelope.unwrap(record, Segment.parser()).getCheckpoint());
@@ -61,7 +61,7 @@ final class NamedFiles {
     String upload = file.upload();
     List<Source> sources = new ArrayList<>();
     for (Member holder : holders.getOrDefault(file, List.of())) {
-      sources.add(Holdings.source(holder.getAddress(), Holdings.drafts(upload)));
+      sources.add(Holdings.source(holder.getAddress(), file.holding()));
     }
     try {
       byte[] content = new Copies(peers.network()).read(file.name(), sources);
@@ -75,6 +75,6 @@ final class NamedFiles {
   }
 
   private static File file(String upload, SavedFile saved) {
-    return new File(upload, FileName.parse(saved.getFile()));
+    return new File(Holdings.drafts(upload), FileName.parse(saved.getFile()));
   }
 }

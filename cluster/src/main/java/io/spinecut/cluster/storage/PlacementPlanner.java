@@ -16,8 +16,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 
 /**
  * Decides the next step for each placement group. A copy always moves in the same order, one step
@@ -97,6 +97,30 @@ final class PlacementPlanner {
       }
     }
     return plan;
+  }
+
+  /**
+   * Files that no placement names have no record to change, so they only gain copies. A surplus one
+   * goes when its upload ends. Each pass draws other workers, and so goes round one that fails.
+   */
+  List<Repair> plan(OpenFiles open) {
+    var random = new SplittableRandom(survey.startNanos);
+    List<Repair> repairs = new ArrayList<>();
+    for (OpenFiles.Batch batch : open.batches(this::isDue)) {
+      receivers
+          .recruit(
+              batch.seen().staying(), survey.receivers(), batch.space(), _ -> random.nextDouble())
+          .forEach(worker -> repairs.add(batch.repair(worker)));
+    }
+    return repairs;
+  }
+
+  /** A drain waits for nothing. A missing copy may be on its way, or on a worker that restarts. */
+  private boolean isDue(OpenFiles.Sighting file) {
+    long copies = Spread.machines(file.holders());
+    return file.isShort()
+        && copies > 0
+        && (copies >= Conventions.COPIES || setbacks.hasWaited(file.sinceNanos(), copies));
   }
 
   private boolean hasEnoughToCopy(Member worker) {
@@ -220,20 +244,18 @@ final class PlacementPlanner {
             .ifPresent(expected::add);
       }
       boolean hasSource = !survey.sources(state.placement().getUploadId(), state.index()).isEmpty();
-      while (hasSource && Spread.machines(expected) < Conventions.COPIES) {
-        Optional<Member> recruit =
-            receivers.next(
-                expected,
-                unassigned(survey.receivers(), next),
-                Receivers.space(state.group()),
-                this::load);
-        if (recruit.isEmpty()) {
+      if (hasSource && Spread.machines(expected) < Conventions.COPIES) {
+        List<Member> candidates = unassigned(survey.receivers(), next);
+        for (Member recruit :
+            receivers.recruit(expected, candidates, Receivers.space(next), this::load)) {
+          assign(recruit, next);
+          expected.add(recruit);
+        }
+        if (Spread.machines(expected) < Conventions.COPIES) {
           next.clearLeaving();
           hopeless.forEach(disk -> startAfresh(state, disk, next));
           return;
         }
-        assign(recruit.get(), next);
-        expected.add(recruit.get());
       }
       hopeless.forEach(disk -> replaced.add(state.target(disk)));
     }
@@ -284,7 +306,6 @@ final class PlacementPlanner {
     private void assign(Member worker, Group.Builder group) {
       group.putJoined(worker.getDiskId(), group.getGeneration() + 1);
       account(worker, group.getBytes());
-      receivers.promise(worker.getDiskId(), Receivers.space(group));
     }
 
     private void account(Member worker, long bytes) {
@@ -329,6 +350,7 @@ final class PlacementPlanner {
             gain > 0 || gain == 0 && evensLoad(from, loads.of(to), overall.of(to), next.getBytes());
         if (better) {
           assign(to, next);
+          receivers.promise(to.getDiskId(), Receivers.space(next));
           moves.merge(to.getDiskId(), 1, Integer::sum);
           if (hasEnoughToCopy(to)) {
             idle.remove(to);

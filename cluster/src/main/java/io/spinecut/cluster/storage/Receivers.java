@@ -2,7 +2,9 @@ package io.spinecut.cluster.storage;
 
 import io.spinecut.cluster.catalog.proto.GroupOrBuilder;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.proto.Inventory;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -70,8 +72,23 @@ final class Receivers {
     return workers.stream().filter(worker -> !setbacks.doubts(worker.getDiskId())).toList();
   }
 
-  /** The candidate for a copy that is needed. One in doubt is better than none. */
-  Optional<Member> next(
+  /** Promises copies to the candidates that bring these holders to three machines, or nearest. */
+  List<Member> recruit(
+      List<Member> holders,
+      Collection<Member> candidates,
+      long bytes,
+      ToDoubleFunction<Member> load) {
+    List<Member> team = new ArrayList<>(holders);
+    while (Spread.machines(team) < Conventions.COPIES
+        && next(team, candidates, bytes, load).orElse(null) instanceof Member recruit) {
+      team.add(recruit);
+      promise(recruit.getDiskId(), bytes);
+    }
+    return team.subList(holders.size(), team.size());
+  }
+
+  /** One in doubt is better than none. */
+  private Optional<Member> next(
       Collection<Member> holders,
       Collection<Member> candidates,
       long bytes,

@@ -5,12 +5,10 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.proto.FillRequest;
-import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The copying of one pass: has workers fill the holdings that lack files. All workers copy at once,
- * each at a limited rate, and the groups with the fewest copies first. The limit is there to spare
+ * each at a limited rate, and the files with the fewest copies first. The limit is there to spare
  * the senders, so it follows how many there are for each receiver.
  */
 final class Repairs {
@@ -38,16 +36,6 @@ final class Repairs {
 
   private static final double MOST_CORES = 16;
 
-  private record Repair(GroupState state, Member worker, long copies, List<FileName> files) {
-    Target target() {
-      return state.target(worker.getDiskId());
-    }
-
-    long bytes() {
-      return files.stream().mapToLong(FileName::length).sum();
-    }
-  }
-
   private enum Outcome {
     FILLED,
     FAILED,
@@ -57,11 +45,14 @@ final class Repairs {
   private final Peers peers;
   private final Manifests manifests;
   private final Setbacks setbacks;
+  private final Fills fills;
   private final Set<Target> incomplete = new HashSet<>();
-  private final Map<Long, Integer> sendersCores = new HashMap<>();
-  private final Map<Long, List<Repair>> queues = new LinkedHashMap<>();
+  private final Set<String> senders = new HashSet<>();
+  private final Map<Fills.Lane, List<Repair>> queues = new LinkedHashMap<>();
+  private int lanes;
 
-  Repairs(Peers peers, Manifests manifests, Setbacks setbacks) {
+  Repairs(Peers peers, Manifests manifests, Setbacks setbacks, Fills fills) {
+    this.fills = fills;
     this.setbacks = setbacks;
     this.peers = peers;
     this.manifests = manifests;
@@ -85,7 +76,7 @@ final class Repairs {
             && !plan.replaced().contains(state.target(disk))
             && (state.isComplete(disk) ? state.hasLeftovers(disk) : report.acceptsData())) {
           List<FileName> ofGroup = files.computeIfAbsent(group, _ -> new ArrayList<>());
-          needed.add(new Repair(state, report.member(), state.copies(), ofGroup));
+          needed.add(state.repair(report.member(), ofGroup));
         }
       }
     }
@@ -98,10 +89,13 @@ final class Repairs {
       LOG.warn("Upload {} cannot be repaired yet: {}", placement.getUploadId(), e.getMessage());
       return;
     }
-    for (Repair repair : needed) {
-      queues.computeIfAbsent(repair.worker.getDiskId(), _ -> new ArrayList<>()).add(repair);
-      repair.state.complete().forEach(it -> sendersCores.put(it.getDiskId(), it.getCores()));
-    }
+    needed.forEach(this::add);
+  }
+
+  void add(Repair repair) {
+    var lane = new Fills.Lane(repair.worker().getDiskId(), repair.isOfGroup());
+    queues.computeIfAbsent(lane, _ -> new ArrayList<>()).add(repair);
+    repair.sources().forEach(source -> senders.add(source.getAddress()));
   }
 
   private void listFiles(Placement placement, Survey survey, Map<Integer, List<FileName>> byGroup) {
@@ -123,18 +117,24 @@ final class Repairs {
     }
   }
 
-  /** Returns whether any holding was filled. */
-  boolean run(Fills fills) {
+  /** Starts what has been queued. */
+  void start() {
     setbacks.retain(incomplete);
-    Map<Long, Supplier<Boolean>> jobs = new LinkedHashMap<>();
+    lanes += queues.size();
+    Map<Fills.Lane, Supplier<Boolean>> jobs = new LinkedHashMap<>();
     long rate = (long) (peers.settings().repairBytesPerSecond() * sendingCoresForEach());
-    queues.forEach((disk, queue) -> jobs.put(disk, () -> run(queue, rate)));
-    return fills.run(jobs);
+    queues.forEach((lane, queue) -> jobs.put(lane, () -> run(queue, rate)));
+    queues.clear();
+    fills.start(jobs);
   }
 
   private double sendingCoresForEach() {
-    double cores = sendersCores.values().stream().mapToInt(each -> Math.max(1, each)).sum();
-    return Math.clamp(cores / Math.max(1, queues.size()), LEAST_CORES, MOST_CORES);
+    double cores =
+        peers.view().members().stream()
+            .filter(it -> it.getRole() == Member.Role.WORKER && senders.contains(it.getAddress()))
+            .mapToInt(it -> Math.max(1, it.getCores()))
+            .sum();
+    return Math.clamp(cores / Math.max(1, lanes), LEAST_CORES, MOST_CORES);
   }
 
   private boolean run(List<Repair> queue, long rate) {
@@ -174,7 +174,7 @@ final class Repairs {
     long room = rate == 0 ? Long.MAX_VALUE : rate - queue.getFirst().bytes();
     int count = 1;
     while (count < Math.min(queue.size(), GROUPS_AT_ONCE)
-        && queue.get(count).copies == queue.getFirst().copies
+        && queue.get(count).copies() == queue.getFirst().copies()
         && (room -= queue.get(count).bytes()) >= 0) {
       count++;
     }
@@ -189,14 +189,14 @@ final class Repairs {
       return Outcome.FILLED;
     } catch (SpinecutException e) {
       LOG.warn(
-          "{} could not be given group {} of upload {}: {}",
-          repair.worker.getId(),
-          repair.state.index(),
-          repair.state.placement().getUploadId(),
+          "{} could not be given files of {}: {}",
+          repair.worker().getId(),
+          Holdings.folderName(repair.holding()),
           e.getMessage());
       setbacks.failed(repair.target(), start);
-      if (Copies.isOwnDisk(e)) {
-        setbacks.doubt(repair.worker.getDiskId());
+      // A group's worker stays assigned, and has more tries. Any other is chosen anew in each pass.
+      if (repair.isOfGroup() ? Copies.isOwnDisk(e) : !e.code().equals("NO_SOURCE")) {
+        setbacks.doubt(repair.worker().getDiskId());
       }
       return e.code().equals("NODE_UNREACHABLE") || e.code().equals("DISK_FULL")
           ? Outcome.WORKER_FAILED
@@ -205,25 +205,21 @@ final class Repairs {
   }
 
   private void fill(Repair repair, long rate) {
-    GroupState state = repair.state;
     // The fill deletes whatever is not on this list, so the list is checked first.
-    if (FileName.digest(repair.files) != state.group().getDigest()) {
+    if (repair.isOfGroup()
+        && FileName.digest(repair.files()) != repair.groupDigest().orElseThrow()) {
       throw new SpinecutException(
           SpinecutException.Kind.INTERNAL, "INTERNAL", "the manifest and the placement disagree");
     }
-    long disk = repair.worker.getDiskId();
-    List<Source> sources = state.survey().sources(state.placement().getUploadId(), state.index());
-    sources.remove(Holdings.source(repair.worker.getAddress(), state.holding(disk)));
-    Collections.rotate(sources, state.index());
     peers
-        .storage(repair.worker)
+        .storage(repair.worker())
         .fill(
             FillRequest.newBuilder()
                 .setTarget(repair.target())
-                .addAllFiles(repair.files.stream().map(FileName::toString).toList())
-                .addAllSources(sources)
-                .setExact(true)
-                .setBytesPerSecond(repair.copies < Conventions.COPIES ? rate : (rate + 1) / 2)
+                .addAllFiles(repair.files().stream().map(FileName::toString).toList())
+                .addAllSources(repair.sources())
+                .setExact(repair.isOfGroup())
+                .setBytesPerSecond(repair.copies() < Conventions.COPIES ? rate : (rate + 1) / 2)
                 .build());
   }
 }

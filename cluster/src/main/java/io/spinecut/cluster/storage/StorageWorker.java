@@ -81,7 +81,8 @@ public final class StorageWorker implements StorageService {
   public Inventory inventory(InventoryRequest request) {
     fence.hear(request);
     return request.getDraftsOnly()
-        ? store.inventory(Holdings::isDrafts)
+        ? store.inventory(
+            it -> Holdings.isDrafts(it) || request.getConversionsList().contains(it.getUpload()))
         : Fingerprints.abridge(store.inventory(), request);
   }
 

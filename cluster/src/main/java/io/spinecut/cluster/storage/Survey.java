@@ -57,7 +57,11 @@ final class Survey {
   /** No answer is older. */
   final long startNanos;
 
-  private Survey(Map<String, Assignment> assignments, long startNanos) {
+  /** The uploads that conversions were writing. Their holdings are in every survey. */
+  final List<String> conversions;
+
+  private Survey(Map<String, Assignment> assignments, List<String> conversions, long startNanos) {
+    this.conversions = conversions;
     this.assignments = assignments;
     this.startNanos = startNanos;
   }
@@ -66,7 +70,7 @@ final class Survey {
     return take(members, assignments, false, peers);
   }
 
-  /** Asks for the holdings of drafts and results alone. */
+  /** Asks for the holdings of drafts, results and conversions alone. */
   static Survey ofDrafts(List<Member> members, Peers peers) {
     return take(members, Map.of(), true, peers);
   }
@@ -78,12 +82,14 @@ final class Survey {
             .filter(member -> member.getRole() == Member.Role.WORKER)
             .filter(member -> !MemberStates.isDead(member))
             .toList();
+    List<String> conversions = Backlog.begun(peers.view());
     Map<Long, InventoryRequest.Builder> requests = new HashMap<>();
     workers.forEach(worker ->
         requests.put(
             worker.getDiskId(),
             InventoryRequest.newBuilder()
                 .setDraftsOnly(draftsOnly)
+                .addAllConversions(conversions)
                 .setDraining(MemberStates.isDraining(worker))
                 .setMemberRevision(worker.getRevision())));
     for (Assignment assignment : assignments.values()) {
@@ -93,7 +99,7 @@ final class Survey {
               requests.computeIfPresent(
                   disk, (_, request) -> request.putExpected(assignment.upload(), fingerprint)));
     }
-    Survey survey = new Survey(assignments, peers.concurrency().nanoTime());
+    Survey survey = new Survey(assignments, conversions, peers.concurrency().nanoTime());
     peers
         .concurrency()
         .map(

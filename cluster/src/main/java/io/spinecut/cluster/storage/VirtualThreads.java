@@ -1,35 +1,53 @@
 package io.spinecut.cluster.storage;
 
 import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
 /** The {@link Concurrency} of a real node. */
 final class VirtualThreads implements Concurrency {
+  private record Forked<T>(CompletableFuture<T> future) implements Pending<T> {
+    @Override
+    public boolean isDone() {
+      return future.isDone();
+    }
+
+    @Override
+    public T join() {
+      try {
+        return future.get();
+      } catch (InterruptedException e) {
+        throw Concurrency.interrupted();
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof RuntimeException failure
+            ? failure
+            : new IllegalStateException(e.getCause());
+      }
+    }
+  }
+
   @Override
   public <T> Pending<T> fork(Supplier<T> work) {
-    FutureTask<T> task = new FutureTask<>(work::get);
-    Thread.ofVirtual().name("storage").start(task);
-    return new Pending<>() {
-      @Override
-      public boolean isDone() {
-        return task.isDone();
-      }
+    return new Forked<>(
+        CompletableFuture.supplyAsync(
+            work, task -> Thread.ofVirtual().name("storage").start(task)));
+  }
 
-      @Override
-      public T join() {
-        try {
-          return task.get();
-        } catch (InterruptedException e) {
-          throw Concurrency.interrupted();
-        } catch (ExecutionException e) {
-          throw e.getCause() instanceof RuntimeException failure
-              ? failure
-              : new IllegalStateException(e.getCause());
-        }
-      }
-    };
+  @Override
+  public void awaitAny(Collection<? extends Pending<?>> pending, Duration limit) {
+    CompletableFuture<?>[] futures =
+        pending.stream().map(it -> ((Forked<?>) it).future).toArray(CompletableFuture<?>[]::new);
+    try {
+      CompletableFuture.anyOf(futures).get(limit.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      throw Concurrency.interrupted();
+    } catch (ExecutionException | TimeoutException e) {
+      // The caller looks at what is done, and gets a failure by joining it.
+    }
   }
 
   @Override

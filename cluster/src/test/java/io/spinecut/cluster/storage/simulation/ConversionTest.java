@@ -15,8 +15,12 @@ import io.spinecut.cluster.storage.simulation.SimulatedCluster.Coordinator;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of conversion that random schedules don't judge. */
 final class ConversionTest {
@@ -151,6 +155,49 @@ final class ConversionTest {
     assertThat(site.convert()).isTrue();
     assertThat(site.cluster.counts.getOrDefault("chunk converted", 0)).isLessThan(6);
     site.invariants.durable();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theGroupsThatAreDoneOutliveTheirWorkers(boolean drained) {
+    interruptOnce("checkpoint");
+    Set<String> written = newChunks();
+    for (Worker worker : List.copyOf(site.workers)) {
+      site.cluster.addWorker("new-" + worker.id, "");
+      if (drained) {
+        worker.setState(Member.State.DRAINING);
+      } else {
+        worker.kill();
+      }
+      site.healAfter(Duration.ZERO);
+      site.healAfter(Duration.ofSeconds(1));
+      worker.kill();
+      catalog.removeMember(worker.id);
+    }
+    assertThat(newChunks()).isNotEmpty().isEqualTo(written);
+
+    site.cluster.counts.clear();
+    assertThat(site.convert()).isTrue();
+    assertThat(site.cluster.counts.getOrDefault("chunk converted", 0)).isLessThan(6);
+    site.healAfter(MINUTE);
+    site.invariants.healed(site.workers.subList(5, 10));
+    site.invariants.exact(site.latest(), OLD.sample());
+  }
+
+  @Test
+  void butTheyAreNoRiskSinceTheOldFilesAreThere() {
+    interruptOnce("checkpoint");
+    site.healAfter(Duration.ZERO);
+    assertThat(site.coordinator.openFiles().files()).isNotEmpty();
+    assertThat(site.coordinator.openFiles().underReplicated(_ -> false)).isZero();
+  }
+
+  private Set<String> newChunks() {
+    return site.workers.stream()
+        .filter(worker -> worker.process.isAlive())
+        .flatMap(worker -> Stage.paths(worker, converted()).stream())
+        .filter(path -> path.contains("/chunk-"))
+        .collect(Collectors.toSet());
   }
 
   @Test

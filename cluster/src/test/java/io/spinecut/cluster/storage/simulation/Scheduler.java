@@ -4,6 +4,7 @@ import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -163,6 +164,19 @@ final class Scheduler {
         handOver();
       });
       return job;
+    }
+
+    @Override
+    public void awaitAny(Collection<? extends Pending<?>> pending, Duration limit) {
+      if (pending.stream().noneMatch(Pending::isDone)) {
+        Strand self = running;
+        pending.forEach(it -> ((Job<?>) it).waiting.add(self));
+        try {
+          await(limit.toNanos());
+        } finally {
+          pending.forEach(it -> ((Job<?>) it).waiting.remove(self));
+        }
+      }
     }
 
     @Override

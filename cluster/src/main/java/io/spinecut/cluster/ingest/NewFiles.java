@@ -6,32 +6,40 @@ import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Peers;
+import io.spinecut.cluster.storage.Replicator;
+import io.spinecut.cluster.storage.Spread;
 import io.spinecut.cluster.storage.proto.FillRequest;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Makes files durable on three machines, whichever workers fail meanwhile. One worker makes a file
- * and two others copy it from there, so a coordinator sends each byte once.
+ * Has workers make an upload's files. One makes a file and the {@link Replicator} has two others
+ * copy it from there, so a coordinator sends each byte once. What fails is tried again.
  */
-final class Replicator {
+final class NewFiles {
   private static final int LEAST_TRIES = 6;
   private static final Duration LONGEST_PAUSE = Duration.ofMillis(500);
+
+  /**
+   * A copy may be late because its source is, or because it gives way to queries, so only a failure
+   * brings a stand-in. Each round rides through two.
+   */
+  private static final Replicator.Effort ROUND = new Replicator.Effort(Duration.ofDays(1), 2);
 
   /** A file, and the three disks that have synced it. */
   record Stored(Product product, List<Long> disks) {}
@@ -41,21 +49,23 @@ final class Replicator {
 
   private final Peers peers;
   private final Roster roster;
+  private final Replicator replicator;
 
-  Replicator(Peers peers, Roster roster) {
+  NewFiles(Peers peers, Roster roster) {
     this.peers = peers;
     this.roster = roster;
+    this.replicator = new Replicator(peers.concurrency(), roster.suspects());
   }
 
   Stored store(List<Long> preferred, Holding holding, Maker maker) {
     return persist(() -> {
-      Member worker = roster.idlest(roster.team(preferred));
+      Member worker = roster.idlest(team(preferred));
       Product product = make(worker, holding, maker);
       try {
         return spread(product, List.of(worker.getDiskId()), preferred, holding);
       } catch (SpinecutException e) {
         if (e.code().equals("NO_SOURCE")) {
-          roster.suspect(worker);
+          roster.suspects().add(worker);
         }
         throw e;
       }
@@ -67,7 +77,7 @@ final class Replicator {
    * One that fails, or makes other bytes than the other two, gets a copy after all.
    */
   Stored makeOnEach(List<Long> preferred, Holding holding, Maker maker) {
-    List<Member> team = persist(() -> roster.team(preferred));
+    List<Member> team = persist(() -> team(preferred));
     List<Optional<Product>> products =
         peers
             .concurrency()
@@ -124,13 +134,13 @@ final class Replicator {
 
   /** Runs the maker on some worker, for its report alone. */
   Product makeOnce(List<Long> preferred, Holding holding, Maker maker) {
-    return persist(() -> make(roster.idlest(roster.team(preferred)), holding, maker));
+    return persist(() -> make(roster.idlest(team(preferred)), holding, maker));
   }
 
   /** The same for work that leaves no file of the upload's. */
   <T> T computeOnce(List<Long> preferred, Function<Member, T> work) {
     return persist(() -> {
-      Member worker = roster.idlest(roster.team(preferred));
+      Member worker = roster.idlest(team(preferred));
       return occupy(worker, () -> work.apply(worker));
     });
   }
@@ -154,7 +164,7 @@ final class Replicator {
       return roster.occupy(worker, job);
     } catch (SpinecutException e) {
       if (e.retryable()) {
-        roster.suspect(worker);
+        roster.suspects().add(worker);
       }
       throw e;
     }
@@ -174,53 +184,51 @@ final class Replicator {
       List<String> files,
       List<Long> holders,
       List<Source> others) {
-    Set<Long> done = new LinkedHashSet<>(synced);
+    Set<Long> done = new CopyOnWriteArraySet<>(synced);
+    Consumer<Member> fill =
+        worker -> {
+          if (!done.contains(worker.getDiskId())) {
+            List<Long> sources = Stream.concat(done.stream(), holders.stream()).distinct().toList();
+            peers
+                .storage(worker)
+                .fill(
+                    FillRequest.newBuilder()
+                        .setTarget(Holdings.target(worker.getDiskId(), holding))
+                        .addAllFiles(files)
+                        .addAllSources(roster.sources(sources, holding))
+                        .addAllSources(others)
+                        .build());
+            done.add(worker.getDiskId());
+          }
+        };
     for (int round = 1; ; round++) {
-      List<Member> team = roster.team(Stream.concat(done.stream(), preferred.stream()).toList());
-      List<Member> targets = team.stream().filter(w -> !done.contains(w.getDiskId())).toList();
-      Set<Long> sources = new LinkedHashSet<>(done);
-      sources.addAll(holders);
-      FillRequest request =
-          FillRequest.newBuilder()
-              .addAllFiles(files)
-              .addAllSources(roster.sources(sources, holding))
-              .addAllSources(others)
-              .build();
-      List<Optional<SpinecutException>> failures =
-          peers.concurrency().map(targets, Conventions.COPIES, w -> fill(w, holding, request));
-      List<Member> failed = new ArrayList<>();
-      for (int i = 0; i < targets.size(); i++) {
-        if (failures.get(i).isEmpty()) {
-          done.add(targets.get(i).getDiskId());
-        } else {
-          failed.add(targets.get(i));
-        }
+      Replicator.Outcome outcome = replicator.replicate(choice(done, preferred), ROUND, fill);
+      outcome.causes().forEach(NewFiles::requireRetryable);
+      List<SpinecutException> ofSource = outcome.faultsOfTheSource();
+      if (!ofSource.isEmpty() && ofSource.size() == outcome.failures().size()) {
+        throw ofSource.getFirst();
       }
-      if (failed.isEmpty()) {
-        return team;
+      outcome.failures().forEach(reply -> roster.suspects().add(reply.worker()));
+      if (outcome.holders().size() == Conventions.COPIES || outcome.failures().isEmpty()) {
+        Spread.requireMachines(outcome.holders());
+        return outcome.holders();
       }
-      List<SpinecutException> causes = failures.stream().flatMap(Optional::stream).toList();
-      // If nobody else could read the files either, the fault is the source's.
-      if (done.size() < 2 && causes.stream().allMatch(e -> e.code().equals("NO_SOURCE"))) {
-        throw causes.getFirst();
-      }
-      failed.forEach(roster::suspect);
       if (round == LEAST_TRIES) {
-        throw causes.getFirst();
+        throw outcome.causes().getFirst();
       }
       pause(round);
     }
   }
 
-  private Optional<SpinecutException> fill(Member worker, Holding holding, FillRequest request) {
-    try {
-      Target target = Holdings.target(worker.getDiskId(), holding);
-      peers.storage(worker).fill(request.toBuilder().setTarget(target).build());
-      return Optional.empty();
-    } catch (SpinecutException e) {
-      requireRetryable(e);
-      return Optional.of(e);
-    }
+  private List<Member> team(List<Long> preferred) {
+    return replicator.team(choice(Set.of(), preferred));
+  }
+
+  private Replicator.Choice choice(Set<Long> synced, List<Long> preferred) {
+    return new Replicator.Choice(
+        peers.view().members(),
+        Stream.concat(synced.stream(), preferred.stream()).toList(),
+        preferred.stream().mapToLong(disk -> disk).sum());
   }
 
   /** Retries for long enough to ride through the restart of a worker that has no stand-in. */
