@@ -20,6 +20,8 @@ import io.spinecut.query.exchange.Site;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -34,6 +36,7 @@ public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
 
   private static final Duration HUNG_READ = Duration.ofSeconds(5);
 
+  private static final List<String> LOOPBACK = List.of("127.", "localhost:", "[::1]:");
   private static final int PORTION_BYTES = 512 << 10;
 
   private static final int ATTEMPTS_ON_A_FULL_HEAP = 25;
@@ -50,14 +53,22 @@ public final class ExchangeService extends ExchangeGrpc.ExchangeImplBase
   public ExchangeService(String worker, RunStore runs, NodeIdentity identity, int threads) {
     this.runs = runs;
     channels = Channels.forExchanges(identity);
-    site =
-        new Site(
-            worker,
-            runs,
-            (address, request, patience) -> SentFetch.start(channels, address, request, patience));
+    site = new Site(worker, runs, new OtherWorkers(channels));
     merging = new ServingThreads(threads, HUNG_READ);
     expiry = new Chore("run-leases", LEASE, LEASE.dividedBy(4), () -> runs.dropIdle(LEASE));
     greeting = new Chore("introductions", Introductions.PACE, Introductions.PACE, this::greetNext);
+  }
+
+  private record OtherWorkers(Channels channels) implements Site.Peers {
+    @Override
+    public CompletableFuture<byte[]> fetch(String address, byte[] request, Duration patience) {
+      return SentFetch.start(channels, address, request, patience);
+    }
+
+    @Override
+    public boolean isOnThisHost(String address) {
+      return LOOPBACK.stream().anyMatch(address::startsWith);
+    }
   }
 
   private void greetNext() {

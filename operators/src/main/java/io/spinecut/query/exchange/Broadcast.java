@@ -2,9 +2,10 @@ package io.spinecut.query.exchange;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spinecut.query.rows.BucketRun;
 import io.spinecut.query.rows.Buckets;
-import io.spinecut.query.rows.RowBytes;
+import io.spinecut.query.rows.RowBlock;
+import io.spinecut.query.rows.RowColumn;
+import io.spinecut.query.rows.SentRows;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
@@ -43,15 +44,12 @@ public final class Broadcast {
 
   /** The input with which a {@link Forwarder} keeps a message, as one row. */
   public static byte[] keeping(byte[] message) {
-    byte[] run =
-        BucketRun.write(
-            new char[1],
-            new int[] {message.length},
-            (_, at, _, into) -> System.arraycopy(message, 0, into, at[0], message.length));
+    var column =
+        new RowColumn(0, new long[] {RowColumn.wordOf(message.length)}, 1, message, message.length);
+    byte[] row = SentRows.of(false, to -> to.add(new RowBlock(1, new long[1], List.of(column))));
     return Wire.encode(out -> {
       Wire.writeLong(out, Spread.NEVER_MERGED);
-      Inputs.write(
-          Buckets.ALL, Inputs.Sizes.UNKNOWN, BucketRun.rows(run, Buckets.ALL), List.of(), out);
+      Inputs.write(Buckets.ALL, Inputs.Sizes.UNKNOWN, row, List.of(), out);
     });
   }
 
@@ -70,7 +68,7 @@ public final class Broadcast {
     Ticket.write(ticket, out);
     for (Lots.Slot copy : slots) {
       Lots.Holders holder = copies.list(List.of(copy.task()), Buckets.ALL, addresses);
-      Inputs.write(Buckets.ALL, Inputs.Sizes.UNKNOWN, new byte[0], List.of(holder), out);
+      Inputs.write(Buckets.ALL, Inputs.Sizes.UNKNOWN, SentRows.none(), List.of(holder), out);
     }
   }
 
@@ -103,9 +101,11 @@ public final class Broadcast {
   private static byte[] fetch(Inputs copy) {
     List<byte[]> message = new ArrayList<>();
     copy.readInBatches(
-        (rows, length) -> {
+        row -> {
+          RowColumn column = row.fields().getFirst();
+          int length = RowColumn.lengthOf(column.words()[0]);
           Heap.expect(length);
-          message.add(Arrays.copyOfRange(rows, RowBytes.content(rows, 0), length));
+          message.add(Arrays.copyOf(column.bytes(), length));
         },
         () -> false);
     return message.getFirst();

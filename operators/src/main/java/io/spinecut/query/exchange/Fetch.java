@@ -14,9 +14,15 @@ import java.util.List;
  * @param mergedGroups about how many groups the holder is to merge those into, or 0 if it is to
  *     send them as they are
  * @param withBuckets whether the reader looks at the rows' buckets
+ * @param compresses whether a byte costs more to send than to compress
  */
 record Fetch(
-    long exchange, Buckets buckets, int mergedGroups, boolean withBuckets, List<Fetch.Lot> lots) {
+    long exchange,
+    Buckets buckets,
+    int mergedGroups,
+    boolean withBuckets,
+    boolean compresses,
+    List<Fetch.Lot> lots) {
   /** The runs are counted, since a holder may have dropped the first while a task made the rest. */
   record Lot(long number, int runs) {}
 
@@ -34,13 +40,19 @@ record Fetch(
   }
 
   static byte[] encode(
-      long exchange, Buckets buckets, int mergedGroups, boolean withBuckets, byte[] lots) {
+      long exchange,
+      Buckets buckets,
+      int mergedGroups,
+      boolean withBuckets,
+      boolean compresses,
+      byte[] lots) {
     return Wire.encode(out -> {
       out.writeLong(exchange);
       Wire.writeLong(out, buckets.from());
       Wire.writeLong(out, buckets.to());
       Wire.writeLong(out, mergedGroups);
       out.writeBoolean(withBuckets);
+      out.writeBoolean(compresses);
       out.write(lots);
     });
   }
@@ -48,7 +60,8 @@ record Fetch(
   static Fetch read(DataInput in) throws IOException {
     long exchange = in.readLong();
     Buckets buckets = new Buckets(Wire.readInt(in), Wire.readInt(in));
-    return new Fetch(exchange, buckets, Wire.readInt(in), in.readBoolean(), readLots(in));
+    return new Fetch(
+        exchange, buckets, Wire.readInt(in), in.readBoolean(), in.readBoolean(), readLots(in));
   }
 
   static List<Lot> decodeLots(byte[] lots) {

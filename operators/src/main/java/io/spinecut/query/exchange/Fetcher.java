@@ -1,7 +1,7 @@
 package io.spinecut.query.exchange;
 
 import io.spinecut.query.rows.Buckets;
-import io.spinecut.query.rows.RowBytes;
+import io.spinecut.query.rows.RowBlock;
 import io.spinecut.query.rows.SentRows;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.error.SpinecutException;
@@ -59,6 +59,7 @@ public final class Fetcher {
     private final int mergedGroups;
     private final boolean withBuckets;
     private final int window;
+    private final SentRows sent = new SentRows();
     private final List<Reply> awaited = new ArrayList<>();
     private final BlockingQueue<Reply> arrived = new LinkedBlockingQueue<>();
 
@@ -77,7 +78,7 @@ public final class Fetcher {
      */
     void fetch(
         List<Part> parts,
-        RowBytes.Receiver receiver,
+        RowBlock.Receiver receiver,
         List<Part> received,
         BooleanSupplier cancelled) {
       require(parts);
@@ -97,7 +98,7 @@ public final class Fetcher {
             if (loss == null) {
               ask(unasked);
             }
-            SentRows.read(rows, receiver);
+            sent.read(rows, receiver);
             received.add(reply.part);
           } catch (LostInput e) {
             loss = loss != null ? loss : e;
@@ -115,7 +116,7 @@ public final class Fetcher {
       return part.holder.equals(site.name());
     }
 
-    private void readOwn(Part part, RowBytes.Receiver receiver, List<Part> received) {
+    private void readOwn(Part part, RowBlock.Receiver receiver, List<Part> received) {
       Fetch own = Wire.decode(request(part), Fetch::read);
       try {
         received.add(
@@ -142,7 +143,8 @@ public final class Fetcher {
     }
 
     private byte[] request(Part part) {
-      return Fetch.encode(ticket.exchange(), buckets, mergedGroups, withBuckets, part.lots);
+      boolean isFar = !site.peers().isOnThisHost(part.address);
+      return Fetch.encode(ticket.exchange(), buckets, mergedGroups, withBuckets, isFar, part.lots);
     }
 
     private Reply next(BooleanSupplier cancelled) {

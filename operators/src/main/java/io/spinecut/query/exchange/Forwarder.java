@@ -19,8 +19,7 @@ public record Forwarder(Fetcher fetcher, IntFunction<TableKind> kinds) {
     Receipt receipt = new Receipt(sink, task, fetcher.site);
     new Inputs(fetcher, in)
         .readInBatches(
-            (rows, length) ->
-                receipt.keep(fetcher.site, fetcher.ticket, kind, BucketRun.of(rows, length)),
+            rows -> receipt.keep(fetcher.site, fetcher.ticket, kind, BucketRun.write(rows)),
             cancelled);
     Receipt.writeAll(List.of(receipt), out);
   }

@@ -3,6 +3,7 @@ package io.spinecut.query.exchange;
 import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.rows.Buckets;
+import io.spinecut.query.rows.SentRows;
 import io.spinecut.query.wire.Wire;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -98,7 +99,7 @@ public final class Forwarding {
       Buckets range = ranges.get((task - firstTask) / bands.size());
       return Wire.encode(out -> {
         Wire.writeLong(out, table.sink);
-        Inputs.write(range, sizes, new byte[0], List.of(band), out);
+        Inputs.write(range, sizes, SentRows.none(), List.of(band), out);
       });
     };
   }

@@ -5,7 +5,8 @@ import io.spinecut.query.group.GroupRows;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.rows.Buckets;
 import io.spinecut.query.rows.RowBatches;
-import io.spinecut.query.rows.RowBytes;
+import io.spinecut.query.rows.RowBlock;
+import io.spinecut.query.rows.SentRows;
 import io.spinecut.query.wire.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -81,21 +82,21 @@ public final class Inputs {
   }
 
   /** Hands over all the rows, about a run's worth at a time, or throws {@link LostInput}. */
-  public void readInBatches(RowBytes.Receiver receiver, BooleanSupplier cancelled) {
+  public void readInBatches(RowBlock.Receiver receiver, BooleanSupplier cancelled) {
     RowBatches batches = new RowBatches(fetcher.ticket.runBytes(), receiver);
     read(batches, true, cancelled);
     batches.flush();
   }
 
-  private void read(RowBytes.Receiver receiver, boolean withBuckets, BooleanSupplier cancelled) {
-    receiver.add(driversRows, driversRows.length);
+  private void read(RowBlock.Receiver receiver, boolean withBuckets, BooleanSupplier cancelled) {
+    new SentRows().read(driversRows, receiver);
     calls(withBuckets).fetch(parts, receiver, new ArrayList<>(), cancelled);
   }
 
   /** Adds all the rows to a table, or throws {@link LostInput}. */
   void addTo(GroupTable table, BooleanSupplier cancelled) {
     table.expect(groups);
-    read(new GroupRows.Reader(table), false, cancelled);
+    read(GroupRows.into(table), false, cancelled);
   }
 
   /**
@@ -107,7 +108,7 @@ public final class Inputs {
       return left;
     }
     GroupTable table = fetcher.site.runs().startMerging(exchange, kind, groups);
-    new GroupRows.Reader(table).add(driversRows, driversRows.length);
+    new SentRows().read(driversRows, GroupRows.into(table));
     return new Merge(table, buckets);
   }
 
@@ -119,7 +120,7 @@ public final class Inputs {
   /** Adds what a merge lacks. If a holder is lost, it adds what is on its way, and throws that. */
   public void finish(Merge merge, BooleanSupplier cancelled) {
     List<Part> missing = merge.parts.isEmpty() ? parts : without(lotsOf(merge.parts));
-    calls(false).fetch(missing, new GroupRows.Reader(merge.table()), merge.parts, cancelled);
+    calls(false).fetch(missing, GroupRows.into(merge.table()), merge.parts, cancelled);
   }
 
   /** Keeps a merge for {@link #resume}. Only a finished one's table may have been read. */

@@ -4,7 +4,7 @@ import io.spinecut.query.group.GroupRows;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.rows.BucketRun;
 import io.spinecut.query.rows.Buckets;
-import io.spinecut.query.rows.RowBytes;
+import io.spinecut.query.rows.RowBlock;
 import io.spinecut.query.rows.SentRows;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.error.SpinecutException;
@@ -187,7 +187,7 @@ public final class RunStore implements AutoCloseable {
     Fetch fetch = Wire.decode(request, Fetch::read);
     return Heap.within(() ->
         SentRows.of(
-            fetch.withBuckets(),
+            fetch.compresses(),
             receiver -> {
               if (fetch.mergedGroups() > 0
                   && reading(fetch, List::getFirst).kind instanceof TableKind kind) {
@@ -198,11 +198,11 @@ public final class RunStore implements AutoCloseable {
             }));
   }
 
-  private void merge(Fetch fetch, TableKind kind, RowBytes.Receiver receiver) {
+  private void merge(Fetch fetch, TableKind kind, RowBlock.Receiver receiver) {
     GroupTable table = startMerging(fetch.exchange(), kind, fetch.mergedGroups());
-    var combiner = new GroupRows.Combiner(table);
+    var combiner = new GroupRows.Combiner(table, fetch.withBuckets());
     read(fetch, combiner);
-    combiner.finish(receiver);
+    receiver.add(combiner.finish());
     putSpare(fetch.exchange(), kind, table);
   }
 
@@ -217,12 +217,12 @@ public final class RunStore implements AutoCloseable {
   }
 
   /** Hands over the same rows, as they are. */
-  void read(Fetch fetch, RowBytes.Receiver receiver) {
+  void read(Fetch fetch, RowBlock.Receiver receiver) {
     var _ =
         reading(
             fetch,
             lots -> {
-              RowBytes.read(slices(lots, fetch.buckets()), receiver);
+              BucketRun.read(runs(lots), fetch.buckets(), fetch.withBuckets(), receiver);
               return receiver;
             });
   }
@@ -239,12 +239,12 @@ public final class RunStore implements AutoCloseable {
     return wanted;
   }
 
-  private static List<MemorySegment> slices(List<Lot> lots, Buckets buckets) {
-    List<MemorySegment> slices = new ArrayList<>();
+  private static List<MemorySegment> runs(List<Lot> lots) {
+    List<MemorySegment> runs = new ArrayList<>();
     for (Lot lot : lots) {
-      lot.runs.forEach(run -> slices.add(BucketRun.slice(run.get(), buckets)));
+      lot.runs.forEach(run -> runs.add(run.get()));
     }
-    return slices;
+    return runs;
   }
 
   /** Their slabs go to no other exchange until the work is done, even if this one is dropped. */

@@ -14,6 +14,11 @@ public record Site(String name, RunStore runs, Peers peers) {
      * that is out of reach, or shows no sign of life for so long. Cancelling it ends the call.
      */
     CompletableFuture<byte[]> fetch(String address, byte[] request, Duration patience);
+
+    /** Whether what a holder sends crosses no network. */
+    default boolean isOnThisHost(String address) {
+      return false;
+    }
   }
 
   /** The only worker, whose runs spill into the temporary folder. */

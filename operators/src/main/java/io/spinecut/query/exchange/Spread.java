@@ -5,6 +5,7 @@ import io.spinecut.query.group.GroupRows;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.rows.BucketRun;
 import io.spinecut.query.rows.Buckets;
+import io.spinecut.query.rows.SentRows;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.HashMap;
@@ -179,7 +180,7 @@ public final class Spread {
     long merged = forwarded != null ? forwarded.mergedGroups : mergedByAHolder();
     var sizes = new Inputs.Sizes(estimate(), merged, readers, ranges.size());
     return (buckets, out) -> {
-      byte[] own = rest == null ? new byte[0] : BucketRun.rows(rest, buckets);
+      byte[] own = rest == null ? SentRows.none() : BucketRun.send(rest, buckets);
       List<Lots.Holders> some =
           ranges.stream().filter(it -> it.buckets().overlaps(buckets)).toList();
       Inputs.write(buckets, sizes, own, some, out);

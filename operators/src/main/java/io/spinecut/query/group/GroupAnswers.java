@@ -1,7 +1,8 @@
 package io.spinecut.query.group;
 
+import io.spinecut.query.rows.BucketRun;
 import io.spinecut.query.rows.Buckets;
-import io.spinecut.query.rows.RowBytes;
+import io.spinecut.query.rows.RowBlock;
 import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -43,22 +44,20 @@ public final class GroupAnswers {
    * A run of the answers to some questions, each {@linkplain Buckets#ofNumber in the bucket} of the
    * task that asked.
    */
-  public static byte[] to(byte[] questions, int length, GroupTable about) {
-    int count = RowBytes.count(questions, length);
-    var block = new GroupRows.Block(about.keyCount(), count);
-    var _ = block.load(questions, 0, length);
-    Heap.expect(6L * count);
+  public static byte[] to(RowBlock questions, GroupTable about) {
+    int count = questions.rows();
+    Heap.expect(12L * count);
     int[] all = IntStream.range(0, count).toArray();
     GroupTotals tasks = new GroupTotals(1);
     tasks.makeRoom(count);
-    block.addTotal(all, tasks);
-    char[] buckets = new char[count];
+    tasks.addWritten(all, questions.fields().get(about.keyCount()).words(), 0);
+    long[] buckets = new long[count];
     for (int row = 0; row < count; row++) {
-      buckets[row] = (char) Buckets.bucketOf((int) tasks.narrow(row));
+      buckets[row] = Buckets.bucketOf((int) tasks.narrow(row));
     }
-    int[][] ids = new int[about.keyCount()][];
-    Arrays.fill(ids, all);
-    return GroupRows.write(block.keys, ids, totalsOf(about, about.find(block.keys), all), buckets);
+    GroupTable totals = totalsOf(about, about.find(count, GroupRows.keysOf(questions)), all);
+    var keys = questions.fields().subList(0, about.keyCount());
+    return BucketRun.write(GroupRows.block(count, buckets, keys, totals));
   }
 
   /** A table of answers that has no keys, and as its n-th totals those of the n-th found group. */

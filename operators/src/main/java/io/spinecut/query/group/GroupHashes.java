@@ -6,16 +6,16 @@ import io.spinecut.tree.memory.Heap;
 /** Hashes of a table's groups by their keys' values: the same in every process, for one seed. */
 public final class GroupHashes {
   private final long[] ofAllKeys;
-  private final char[] buckets;
+  private final long[] buckets;
   private final int[][] ids;
 
   /** A group's bucket goes by its first {@code bucketKeys} keys alone. */
   public GroupHashes(GroupTable table, int bucketKeys, long seed) {
-    Heap.expect(20L * table.size());
+    Heap.expect(24L * table.size());
     KeyHasher hasher = new KeyHasher(seed);
     ids = table.valueIds();
     ofAllKeys = hashes(table, 0, hasher);
-    buckets = new char[table.size()];
+    buckets = new long[table.size()];
     for (int key = 0; key < table.keyCount(); key++) {
       if (key > 0) {
         long[] own = hashes(table, key, hasher);
@@ -25,7 +25,7 @@ public final class GroupHashes {
         }
       }
       for (int group = 0; key == bucketKeys - 1 && group < buckets.length; group++) {
-        buckets[group] = (char) Buckets.of(ofAllKeys[group]);
+        buckets[group] = Buckets.of(ofAllKeys[group]);
       }
     }
   }
@@ -57,7 +57,7 @@ public final class GroupHashes {
     return ids;
   }
 
-  char[] buckets() {
+  long[] buckets() {
     return buckets;
   }
 }

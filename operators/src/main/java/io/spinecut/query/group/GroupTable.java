@@ -540,8 +540,11 @@ public class GroupTable {
     return ids;
   }
 
-  /** The same for each key, if no subclass stands in for its indexes. */
+  /** The same for each key, if no subclass stands in for its indexes. A lone key needs none. */
   int[][] valueIds() {
+    if (keys.length == 1) {
+      return new int[0][];
+    }
     int[][] ids = new int[keys.length][];
     ids[0] = unsorted();
     int[] lefts = ids[0];
@@ -556,27 +559,6 @@ public class GroupTable {
       ids[key] = rights;
     }
     return ids;
-  }
-
-  /** The group of the n-th values of the lists, one for each key. It is made if it is new. */
-  int[] add(KeyList[] lists) {
-    int[] groups = number(lists, true);
-    admitNewGroups();
-    return groups;
-  }
-
-  /** The same, or {@link #ABSENT}. This changes nothing. */
-  int[] find(KeyList[] lists) {
-    return number(lists, false);
-  }
-
-  private int[] number(KeyList[] lists, boolean adds) {
-    int[] groups = keys[0].number(lists[0], adds);
-    for (int key = 1; key < keys.length; key++) {
-      int[] values = keys[key].number(lists[key], adds);
-      groups = pair(key, groups, values, values.length, adds);
-    }
-    return groups;
   }
 
   /** Whether some group has a total that is no long. */

@@ -8,6 +8,7 @@ import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
+import io.spinecut.query.rows.PackedLongs;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;

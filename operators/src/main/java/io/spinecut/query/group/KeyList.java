@@ -4,6 +4,8 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.PlainNumerals;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.rows.FewBytes;
+import io.spinecut.query.rows.PackedLongs;
+import io.spinecut.query.rows.RowColumn;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
@@ -244,6 +246,32 @@ public final class KeyList implements StringSink {
       drain();
     }
     bytes = own;
+  }
+
+  /** Adds a column's values to a list that is drained, which only points at their bytes. */
+  void addAll(RowColumn column) {
+    long[] given = column.words();
+    if (!column.hasBytes()) {
+      addWords(
+          column.values(),
+          (from, to, into, shift) -> System.arraycopy(given, from, into, from + shift, to - from));
+      return;
+    }
+    drain();
+    byte[] own = bytes;
+    for (int from = 0, start = 0; from < column.values(); from += KeyIndex.BLOCK) {
+      view(column.bytes(), Math.min(KeyIndex.BLOCK, column.values() - from));
+      System.arraycopy(given, from, words, 0, size);
+      start = findSpans(start);
+      hashLongValues();
+      drain();
+    }
+    bytes = own;
+  }
+
+  /** Its values as any process can read them. They last until it changes. */
+  RowColumn column() {
+    return new RowColumn(0, portableWords(), size, bytes, used);
   }
 
   /** Sets a view's strings, but for their hashes. The result is negative if any is long. */
@@ -528,21 +556,8 @@ public final class KeyList implements StringSink {
     return (int) (span >>> Integer.SIZE);
   }
 
-  static int formOf(long word) {
-    return (int) (word >>> FORM_SHIFT);
-  }
-
-  /** Of a short value's word, all but its form. Of a long one's, 0. */
-  static long payloadOf(long word) {
-    return word & PAYLOAD & ~(word >> 63);
-  }
-
   long[] spans() {
     return spans;
-  }
-
-  byte[] bytes() {
-    return bytes;
   }
 
   private int start(int at) {
@@ -587,7 +602,7 @@ public final class KeyList implements StringSink {
   }
 
   int form(int at) {
-    return formOf(words[at]);
+    return (int) (words[at] >>> FORM_SHIFT);
   }
 
   /** As {@link #form}, but for {@link #DIGITS} that of the long values among which they sort. */
@@ -685,7 +700,7 @@ public final class KeyList implements StringSink {
   }
 
   /** Finishes the words of a {@link #view}'s long values, which so far have only their forms. */
-  void hashLongValues() {
+  private void hashLongValues() {
     hashLongValues(HASHER, words);
   }
 
@@ -705,9 +720,11 @@ public final class KeyList implements StringSink {
       return words;
     }
     Heap.expect((long) Long.BYTES * size);
-    long[] portable = new long[size];
-    for (int at = 0; at < size; at++) {
-      portable[at] = words[at] < 0 ? words[at] & ~PAYLOAD | length(at) : words[at];
+    long[] portable = Arrays.copyOf(words, size);
+    long[] spans = this.spans;
+    for (int at = 0; at < portable.length; at++) {
+      long word = portable[at];
+      portable[at] = word ^ (word ^ spans[at] >>> Integer.SIZE) & PAYLOAD & word >> 63;
     }
     return portable;
   }
@@ -716,7 +733,7 @@ public final class KeyList implements StringSink {
    * Makes this a list of so many values that are yet to be set in its {@link #words} and {@link
    * #spans}, and whose bytes are in an array. Nothing may be added to it.
    */
-  void view(byte[] content, int count) {
+  private void view(byte[] content, int count) {
     if (Math.min(words.length, spans.length) < count) {
       words = new long[count];
       spans = new long[count];
@@ -737,21 +754,26 @@ public final class KeyList implements StringSink {
     list.size = list.words.length;
     list.bytes = Wire.readBytes(in);
     if (list.bytes.length > 0) {
-      list.findSpans();
+      Heap.expect((long) Long.BYTES * list.size);
+      list.spans = new long[list.size];
+      list.used = list.findSpans(0);
       list.hashLongValues();
     }
     return list;
   }
 
-  private void findSpans() {
-    Heap.expect((long) Long.BYTES * size);
-    spans = new long[size];
-    for (int at = 0; at < size; at++) {
-      if (words[at] < 0) {
-        int length = (int) words[at];
-        spans[at] = span(used, length);
-        used += length;
-      }
+  /**
+   * Sets the spans of {@link #portableWords} whose bytes start at a place, and returns their end.
+   */
+  private int findSpans(int start) {
+    long[] words = this.words;
+    long[] spans = this.spans;
+    int end = start;
+    for (int at = 0, count = size; at < count; at++) {
+      int length = RowColumn.lengthOf(words[at]);
+      spans[at] = span(end, length);
+      end += length;
     }
+    return end;
   }
 }

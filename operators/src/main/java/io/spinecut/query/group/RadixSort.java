@@ -1,5 +1,6 @@
 package io.spinecut.query.group;
 
+import io.spinecut.query.rows.PackedLongs;
 import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 

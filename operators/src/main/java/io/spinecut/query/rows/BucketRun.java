@@ -1,136 +1,79 @@
 package io.spinecut.query.rows;
 
 import io.spinecut.tree.bits.Bytes;
-import io.spinecut.tree.memory.Heap;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 import java.util.List;
 
 /**
- * {@linkplain RowBytes Rows} in the order of their buckets, so that those of any partition are one
- * slice. A run is read only by the process that wrote it.
+ * Rows in the order of their buckets, so that those of any partition lie together. A run is read
+ * only by the process that wrote it. A row's words share one record, of the bits that vary in each,
+ * since a partition may want only a few rows of a run.
  *
  * <pre>
- * int    the first row's bucket, with which the first bin starts
- * int    a bin has 2 to this power of buckets
- * int    how many bins there are
- * int[]  where each bin's rows start, and where the last ends
- * the rows, and a word to spare
+ * the head, and a part of it for each column: see the constants
+ * for each bin, and after the last: its first row, and where that row's bytes start in each
+ *   column that has bytes and no list, as ints
+ * the records, and a word to spare
+ * for each column: its rows' bytes; or if it has few values, a list of their words and their bytes
  * </pre>
  */
 public final class BucketRun {
-  static final ValueLayout.OfInt INT =
-      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  // The head's ints. The first bin starts with the first row's bucket, and each has 2 to the power
+  // of the shift.
+  static final int LENGTH = 0;
+  static final int INDEX_AT = 4;
+  static final int FIRST_BUCKET = 8;
+  static final int BIN_SHIFT = 12;
+  static final int BINS = 16;
+  static final int BIN_BYTES = 20;
+  static final int RECORD_BYTES = 24;
+  static final int HEAD_BYTES = 28;
 
-  private static final int INDEX = 3 * Integer.BYTES;
-  private static final int ROWS_A_BIN = 4;
-  private static final int DIGITS = 1 << Byte.SIZE;
+  // A column's part. Two longs have the bits of its words or codes that are in the records, and
+  // the others. Its bits start at a place in a record, and are all within one of its longs.
+  static final int KEPT = 0;
+  static final int SHARED = 8;
+  static final int FIRST_BIT = 16;
+  static final int SHAPE = 20;
+
+  /** Where its list is. Without one, where its int is in a bin's, or 0 if it has no bytes. */
+  static final int PLACE = 24;
+
+  static final int LISTED = 28;
+  static final int LIST_BYTES = 32;
+  static final int COLUMN_BYTES = 36;
+
+  /** So many bytes are handed over at a time, which stay in the cache. */
+  private static final int BLOCK_BYTES = 96 << 10;
 
   private BucketRun() {}
 
-  /** The run of rows with these buckets, whose contents have these lengths. */
-  public static byte[] write(char[] buckets, int[] lengths, RowBytes.Contents contents) {
-    return write(buckets, lengths, contents, new byte[0]);
+  public static byte[] write(RowBlock block) {
+    return write(block, new byte[0]);
   }
 
   /** The same, at the start of an array if that has room. */
-  public static byte[] write(
-      char[] buckets, int[] lengths, RowBytes.Contents contents, byte[] room) {
-    int[] order = inOrder(buckets);
-    int first = order.length == 0 ? 0 : buckets[order[0]];
-    int span = order.length == 0 ? 0 : buckets[order[order.length - 1]] - first;
-    int shift = Integer.SIZE - Integer.numberOfLeadingZeros(span / (order.length / ROWS_A_BIN + 1));
-    int bins = (span >>> shift) + 1;
-    int start = INDEX + Integer.BYTES * (bins + 1);
-    long size = (long) start + Long.BYTES;
-    Heap.expect((long) Integer.BYTES * bins);
-    int[] binBytes = new int[bins + 1];
-    for (int row = 0; row < lengths.length; row++) {
-      size += RowBytes.size(lengths[row]);
-      binBytes[buckets[row] - first >>> shift] += RowBytes.size(lengths[row]);
-    }
-    byte[] run = size <= room.length ? room : RowBytes.allocate(size);
-    Bytes.setInt(run, 0, first);
-    Bytes.setInt(run, Integer.BYTES, shift);
-    Bytes.setInt(run, 2 * Integer.BYTES, bins);
-    for (int bin = 0, at = start; bin <= bins; at += binBytes[bin++]) {
-      Bytes.setInt(run, INDEX + Integer.BYTES * bin, at);
-    }
-    RowBytes.write(order, buckets, lengths, contents, run, start);
-    return run;
+  public static byte[] write(RowBlock block, byte[] room) {
+    return new RunWriter(block).write(room);
   }
 
   /** How much of its array a run takes. */
   public static int length(byte[] run) {
-    int bins = Bytes.getInt(run, 2 * Integer.BYTES);
-    return Bytes.getInt(run, INDEX + Integer.BYTES * bins) + Long.BYTES;
+    return Bytes.getInt(run, LENGTH);
   }
 
-  /** The run of some rows that are in any order. */
-  public static byte[] of(byte[] rows, int length) {
-    int count = RowBytes.count(rows, length);
-    Heap.expect(10L * count);
-    char[] buckets = new char[count];
-    int[] starts = new int[count];
-    int[] lengths = new int[count];
-    for (int row = 0, at = 0; row < count; row++) {
-      buckets[row] = (char) RowBytes.bucket(rows, at);
-      starts[row] = RowBytes.content(rows, at);
-      at = RowBytes.next(rows, at);
-      lengths[row] = at - starts[row];
-    }
-    return write(
-        buckets,
-        lengths,
-        (some, places, taken, run) -> {
-          for (int at = 0; at < taken; at++) {
-            FewBytes.insert(rows, starts[some[at]], run, places[at], lengths[some[at]]);
-          }
-        });
+  /** Hands over the rows that some runs have in some buckets. */
+  public static void read(
+      List<MemorySegment> runs, Buckets buckets, boolean withBuckets, RowBlock.Receiver receiver) {
+    RowBatches batches = new RowBatches(BLOCK_BYTES, receiver);
+    RunReader reader = new RunReader(buckets, withBuckets, batches);
+    runs.forEach(reader::read);
+    batches.flush();
   }
 
-  /** Sorts by one byte of the buckets, and then by the other. */
-  private static int[] inOrder(char[] buckets) {
-    int[] low = new int[DIGITS + 1];
-    int[] high = new int[DIGITS + 1];
-    for (char bucket : buckets) {
-      low[(bucket & DIGITS - 1) + 1]++;
-      high[(bucket >>> Byte.SIZE) + 1]++;
-    }
-    for (int digit = 1; digit < DIGITS; digit++) {
-      low[digit] += low[digit - 1];
-      high[digit] += high[digit - 1];
-    }
-    Heap.expect(2L * Integer.BYTES * buckets.length);
-    int[] byLow = new int[buckets.length];
-    for (int row = 0; row < buckets.length; row++) {
-      byLow[low[buckets[row] & DIGITS - 1]++] = row;
-    }
-    int[] order = new int[buckets.length];
-    for (int row : byLow) {
-      order[high[buckets[row] >>> Byte.SIZE]++] = row;
-    }
-    return order;
-  }
-
-  /** A copy of a run's rows in some buckets. */
-  public static byte[] rows(byte[] run, Buckets buckets) {
-    return RowBytes.join(List.of(slice(MemorySegment.ofArray(run), buckets)));
-  }
-
-  /** A run's rows in some buckets. */
-  public static MemorySegment slice(MemorySegment run, Buckets buckets) {
-    int from = seek(run, buckets.from());
-    return run.asSlice(from, seek(run, buckets.to()) - from);
-  }
-
-  private static int seek(MemorySegment run, int bucket) {
-    int bins = run.get(INT, 2 * Integer.BYTES);
-    int bin = Math.clamp(bucket - run.get(INT, 0) >> run.get(INT, Integer.BYTES), 0, bins);
-    int start = run.get(INT, INDEX + (long) Integer.BYTES * bin);
-    return bin == bins
-        ? start
-        : RowBytes.seek(run, start, run.get(INT, INDEX + Integer.BYTES * (bin + 1L)), bucket);
+  /** A run's rows in some buckets, as {@link SentRows}. */
+  public static byte[] send(byte[] run, Buckets buckets) {
+    return SentRows.of(
+        false, receiver -> read(List.of(MemorySegment.ofArray(run)), buckets, true, receiver));
   }
 }

@@ -5,7 +5,6 @@ import io.spinecut.tree.bits.PlaneKernels;
 import io.spinecut.tree.bits.PlaneWriter;
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -14,6 +13,9 @@ import jdk.incubator.vector.VectorSpecies;
  * that depends on their lengths.
  */
 public final class FewBytes {
+  /** An array with so many bytes to spare is copied to and from in vectors up to its end. */
+  static final int SLACK = 64;
+
   private FewBytes() {}
 
   /** It spoils the bytes after the copy. */
@@ -25,38 +27,15 @@ public final class FewBytes {
     }
   }
 
-  /** The same, but it leaves them. */
-  public static void insert(byte[] from, int start, byte[] into, int at, int length) {
-    if (PlaneKernels.HAS_VECTORS
-        && Vectors.HAS_MASKS
-        && Vectors.fits(from, start, into, at, length)) {
-      Vectors.insert(from, start, into, at, length);
-    } else {
-      System.arraycopy(from, start, into, at, length);
-    }
-  }
-
   public static boolean equal(byte[] one, int start, byte[] other, int at, int length) {
     return PlaneKernels.HAS_VECTORS && Vectors.fits(one, start, other, at, length)
         ? Vectors.shared(one, start, other, at) >= length
         : Arrays.equals(one, start, start + length, other, at, at + length);
   }
 
-  /** How many of so many bytes are alike before the first that isn't. */
-  static int shared(byte[] one, int start, byte[] other, int at, int length) {
-    if (PlaneKernels.HAS_VECTORS && Vectors.fits(one, start, other, at, length)) {
-      return Math.min(length, Vectors.shared(one, start, other, at));
-    }
-    int differs = Arrays.mismatch(one, start, start + length, other, at, at + length);
-    return differs < 0 ? length : differs;
-  }
-
   private static final class Vectors {
     private static final VectorSpecies<Byte> BYTES = PlaneWriter.BYTES;
     private static final int LENGTH = BYTES.length();
-
-    /** Narrower vectors have no instruction that stores some of their bytes. */
-    static final boolean HAS_MASKS = LENGTH == Long.SIZE;
 
     private static ByteVector load(byte[] from, int start) {
       return ExactVectors.of(ByteVector.fromArray(BYTES, from, start));
@@ -68,11 +47,6 @@ public final class FewBytes {
 
     static void copy(byte[] from, int start, byte[] into, int at) {
       load(from, start).intoArray(into, at);
-    }
-
-    static void insert(byte[] from, int start, byte[] into, int at, int length) {
-      long first = -1L >>> -length & -length >> 31;
-      load(from, start).intoArray(into, at, VectorMask.fromLong(BYTES, first));
     }
 
     static int shared(byte[] one, int start, byte[] other, int at) {

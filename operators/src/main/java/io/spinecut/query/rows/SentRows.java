@@ -1,140 +1,151 @@
 package io.spinecut.query.rows;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
-import io.spinecut.tree.bits.Bytes;
+import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.memory.Heap;
-import java.lang.foreign.MemorySegment;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * {@linkplain RowBytes Rows} as they cross the network, where a byte costs about three times as
- * much as to compress and restore it. Rows shrink to about two fifths.
+ * {@linkplain RowBlock Rows} as they cross the network. One thread reads one message after another
+ * with it, into the same arrays.
  *
  * <pre>
- * for each block of whole rows:
- *   int    their length
- *   int    the length of what follows, which is the same if they are as they were
- *   byte[] a zstd frame
+ * for each block:
+ *   its rows, its columns, and each column's shape
+ *   for each column: if it has codes, its values' number and those; its words; its {@link SentBytes}
+ * 0
  * </pre>
  */
 public final class SentRows {
-  private static final int HEAD = 2 * Integer.BYTES;
-  private static final int BLOCK_BYTES = 96 << 10;
-  private static final int LEAST_COMPRESSED = 4 << 10;
+  /** About what a word takes once it is packed. */
+  private static final int WORD_BITS = 24;
 
-  // Most of the gain is in the bytes' codes and in long prefixes, so it hardly looks for matches.
-  private static final int SHORTEST_MATCH = 7;
-  private static final int HASH_BITS = 10;
+  /** The same for a byte of text. */
+  private static final int TEXT_BITS = 5;
 
-  private final boolean withBuckets;
-  private final List<MemorySegment> blocks = new ArrayList<>();
-  private @Nullable ZstdCompressCtx compressor;
-  private byte[] waiting = {};
-  private byte[] frame = {};
-  private int used;
+  private static final int CODES_A_BLOCK = 1024;
 
-  private SentRows(boolean withBuckets) {
-    this.withBuckets = withBuckets;
-  }
+  private final PackedLongs longs = new PackedLongs();
+  private long[] someCodes = {};
+  private RowBlock block = new RowBlock(new int[0]);
 
-  /**
-   * What to send for the rows that a source hands over. Buckets are random, so it saves two bytes a
-   * row if the reader needs none.
-   */
-  public static byte[] of(boolean withBuckets, Consumer<RowBytes.Receiver> source) {
-    SentRows sent = new SentRows(withBuckets);
-    try {
-      source.accept(sent::add);
-      sent.flush();
-      return RowBytes.join(sent.blocks);
-    } finally {
-      if (sent.compressor != null) {
-        sent.compressor.close();
-      }
-    }
-  }
-
-  private void add(byte[] rows, int length) {
-    for (int from = 0; from < length; ) {
-      int to = RowBytes.endWithin(rows, from, length, BLOCK_BYTES - used);
-      if (to > from) {
-        keep(rows, from, to - from);
-      } else if (used > 0) {
-        flush();
-      } else {
-        // Such a row is most likely a table, for which each of many workers asks.
-        to = RowBytes.next(rows, from);
-        addBlock(to - from, rows, from, to - from);
-      }
-      from = to;
-    }
-  }
-
-  private void keep(byte[] rows, int from, int length) {
-    if (used + length > waiting.length) {
-      Heap.expect(BLOCK_BYTES);
-      waiting = Arrays.copyOf(waiting, used == 0 ? length : BLOCK_BYTES);
-    }
-    System.arraycopy(rows, from, waiting, used, length);
-    used += length;
-  }
-
-  private void flush() {
-    if (used == 0) {
-      return;
-    }
-    if (!withBuckets) {
-      RowBytes.clearBuckets(waiting, used);
-    }
-    int stored = used < LEAST_COMPRESSED ? used : Math.min(used, compress());
-    addBlock(used, stored < used ? frame : waiting, 0, stored);
-    used = 0;
-  }
-
-  private void addBlock(int length, byte[] bytes, int from, int stored) {
-    byte[] block = RowBytes.allocate((long) HEAD + stored);
-    Bytes.setInt(block, 0, length);
-    Bytes.setInt(block, Integer.BYTES, stored);
-    System.arraycopy(bytes, from, block, HEAD, stored);
-    blocks.add(MemorySegment.ofArray(block));
-  }
-
-  private int compress() {
-    if (compressor == null) {
-      compressor =
-          new ZstdCompressCtx().setLevel(1).setMinMatch(SHORTEST_MATCH).setHashLog(HASH_BITS);
-    }
-    if (frame.length < Zstd.compressBound(used)) {
-      frame = RowBytes.allocate(Zstd.compressBound(waiting.length));
-    }
-    return compressor.compressByteArray(frame, 0, frame.length, waiting, 0, used);
-  }
-
-  /** Hands over the rows that were sent, some at a time. */
-  public static void read(byte[] sent, RowBytes.Receiver receiver) {
-    byte[] rows = {};
-    try (var decompressor = new ZstdDecompressCtx()) {
-      for (int at = 0; at < sent.length; ) {
-        int length = Bytes.getInt(sent, at);
-        int stored = Bytes.getInt(sent, at + Integer.BYTES);
-        at += HEAD;
-        if (length > rows.length) {
-          rows = Heap.bytes(Math.max(length, at + stored < sent.length ? BLOCK_BYTES : 0));
+  /** What to send for the rows that a source hands over, whose text it may compress. */
+  public static byte[] of(boolean compresses, Consumer<RowBlock.Receiver> source) {
+    SentRows sent = new SentRows();
+    List<byte[]> blocks = new ArrayList<>();
+    try (SentBytes text = new SentBytes(sent.longs)) {
+      source.accept(block -> {
+        if (block.rows > 0) {
+          blocks.add(Wire.encode(out -> sent.write(block, text, compresses, out)));
         }
-        if (stored < length) {
-          var _ = decompressor.decompressByteArray(rows, 0, length, sent, at, stored);
-        } else {
-          System.arraycopy(sent, at, rows, 0, length);
-        }
-        at += stored;
-        receiver.add(rows, length);
+      });
+    }
+    long length = blocks.stream().mapToLong(it -> it.length).sum();
+    byte[] message = Heap.bytes(RowColumn.arrayLength(length + 1));
+    int at = 0;
+    for (byte[] block : blocks) {
+      System.arraycopy(block, 0, message, at, block.length);
+      at += block.length;
+    }
+    return message;
+  }
+
+  /** What to send for no rows. */
+  public static byte[] none() {
+    return new byte[1];
+  }
+
+  private void write(RowBlock block, SentBytes text, boolean compresses, DataOutput out)
+      throws IOException {
+    int rows = block.rows;
+    Wire.writeLong(out, rows);
+    Wire.writeLong(out, block.columns.size());
+    for (RowColumn column : block.columns) {
+      Wire.writeLong(out, RowColumn.shape(column.tag, keepsCodes(column, rows)));
+    }
+    for (RowColumn given : block.columns) {
+      RowColumn column = keepsCodes(given, rows) ? given : given.spelledOut(rows);
+      if (column.codes instanceof int[] codes) {
+        Wire.writeLong(out, column.values);
+        writeCodes(codes, rows, out);
       }
+      longs.pack(column.words, column.values, out);
+      text.write(column, compresses, out);
+    }
+  }
+
+  /** Whether it has codes, and they take less than the repeats that they stand for. */
+  private static boolean keepsCodes(RowColumn column, int rows) {
+    long valueBits = WORD_BITS + (long) TEXT_BITS * column.used / column.values;
+    long codeBits = (long) Integer.SIZE - Integer.numberOfLeadingZeros(column.values);
+    return column.codes != null && (rows - column.values) * valueBits > rows * codeBits;
+  }
+
+  private void writeCodes(int[] codes, int rows, DataOutput out) throws IOException {
+    long[] some = roomForCodes(rows);
+    for (int first = 0; first < rows; first += CODES_A_BLOCK) {
+      int count = Math.min(CODES_A_BLOCK, rows - first);
+      for (int at = 0; at < count; at++) {
+        some[at] = codes[first + at];
+      }
+      longs.pack(some, count, out);
+    }
+  }
+
+  private void readCodes(DataInput in, int[] codes, int rows) throws IOException {
+    long[] some = roomForCodes(rows);
+    for (int first = 0; first < rows; first += CODES_A_BLOCK) {
+      int count = Math.min(CODES_A_BLOCK, rows - first);
+      longs.unpack(in, some, count);
+      for (int at = 0; at < count; at++) {
+        codes[first + at] = (int) some[at];
+      }
+    }
+  }
+
+  private long[] roomForCodes(int rows) {
+    if (someCodes.length < Math.min(rows, CODES_A_BLOCK)) {
+      someCodes = new long[Math.min(rows, CODES_A_BLOCK)];
+    }
+    return someCodes;
+  }
+
+  /** Hands over the rows that were sent, a block at a time. */
+  public void read(byte[] sent, RowBlock.Receiver receiver) {
+    DataInput in = Wire.reader(sent);
+    try (SentBytes text = new SentBytes(longs)) {
+      for (int rows = Wire.readInt(in); rows > 0; rows = Wire.readInt(in)) {
+        readBlock(rows, text, in);
+        receiver.add(block);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("rows that were sent are malformed", e);
+    }
+  }
+
+  private void readBlock(int rows, SentBytes text, DataInput in) throws IOException {
+    int[] shapes = new int[Wire.readInt(in)];
+    for (int at = 0; at < shapes.length; at++) {
+      shapes[at] = Wire.readInt(in);
+    }
+    block = block.hasShapes(shapes) ? block : new RowBlock(shapes);
+    block.clear();
+    block.rows = rows;
+    for (RowColumn column : block.columns) {
+      int values = rows;
+      if (column.codes != null) {
+        values = Wire.readInt(in);
+        readCodes(in, column.reserveCodes(0, rows), rows);
+      }
+      column.reserveValues(values);
+      longs.unpack(in, column.words, values);
+      column.values = values;
+      text.read(in, column);
     }
   }
 }

@@ -1,2 +1,2 @@
-/** What an exchange moves: rows of bytes, each in a bucket, and runs that have them in order. */
+/** What an exchange moves: blocks of rows, each in a bucket, and runs that have them in order. */
 package io.spinecut.query.rows;

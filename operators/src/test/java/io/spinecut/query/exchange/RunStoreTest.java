@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.query.rows.BucketRun;
 import io.spinecut.query.rows.Buckets;
+import io.spinecut.query.rows.RowBlock;
+import io.spinecut.query.rows.RowColumn;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,13 +23,11 @@ class RunStoreTest {
       List<Byte> lastBytes = new ArrayList<>();
       store.read(
           fill(store, 1),
-          (rows, length) -> {
+          row -> {
             store.drop(1);
             store.drop(2);
             var _ = fill(store, 2);
-            if (length > 0) {
-              lastBytes.add(rows[length - 1]);
-            }
+            lastBytes.add(row.fields().getFirst().bytes()[RUN_BYTES - 1]);
           });
       assertThat(lastBytes).hasSize(RUNS).containsOnly((byte) 1);
     }
@@ -36,14 +36,13 @@ class RunStoreTest {
   /** Each run is one row, whose bytes are the exchange's number. */
   private static Fetch fill(RunStore store, int exchange) {
     long lot = store.newLot();
-    byte[] run =
-        BucketRun.write(
-            new char[1],
-            new int[] {RUN_BYTES},
-            (_, at, _, into) -> Arrays.fill(into, at[0], at[0] + RUN_BYTES, (byte) exchange));
+    byte[] bytes = new byte[RUN_BYTES];
+    Arrays.fill(bytes, (byte) exchange);
+    var column = new RowColumn(0, new long[] {RowColumn.wordOf(RUN_BYTES)}, 1, bytes, RUN_BYTES);
+    byte[] run = BucketRun.write(new RowBlock(1, new long[1], List.of(column)));
     for (int left = RUNS; left > 0; left--) {
       store.put(exchange, lot, null, run, run.length);
     }
-    return new Fetch(exchange, Buckets.ALL, 0, true, List.of(new Fetch.Lot(lot, RUNS)));
+    return new Fetch(exchange, Buckets.ALL, 0, true, true, List.of(new Fetch.Lot(lot, RUNS)));
   }
 }

@@ -10,6 +10,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.rows.BucketRun;
 import io.spinecut.query.rows.Buckets;
+import io.spinecut.query.rows.SentRows;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.error.SpinecutException;
@@ -228,8 +229,8 @@ class GroupTableTest {
       table.totals(0).addCounts(ones, groups);
       sizes.add(table.size());
       byte[] sent =
-          BucketRun.rows(GroupRows.write(table, new GroupHashes(table, 1, 7)), Buckets.ALL);
-      new GroupRows.Reader(merged).add(sent, sent.length);
+          BucketRun.send(GroupRows.write(table, new GroupHashes(table, 1, 7)), Buckets.ALL);
+      new SentRows().read(sent, GroupRows.into(merged));
       table.clear();
     }
     assertThat(sizes).startsWith(rows, rows).endsWith(3, 3);

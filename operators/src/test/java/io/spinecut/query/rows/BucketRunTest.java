@@ -2,74 +2,63 @@ package io.spinecut.query.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.query.rows.RandomRows.Row;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class BucketRunTest {
-  /** Among them are those on either side of the longest that a short can give. */
-  private static final int[] LENGTHS = {0, 1, 3, 9, 40, 65_534, 65_535, 65_536};
-
-  private record Row(int bucket, int length, int hash) {}
-
   @ParameterizedTest
-  @CsvSource({"0, 0, 1", "1, 65535, 1", "50, 0, 65536", "3000, 0, 65536", "3000, 40000, 7"})
-  void aSliceHasExactlyTheRowsOfItsBuckets(int count, int first, int span) {
-    Random random = new Random(count);
-    char[] buckets = new char[count];
-    int[] lengths = new int[count];
-    byte[][] contents = new byte[count][];
+  @CsvSource({"0, 0, 1", "1, 65535, 1", "50, 0, 65536", "1500, 0, 65536", "1500, 40000, 7"})
+  void runsGiveExactlyTheRowsOfSomeBuckets(int count, int first, int span) {
+    Random random = new Random(count + span);
     List<Row> rows = new ArrayList<>();
-    for (int row = 0; row < count; row++) {
-      buckets[row] = (char) (first + random.nextInt(span));
-      lengths[row] = LENGTHS[row < LENGTHS.length ? row : random.nextInt(5)];
-      contents[row] = new byte[lengths[row]];
-      random.nextBytes(contents[row]);
-      rows.add(new Row(buckets[row], lengths[row], Arrays.hashCode(contents[row])));
+    List<MemorySegment> runs = new ArrayList<>();
+    for (int left = 20; left > 0; left--) {
+      RowBlock block = RandomRows.block(random, count, first, span);
+      byte[] room = new byte[random.nextInt(200 * count + 1)];
+      random.nextBytes(room);
+      for (int copies = random.nextInt(1, 3); copies > 0; copies--) {
+        rows.addAll(RandomRows.rows(block));
+        runs.add(MemorySegment.ofArray(BucketRun.write(block, room)));
+      }
     }
-    rows.sort(Comparator.comparingInt(Row::bucket));
-    byte[] run =
-        BucketRun.write(
-            buckets,
-            lengths,
-            (some, places, taken, into) -> {
-              for (int at = 0; at < taken; at++) {
-                System.arraycopy(contents[some[at]], 0, into, places[at], lengths[some[at]]);
-              }
-            });
-    List<MemorySegment> backwards =
-        IntStream.range(0, 5).mapToObj(at -> slice(run, Buckets.partition(4 - at, 5))).toList();
-    byte[] joined = RowBytes.join(backwards);
-    assertThat(BucketRun.of(joined, joined.length)).isEqualTo(run);
-    for (int left = 200; left > 0; left--) {
-      int from = Math.clamp(first + random.nextInt(-2, span + 2), 0, Buckets.COUNT - 1);
+    Collections.shuffle(runs.subList(0, runs.size() / 2), random);
+    List<MemorySegment> forwarded = forward(runs);
+    for (int left = 40; left > 0; left--) {
+      int from = Math.clamp((long) first + random.nextInt(-2, span + 2), 0, Buckets.COUNT - 1);
       int to = Math.min(Buckets.COUNT, from + 1 + random.nextInt(1 << random.nextInt(17)));
-      assertThat(read(slice(run, new Buckets(from, to))))
-          .isEqualTo(rows.stream().filter(it -> it.bucket >= from && it.bucket < to).toList());
+      Buckets buckets = left > 2 ? new Buckets(from, to) : Buckets.ALL;
+      List<Row> found = new ArrayList<>();
+      BucketRun.read(
+          left % 2 == 0 ? runs : forwarded, buckets, true, it -> found.addAll(RandomRows.rows(it)));
+      List<Row> wanted = new ArrayList<>(rows);
+      wanted.removeIf(it -> it.bucket() < buckets.from() || it.bucket() >= buckets.to());
+      assertThat(sorted(found)).isEqualTo(sorted(wanted));
     }
   }
 
-  private static MemorySegment slice(byte[] run, Buckets buckets) {
-    return BucketRun.slice(MemorySegment.ofArray(run), buckets);
+  private static List<MemorySegment> forward(List<MemorySegment> runs) {
+    List<MemorySegment> forwarded = new ArrayList<>();
+    RowBatches batches =
+        new RowBatches(400_000, it -> forwarded.add(MemorySegment.ofArray(BucketRun.write(it))));
+    for (MemorySegment run : runs) {
+      for (int part = 4; part >= 0; part--) {
+        BucketRun.read(List.of(run), Buckets.partition(part, 5), true, batches);
+      }
+    }
+    batches.flush();
+    return forwarded;
   }
 
-  private static List<Row> read(MemorySegment slice) {
-    List<Row> found = new ArrayList<>();
-    RowBytes.read(
-        List.of(slice),
-        (rows, length) -> {
-          for (int at = 0; at < length; at = RowBytes.next(rows, at)) {
-            byte[] content =
-                Arrays.copyOfRange(rows, RowBytes.content(rows, at), RowBytes.next(rows, at));
-            found.add(new Row(RowBytes.bucket(rows, at), content.length, Arrays.hashCode(content)));
-          }
-        });
-    return found;
+  private static List<Row> sorted(List<Row> rows) {
+    return rows.stream()
+        .sorted(Comparator.comparingLong(Row::bucket).thenComparingInt(Row::hashCode))
+        .toList();
   }
 }

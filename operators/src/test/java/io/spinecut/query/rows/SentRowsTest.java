@@ -2,63 +2,55 @@ package io.spinecut.query.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayOutputStream;
-import java.util.Arrays;
+import io.spinecut.query.rows.RandomRows.Row;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SentRowsTest {
+  private static final int ROWS = 5_000;
+
+  private final Random random = new Random(1);
+
   @ParameterizedTest
-  @CsvSource({
-    "0, 30, 20, false",
-    "20, 40, 30, false",
-    "5000, 60, 20, true",
-    "5000, 255, 255, true",
-    "5000, 256, 200, true",
-    "50, 70000, 0, false",
-    "50, 200000, 0, false"
-  })
-  void rowsArriveAsTheyWere(int count, int longest, int alike, boolean shortened) {
-    Random random = new Random(longest);
-    char[] buckets = new char[count];
-    for (int row = 0; row < count; row++) {
-      buckets[row] = (char) (row % 9 == 0 ? -1 : random.nextInt());
+  @ValueSource(ints = {0, 1, 17, 513, 1024, 3000})
+  void rowsArriveAsTheyWere(int count) {
+    SentRows reader = new SentRows();
+    for (int left = 40; left > 0; left--) {
+      RowBlock one = RandomRows.block(random, count, 0, Buckets.COUNT);
+      List<RowBlock> blocks = List.of(one, one, RandomRows.block(random, count / 2, 0, 1));
+      List<Row> arrived = new ArrayList<>();
+      reader.read(
+          SentRows.of(random.nextBoolean(), to -> blocks.forEach(to::add)),
+          block -> arrived.addAll(RandomRows.rows(block)));
+      assertThat(arrived)
+          .isEqualTo(blocks.stream().flatMap(it -> RandomRows.rows(it).stream()).toList());
     }
-    int[] lengths = random.ints(count, 0, longest + 1).toArray();
-    byte[] run =
-        BucketRun.write(
-            buckets,
-            lengths,
-            (some, places, taken, into) -> {
-              for (int at = 0; at < taken; at++) {
-                byte[] content = new byte[lengths[some[at]]];
-                random.nextBytes(content);
-                Arrays.fill(content, 0, Math.min(alike, content.length), (byte) -1);
-                System.arraycopy(content, 0, into, places[at], content.length);
-              }
-            });
-    byte[] rows = BucketRun.rows(run, Buckets.ALL);
-    byte[] sent = SentRows.of(true, receiver -> receiver.add(rows, rows.length));
-    var arrived = new ByteArrayOutputStream();
-    SentRows.read(sent, (some, length) -> arrived.write(some, 0, length));
-    assertThat(arrived.toByteArray()).isEqualTo(rows);
-    assertThat(sent.length < rows.length).isEqualTo(shortened);
-    var withoutBuckets = new ByteArrayOutputStream();
-    SentRows.read(
-        SentRows.of(
-            false,
-            receiver ->
-                IntStream.range(0, 70)
-                    .forEach(at -> {
-                      byte[] some = BucketRun.rows(run, Buckets.partition(at, 70));
-                      receiver.add(some, some.length);
-                    })),
-        (some, length) -> withoutBuckets.write(some, 0, length));
-    byte[] contents = withoutBuckets.toByteArray();
-    RowBytes.clearBuckets(contents, contents.length);
-    RowBytes.clearBuckets(rows, rows.length);
-    assertThat(contents).isEqualTo(rows);
+  }
+
+  @Test
+  void idsLoseTheBitsThatTheyShare() {
+    assertThat(bytesARow(false, RandomRows.text(random, ROWS, () -> 20, 0))).isBetween(10.0, 10.5);
+  }
+
+  @Test
+  void otherTextIsCompressedOnlyIfThatIsWanted() {
+    RowColumn text = RandomRows.text(random, ROWS, () -> random.nextInt(10, 31), 0);
+    assertThat(bytesARow(false, text)).isGreaterThan(20);
+    assertThat(bytesARow(true, text)).isLessThan(12);
+  }
+
+  @Test
+  void aFewLargeNumbersDoNotWidenTheRest() {
+    long[] counts = random.longs(ROWS, 0, 1L << 40).map(it -> it % 100 == 0 ? it : 1).toArray();
+    assertThat(bytesARow(false, RowColumn.ofNumbers(0, counts, ROWS))).isLessThan(0.5);
+  }
+
+  private static double bytesARow(boolean compresses, RowColumn column) {
+    RowBlock block = new RowBlock(ROWS, new long[ROWS], List.of(column));
+    return (double) SentRows.of(compresses, to -> to.add(block)).length / ROWS;
   }
 }

@@ -21,6 +21,7 @@ import io.spinecut.query.group.KeyFilter;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.model.SuperstepExecutor.Receiver;
 import io.spinecut.query.rows.Buckets;
+import io.spinecut.query.rows.SentRows;
 import io.spinecut.query.wire.Wire;
 import java.io.DataInput;
 import java.io.IOException;
@@ -336,8 +337,7 @@ final class Exchange implements AutoCloseable {
                   .run((_, in) -> {
                     size.add(in);
                     for (int left = Wire.readInt(in); left > 0; left--) {
-                      byte[] rows = Wire.readBytes(in);
-                      new GroupRows.Reader(answers).add(rows, rows.length);
+                      new SentRows().read(Wire.readBytes(in), GroupRows.into(answers));
                     }
                   });
             }));

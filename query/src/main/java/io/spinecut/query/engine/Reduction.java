@@ -18,7 +18,7 @@ import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.physical.Sink;
 import io.spinecut.query.rows.BucketRun;
 import io.spinecut.query.rows.Buckets;
-import io.spinecut.query.rows.RowBytes;
+import io.spinecut.query.rows.RowBlock;
 import io.spinecut.query.wire.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -247,13 +247,13 @@ public final class Reduction {
       GroupTable table = task.tables.getFirst();
       writeSize(table, out);
       List<byte[]> written = new ArrayList<>();
-      RowBytes.Receiver answering =
-          (questions, length) -> {
-            byte[] run = GroupAnswers.to(questions, length, table);
+      RowBlock.Receiver answering =
+          questions -> {
+            byte[] run = GroupAnswers.to(questions, table);
             if (kept) {
-              task.outbox.keep(id, run, RowBytes.count(questions, length));
+              task.outbox.keep(id, run, questions.rows());
             } else {
-              written.add(BucketRun.rows(run, Buckets.ALL));
+              written.add(BucketRun.send(run, Buckets.ALL));
             }
           };
       new Inputs(fetcher, task.in).readInBatches(answering, task.cancelled);

@@ -7,7 +7,6 @@ import io.spinecut.query.group.GroupRows;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.rows.BucketRun;
 import io.spinecut.query.rows.Buckets;
-import io.spinecut.query.rows.RowBytes;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,9 +24,7 @@ class KeySketchTest {
     assertEstimated(all);
     for (int partition = 0; partition < 7; partition++) {
       GroupTable part = new GroupTable(1, new int[0]);
-      RowBytes.read(
-          List.of(BucketRun.slice(run, Buckets.partition(partition, 7))),
-          new GroupRows.Reader(part));
+      BucketRun.read(List.of(run), Buckets.partition(partition, 7), false, GroupRows.into(part));
       assertThat(part.size()).isBetween(KEYS / 7 * 95 / 100, KEYS / 7 * 105 / 100);
       assertEstimated(part);
     }
