@@ -1,10 +1,12 @@
 package io.spinecut.cli.launch;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -15,16 +17,30 @@ final class Ports {
   private static final int LOWEST = 16_384;
   private static final int END = 32_768;
 
+  private static final Set<DatagramSocket> RESERVATIONS = ConcurrentHashMap.newKeySet();
+
   private final Set<Integer> taken = new HashSet<>();
 
   int next() throws IOException {
     for (int tries = 0; tries < 1_000; tries++) {
       int port = ThreadLocalRandom.current().nextInt(LOWEST, END);
-      if (claim(port)) {
+      if (reserve(port) && claim(port)) {
         return port;
       }
     }
     throw new IOException("found no free port from " + LOWEST + " to " + END);
+  }
+
+  /**
+   * A node listens only seconds after its port is picked, and another launcher could pick the same
+   * meanwhile. So each holds the UDP port of that number, which no node uses, until it ends.
+   */
+  private static boolean reserve(int port) {
+    try {
+      return RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+    } catch (IOException reserved) {
+      return false;
+    }
   }
 
   void avoid(int port) {
