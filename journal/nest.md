@@ -59,8 +59,7 @@ A worker marks its heap about once a second, since tasks' large arrays come on t
 
 With 1 million rows in tasks of 12,000, so that buckets were split and ranking had a dozen rounds, a worker was killed in one run and paused in another. The trees were right, and neither run started again.
 
-**No quiet figure exists.** A comparison on a quiet host of 32 cores ran three shapes of 20 million rows under a limit of 80 s a run, with the cluster's start. All six runs hit the limit, and their output was lost in a pipe.
-**Nor have 300 million rows been run:** at the 270 bytes a row that the disks held at most, they need 80 GB. The largest checked run is 20 million.
+**300 million rows don't fit one host:** at the 270 bytes a row that the disks held at most, they need 80 GB. The largest checked run is 20 million.
 
 ## At 20 million rows
 
@@ -68,11 +67,35 @@ One run of the chain, the first after a start, took 104 s and gave the right tre
 That is 27,500 rows a second a core, about what a first nest of 4 million gives, so nothing showed that grows faster than the rows.
 Reading took about 22 s, matching 16, ranking 39, placing 14, writing 7 and sealing 4. The target allows 29 s for all, so no one stage explains the miss.
 
-Three costs grow with the number of workers. They were found by reading the code, and **none has been timed**:
+Three costs grew with the number of workers. They were found by reading the code, and are gone: teams are kept, a worker caches the list, and a read shuffles only the holders.
 
 - Each round deals the teams again (`Assembly.teams`), in 16 × workers × workers steps on the coordinator: 4 million at 500.
 - Each task carries the list of all workers once for each of its two to five shelves, and the coordinator parses and builds each anew (`StoredResults.addressNow`).
 - Each read of a block shuffles that list, to choose among three holders (`WorkerShelf.read`).
+
+## On a quiet host
+
+10 million rows of the chain, on 8 workers of one thread and 256 MiB, on a VM with 32 vCPUs. Three runs of each build, in turn. Seconds:
+
+| | e50a172d | 75f734b4, without those three costs |
+|---|---|---|
+| The first nest after a start | 44.2, 43.1, 46.2 | 44.9, 42.8, 43.5 |
+| The next | 27.1, 27.3, 28.1 | 25.5, 27.0, 24.7 |
+
+So eight workers gain about 6%, and **the target is missed twofold**: 46,000 to 51,000 rows a second a core. Reading takes about 4 s, matching 4, ranking 10, placing 4, and writing and sealing 2.
+We had blamed the busy host for much of the miss, and that was wrong.
+
+A profile of 3 million rows, on four warm workers of 512 MiB, has 14.5 µs of CPU a row, and no function with over 5% of it (`EventIndex.find`):
+
+| | Share |
+|---|---|
+| The rounds' own steps; contraction and expansion among them | 27%; 10% and 5% |
+| The query that lists and serializes the rows | 15% |
+| The network's threads | 10% |
+| The compiler, though it was the fourth nest | 10% |
+| Writing the shelf's files | 7% |
+
+Even with ranking for free, the other stages would take 15 s of the 12.5 that the target allows. So we left it: reaching the target takes fewer moves of each row's text and no synced copies, which is another design.
 
 ## Left, in order
 
