@@ -31,7 +31,7 @@ record Traffic(
 
   private static final double TASK = 150_000;
   private static final double SUPERSTEP = 10_000_000;
-  private static final double CALL_A_WORKER = 100_000;
+  static final double CALL_A_WORKER = 100_000;
   private static final double LOOK_INTO_A_RUN = 150;
   private static final double SEND_A_BYTE = 7;
   private static final double SORT_A_BYTE = 4;
@@ -52,6 +52,11 @@ record Traffic(
   private static final int LARGEST_TASK = 24;
 
   record Hop(int bands, int ranges) {}
+
+  /** Of the caller and the called together. */
+  static double callNanos(int workers) {
+    return CALL + CALL_FOR_EACH_WORKER * workers;
+  }
 
   /** Null if the readers had better call the holders themselves. */
   @Nullable Hop bestHop(ExchangeSettings settings) {
@@ -112,9 +117,7 @@ record Traffic(
   private double nanos(
       double tasks, double calls, double often, double looked, double listed, long sent) {
     double work =
-        (CALL + CALL_FOR_EACH_WORKER * workers) * calls
-            + LOOK_INTO_A_RUN * often * looked
-            + SEND_A_BYTE * sent;
+        callNanos(workers) * calls + LOOK_INTO_A_RUN * often * looked + SEND_A_BYTE * sent;
     return work / tasks * Math.ceil(tasks / workers)
         + LIST_A_LOT * often * listed
         + LIST_A_HOLDER * calls;

@@ -4,6 +4,7 @@ import io.spinecut.query.exchange.Broadcast;
 import io.spinecut.query.exchange.Lots;
 import io.spinecut.query.exchange.Receipt;
 import io.spinecut.query.exchange.Site;
+import io.spinecut.query.exchange.Stripes;
 import io.spinecut.query.exchange.Ticket;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.wire.Wire;
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class Broadcasts {
   private final Exchange exchange;
 
-  /** By their sinks. A copy that is known to be lost is struck out. */
-  private final Map<List<Integer>, Lots> copies = new HashMap<>();
+  /** By their sinks. */
+  private final Map<List<Integer>, Broadcast> placed = new HashMap<>();
 
   Broadcasts(Exchange exchange) {
     this.exchange = exchange;
@@ -57,28 +58,26 @@ final class Broadcasts {
    * Tells tasks all the results that they need in one message, which may first take a superstep.
    */
   void write(List<Integer> sinks, byte[] result, DataOutput out) throws IOException {
-    int wanted =
-        sinks.stream().mapToInt(it -> exchange.copiesOf(it, result.length)).max().orElse(0);
-    if (wanted == 0) {
+    if (!(exchange.stripesOf(sinks, result.length) instanceof Stripes stripes)) {
       Broadcast.write(result, out);
       return;
     }
-    Lots held = copies.get(sinks);
-    if (held != null) {
-      held.restore();
+    Broadcast broadcast = placed.get(sinks);
+    if (broadcast == null || !broadcast.isHeld()) {
+      broadcast = place(result, stripes);
+      placed.put(sinks, broadcast);
     }
-    if (held == null || 2 * held.holders().count() < wanted) {
-      held = place(result, wanted);
-      copies.put(sinks, held);
-    }
-    Broadcast.write(held, exchange.ticket(false), exchange.addresses(), out);
+    broadcast.write(exchange.ticket(false), exchange.addresses(), out);
   }
 
-  private Lots place(byte[] result, int count) {
+  private Broadcast place(byte[] result, Stripes stripes) {
     Lots held = exchange.newLots(Lots.Stage.NONE);
-    byte[] input = Broadcast.keeping(result);
+    Broadcast broadcast = new Broadcast(stripes, held);
+    List<byte[]> inputs = broadcast.keeping(result);
     List<Superstep.Task> tasks =
-        IntStream.range(0, count).mapToObj(task -> new Superstep.Task(task, input)).toList();
+        IntStream.range(0, inputs.size())
+            .mapToObj(task -> new Superstep.Task(task, inputs.get(task)))
+            .toList();
     Superstep superstep =
         new Superstep(exchange.nextSuperstep(), ForwardingRound.shared(exchange), tasks);
     // They fetch nothing, so none can lose an input.
@@ -88,7 +87,7 @@ final class Broadcasts {
             exchange.avoidedWorkers(),
             superstep,
             (_, output) -> held.add(Wire.decode(output, Broadcasts::receipt)));
-    return held;
+    return broadcast;
   }
 
   private static Receipt receipt(DataInput output) throws IOException {

@@ -2,7 +2,6 @@ package io.spinecut.query.engine;
 
 import static java.util.Objects.requireNonNull;
 
-import io.spinecut.query.exchange.Broadcast;
 import io.spinecut.query.exchange.DriverAsker;
 import io.spinecut.query.exchange.ExchangeExecutor;
 import io.spinecut.query.exchange.ExchangeSettings;
@@ -14,6 +13,7 @@ import io.spinecut.query.exchange.Lots;
 import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.exchange.Receipt;
 import io.spinecut.query.exchange.Spread;
+import io.spinecut.query.exchange.Stripes;
 import io.spinecut.query.exchange.Ticket;
 import io.spinecut.query.group.GroupRows;
 import io.spinecut.query.group.GroupTable;
@@ -138,12 +138,15 @@ final class Exchange implements AutoCloseable {
     return footprint > executor.settings().broadcastBytes();
   }
 
-  /** How many workers are to hold a sink's result for the others, given its written length. */
-  int copiesOf(int sink, int length) {
-    return executor != null
-            && (graph.operator(sink) instanceof Partitioned || returned(sink) instanceof KeyFilter)
-        ? Broadcast.copies(length, executor.workers(), executor.settings())
-        : 0;
+  /** How workers are to hold some sinks' results for the others, or null if they aren't. */
+  @Nullable Stripes stripesOf(List<Integer> sinks, int length) {
+    boolean hasKeys =
+        sinks.stream()
+            .anyMatch(it ->
+                graph.operator(it) instanceof Partitioned || returned(it) instanceof KeyFilter);
+    return executor != null && hasKeys
+        ? Stripes.of(length, executor.workers(), executor.settings())
+        : null;
   }
 
   /** Tasks are about to ask for a sink's keys. */

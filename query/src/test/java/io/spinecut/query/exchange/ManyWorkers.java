@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +26,7 @@ final class ManyWorkers implements ExchangeExecutor {
   final LongAdder fetchedBytes = new LongAdder();
   final LongAdder bytesFromDriver = new LongAdder();
   final LongAdder bytesToDriver = new LongAdder();
+  final Map<String, Long> bytesByHolder = new ConcurrentHashMap<>();
   int supersteps;
   int passes;
   int repeatedChunks;
@@ -64,6 +66,7 @@ final class ManyWorkers implements ExchangeExecutor {
         () -> {
           byte[] reply = stores.get(Integer.parseInt(holder)).serve(request);
           fetches.increment();
+          bytesByHolder.merge(holder, (long) reply.length, Long::sum);
           fetchedBytes.add(reply.length);
           return reply;
         },

@@ -11,6 +11,7 @@ import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -120,6 +121,26 @@ class ManyWorkersTest {
         .isEqualTo((int) IntStream.range(0, ROWS / 2).filter(at -> 2 * at % FEW < 13).count());
     assertThat(workers.fetches.sum()).isBetween(400L, 500L);
     assertThat(workers.bytesFromDriver.sum()).isLessThan(500 * 40_000 / 5);
+  }
+
+  /** The table takes 0.8 MB. Five workers die once it is placed, of which some hold part of it. */
+  @ParameterizedTest
+  @ValueSource(ints = {64, 500})
+  void noNodeSendsALargeTableADozenTimes(int count) {
+    long table = 800_000;
+    var settings = new ExchangeSettings(1 << 20, 1 << 22, 1 << 22, 8 << 20, ROWS, 1 << 30);
+    ManyWorkers workers = new ManyWorkers(count, DOCUMENT.chunks(), settings, dir);
+    workers.beforeSuperstep =
+        sent ->
+            IntStream.range(0, sent == 3 ? 5 : 0)
+                .forEach(it -> workers.kill(workers.lastUsed + it));
+    String padded = "concat(@id, '" + "-".repeat(500) + "')";
+    assertThat(
+            answer("count(/r/x[@k < 2][%s = /r/x[@k = 1]/%s])".formatted(padded, padded), workers))
+        .isEqualTo(Math.ceilDiv(ROWS, FEW));
+    assertThat(workers.supersteps).isEqualTo(4);
+    assertThat(workers.bytesFromDriver.sum()).isLessThan(12 * table + 10_000L * count);
+    assertThat(Collections.max(workers.bytesByHolder.values())).isLessThan(12 * table);
   }
 
   /**

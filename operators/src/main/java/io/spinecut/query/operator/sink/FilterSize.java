@@ -1,6 +1,7 @@
 package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.exchange.Stripes;
 import io.spinecut.query.group.KeyFilter;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
@@ -26,9 +27,6 @@ final class FilterSize extends Sink<Integer> {
   // Nanoseconds. journal/joins.md has the sources.
   private static final double EXCHANGE_A_ROW = 1_500;
   private static final double GATHER_A_KEY = 20;
-
-  /** A broadcast's two hops each send it as often as the root of the number of workers. */
-  private static final double SEND_A_BIT = 3.0 / Byte.SIZE;
 
   /**
    * @param passing the share of other keys that pass
@@ -61,7 +59,8 @@ final class FilterSize extends Sink<Integer> {
     int best = 0;
     for (Option option : OPTIONS) {
       double nanos =
-          few * (GATHER_A_KEY + SEND_A_BIT * option.bits * Math.sqrt(workers))
+          few * GATHER_A_KEY
+              + Stripes.nanosToSend((double) few * option.bits / Byte.SIZE, workers)
               + option.passing * unfiltered;
       if (nanos < least) {
         least = nanos;
