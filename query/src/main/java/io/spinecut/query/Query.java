@@ -22,6 +22,7 @@ import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Reading;
 import io.spinecut.query.model.StoredCells;
 import io.spinecut.query.model.SuperstepExecutor;
+import io.spinecut.query.operator.sink.KeySlices;
 import io.spinecut.query.operator.sink.Vocabulary;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Assumptions;
@@ -212,8 +213,13 @@ public final class Query {
           && gatheringByKey() instanceof Query other) {
         return other.run(layout, page, executor, driver.supersteps(), general, settles);
       }
+      if (prepared.plan.isHopeful()
+          && driver.hasFailed(_ -> true)
+          && with(sets.withCarefulPairs(), layout, page, general) instanceof Query other) {
+        return other.run(layout, page, executor, driver.supersteps(), general, settles);
+      }
       if (driver.hasFailed(Text.TOO_LONG::equals)
-          && withLongStrings(layout, page, general) instanceof Query other) {
+          && with(SetPlan.BY_KEY_WITH_LONG_STRINGS, layout, page, general) instanceof Query other) {
         return other.run(layout, page, executor, driver.supersteps(), general, settles);
       }
       // An error about a text node without a row would name its element, and whether it has a row
@@ -242,17 +248,23 @@ public final class Query {
           prepared.plan.stringKind());
     } catch (Driver.Mistaken _) {
       return run(layout, page, executor, driver.supersteps(), general, false);
+    } catch (SpinecutException e) {
+      if (!e.code().equals(KeySlices.MISSED)) {
+        throw e;
+      }
+      return withCarefulPairs().run(layout, page, executor, driver.supersteps(), general, settles);
     }
   }
 
-  /** Null if this one takes them already, or that plan would be past the limits. */
-  private @Nullable Query withLongStrings(Layout layout, Page page, boolean general) {
-    if (sets == SetPlan.BY_KEY_WITH_LONG_STRINGS) {
+  /** Null if it has that plan already, or that would be past the limits. */
+  private @Nullable Query with(SetPlan plan, Layout layout, Page page, boolean general) {
+    if (sets == plan) {
       return null;
     }
     try {
-      var _ = withLongStrings().prepare(layout, page, general);
-      return withLongStrings();
+      Query other = new Query(this, plan, kept);
+      var _ = other.prepare(layout, page, general);
+      return other;
     } catch (SpinecutException _) {
       return null;
     }
@@ -261,6 +273,11 @@ public final class Query {
   /** The same query as it runs once a string has been too long. */
   public Query withLongStrings() {
     return new Query(this, SetPlan.BY_KEY_WITH_LONG_STRINGS, kept);
+  }
+
+  /** The same query as it runs once a join's sample has missed a hot key. */
+  public Query withCarefulPairs() {
+    return new Query(this, sets.withCarefulPairs(), kept);
   }
 
   public boolean givesScalar() {

@@ -118,9 +118,15 @@ public final class Inputs {
   }
 
   /** Adds what a merge lacks. If a holder is lost, it adds what is on its way, and throws that. */
-  public void finish(Merge merge, BooleanSupplier cancelled) {
+  public void finish(TableKind kind, Merge merge, BooleanSupplier cancelled) {
     List<Part> missing = merge.parts.isEmpty() ? parts : without(lotsOf(merge.parts));
-    calls(false).fetch(missing, GroupRows.into(merge.table()), merge.parts, cancelled);
+    RowBlock.Receiver adding = GroupRows.into(merge.table());
+    RowBlock.Receiver watched =
+        block -> {
+          adding.add(block);
+          kind.watch(merge.table(), groups);
+        };
+    calls(false).fetch(missing, watched, merge.parts, cancelled);
   }
 
   /** Keeps a merge for {@link #resume}. Only a finished one's table may have been read. */

@@ -174,6 +174,7 @@ public final class Outboxes {
       if (!stays && mayGo(UNHASHED * made, UNHASHED * footprint)) {
         return partial;
       }
+      stays |= groups.prefersToStay();
       GroupHashes hashes = groups.hashes(table, ticket.exchange());
       if (!stays) {
         KeySketch own = new KeySketch();

@@ -102,7 +102,11 @@ public final class Spread {
 
   /** About how many distinct groups there are. */
   public long estimate() {
-    return sink == NEVER_MERGED ? groups : Math.min(groups, sketch.estimate());
+    return isNeverMerged() ? groups : Math.min(groups, sketch.estimate());
+  }
+
+  private boolean isNeverMerged() {
+    return sink == NEVER_MERGED || kind.hasRows();
   }
 
   /** Whether it has more groups than this, by so many standard errors that it is certain. */
@@ -129,7 +133,7 @@ public final class Spread {
   /** About how many groups a holder's runs merge into, or 0 if that isn't worth it. */
   long mergedByAHolder() {
     long merged = sketchesByHolder.values().stream().mapToLong(KeySketch::estimate).sum();
-    return sink == NEVER_MERGED || WORTH_MERGING * merged > heldGroups
+    return isNeverMerged() || WORTH_MERGING * merged > heldGroups
         ? 0
         : Math.ceilDiv(merged, Math.max(1, sketchesByHolder.size()));
   }

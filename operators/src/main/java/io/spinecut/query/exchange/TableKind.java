@@ -15,8 +15,23 @@ public interface TableKind {
     return false;
   }
 
+  /** Whether its groups are rows, of which no two merge even if they have the same keys. */
+  default boolean hasRows() {
+    return false;
+  }
+
+  /** Whether its keys are likely to be new in every task, and the driver has no use for them. */
+  default boolean prefersToStay() {
+    return false;
+  }
+
+  /** Is shown a partition as it fills, which was to have about so many groups. It may throw. */
+  default void watch(GroupTable partition, int expected) {}
+
   /** About what tables take once they are merged, given all their bytes and groups. */
   default long mergedFootprint(long footprint, long groups, long distinctGroups) {
-    return groups == 0 || grows() ? footprint : distinctGroups * Math.ceilDiv(footprint, groups);
+    return groups == 0 || grows() || hasRows()
+        ? footprint
+        : distinctGroups * Math.ceilDiv(footprint, groups);
   }
 }

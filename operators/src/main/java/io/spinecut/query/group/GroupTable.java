@@ -238,6 +238,7 @@ public class GroupTable {
     clear();
     GroupTable next = new GroupTable(keys, pairs, totals);
     next.objects = objects;
+    next.hasRows = hasRows;
     next.adding.putAll(adding);
     return next;
   }

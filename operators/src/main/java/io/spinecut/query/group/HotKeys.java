@@ -8,15 +8,21 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
-/** The keys that many rows of a sample have, by hash, and at least how many. */
+/** The keys that many rows have, by hash, and at least how many. */
 public final class HotKeys {
   /** From so many rows in one frame a key is counted. */
   private static final int FEWEST_IN_A_FRAME = 3;
 
-  private static final int MOST_KEYS = 1_024;
+  private final int most;
 
   private final Map<Long, Long> counts = new HashMap<>();
+
+  /** At twice so many keys it forgets the rarer half. */
+  public HotKeys(int most) {
+    this.most = most;
+  }
 
   /** A hash of each of so many rows' keys, which is the same in every process. */
   public static long[] hashes(int width, int count, GroupTable.KeyReader reader) {
@@ -40,10 +46,21 @@ public final class HotKeys {
     }
   }
 
+  /** Adds the keys of a table whose only total counts their rows, if they have so many. */
+  public void add(GroupTable counted, long fewest) {
+    GroupTotals rows = counted.totals(0);
+    int[] common =
+        IntStream.range(0, counted.size()).filter(it -> rows.narrow(it) >= fewest).toArray();
+    long[] hashes = hashes(counted.keyCount(), common.length, counted.keysOf(common));
+    for (int at = 0; at < common.length; at++) {
+      add(hashes[at], rows.narrow(common[at]));
+    }
+  }
+
   private void add(long hash, long rows) {
     counts.merge(hash, rows, Long::sum);
-    if (counts.size() == 2 * MOST_KEYS) {
-      long middle = counts.values().stream().mapToLong(it -> it).sorted().toArray()[MOST_KEYS];
+    if (counts.size() == 2L * most) {
+      long middle = counts.values().stream().mapToLong(it -> it).sorted().toArray()[most];
       counts.values().removeIf(it -> it <= middle);
     }
   }

@@ -22,6 +22,13 @@ public record Output(Result result, List<Check> checks, boolean expanded, boolea
       roots.add(check.failing);
       roots.addAll(check.subject.operators());
     }
+    roots.addAll(resultRoots());
+    return roots;
+  }
+
+  /** Those of them that it reads if no check fails. */
+  public List<Operator<?>> resultRoots() {
+    List<Operator<?>> roots = new ArrayList<>();
     switch (result) {
       case Scalar scalar -> roots.addAll(scalar.value.operators());
       case Table table ->

@@ -119,6 +119,9 @@ public final class Compiler {
     Output output =
         new Output(result, compilation.checks(), compilation.isExpanded(), compilation.hasHoped());
     if (compilation.nextTable() > 0) {
+      if (!compilation.hasCarefulPairs()) {
+        JoinTable.dropUnseenOrders(output);
+      }
       JoinTable.dropUnread(output.roots());
     }
     return new Lowered(output, compilation.gathersByKey());

@@ -190,8 +190,9 @@ public final class Reduction {
     List<Merge> merges = new ArrayList<>();
     try {
       for (Inputs from : inputs) {
-        merges.add(from.resume(kinds.get(merges.size())));
-        from.finish(merges.getLast(), cancelled);
+        TableKind kind = kinds.get(merges.size());
+        merges.add(from.resume(kind));
+        from.finish(kind, merges.getLast(), cancelled);
       }
     } catch (LostInput e) {
       putAside(inputs, merges);

@@ -120,7 +120,7 @@ class JoinsTest {
   void noPartitionGetsAllOfAHotKey(String join) {
     Query query = Query.parse("count(" + join + " and $a/id > $b/id return $a)");
     Query byKey = Objects.requireNonNull(query.gatheringByKey());
-    for (Query plan : List.of(query, byKey)) {
+    for (Query plan : List.of(query, byKey, query.withCarefulPairs())) {
       var executor =
           new Partitions(
               new LocalExecutor(
@@ -131,6 +131,29 @@ class JoinsTest {
       assertThat(plan.run(POSTS.manifest(), Page.FIRST, executor).answer())
           .isEqualTo(new Answer.Scalar(new Answer.Atom(Answer.Type.NUMBER, "99997")));
       assertThat(executor.mostRows).isBetween(1L, ROWS / 2 - 1L);
+    }
+  }
+
+  @Test
+  void aHotKeyThatTheSampleMissesIsCutToo() {
+    // The sample has none of its few tiles.
+    LocalDocument rows =
+        LocalIngest.inMemory(
+            ids()
+                .mapToObj("<x id='%d' k='0'/>"::formatted)
+                .collect(Collectors.joining("", "<r><y k='0' s='77'/>", "</r>")),
+            IngestOptions.of(Format.XML).withChunkBytes(1 << 19));
+    Query query =
+        Query.parse(
+            "count(for $a in /r/x let $s := concat($a/@id, '"
+                + "-".repeat(500)
+                + "') for $b in /r/y where $a/@k = $b/@k and starts-with($s, $b/@s) return $a)");
+    Query byKey = Objects.requireNonNull(query.gatheringByKey());
+    for (Query plan : List.of(query, byKey)) {
+      var executor = new Partitions(new LocalExecutor(rows.chunks()));
+      assertThat(plan.run(rows.manifest(), Page.FIRST, executor).answer())
+          .isEqualTo(new Answer.Scalar(new Answer.Atom(Answer.Type.NUMBER, "1111")));
+      assertThat(executor.mostRows).isBetween(1L, ROWS - 1L);
     }
   }
 

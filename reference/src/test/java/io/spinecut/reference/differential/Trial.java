@@ -69,6 +69,13 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
           && last.failed()) {
         return new Verdict("with long strings, " + last.name, last.detail);
       }
+      if (!verdict.failed()
+          && text.hashCode() % LONG_PLANS == 0
+          && query.gatheringByKey() != null
+          && judge(query.withCarefulPairs()) instanceof Verdict careful
+          && careful.failed()) {
+        return new Verdict("with careful pairs, " + careful.name, careful.detail);
+      }
       if (!verdict.failed() && query.gatheringByKey() instanceof Query other) {
         Verdict byKey = judge(other);
         return byKey.failed() ? new Verdict("by key, " + byKey.name, byKey.detail) : verdict;

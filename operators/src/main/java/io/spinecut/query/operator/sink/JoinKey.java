@@ -12,7 +12,9 @@ import io.spinecut.query.physical.Operator;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +25,15 @@ public sealed interface JoinKey {
   int width();
 
   List<Operator<?>> inputs();
+
+  default List<Operator<?>> inputsWith(Operator<long[]> rows) {
+    return Stream.concat(Stream.of(rows), inputs().stream()).toList();
+  }
+
+  /** What tells apart the operators that read different keys from the same inputs. */
+  default List<?> forms() {
+    return this instanceof Single one ? FieldReader.forms(one.fields()) : List.of();
+  }
 
   /** The groups of some rows, whose further keys some fields give. */
   Entries read(Frame frame, long[] rows, List<Field> carried);
@@ -54,7 +65,8 @@ public sealed interface JoinKey {
   /**
    * Another key, after the number of a {@linkplain KeySlices slice}.
    *
-   * @param identity how many of the carried fields tell the rows apart
+   * @param identity how many of the carried fields tell the rows apart. With none, a tile's rows go
+   *     into one slice
    */
   record Sliced(JoinKey whole, KeySlices slices, boolean isLeft, int identity) implements JoinKey {
     @Override
@@ -89,6 +101,9 @@ public sealed interface JoinKey {
       long[] lots =
           HotKeys.hashes(
               identity, own.count, (key, into) -> own.keys.read(whole.width() + key, into));
+      if (identity == 0) {
+        Arrays.fill(lots, new SplittableRandom(frame.origin().start()).nextLong());
+      }
       IntStream.Builder owners = IntStream.builder();
       IntStream.Builder found = IntStream.builder();
       for (int at = 0; at < own.count; at++) {

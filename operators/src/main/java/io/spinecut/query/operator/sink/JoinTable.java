@@ -14,6 +14,8 @@ import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Operator.Scope;
+import io.spinecut.query.physical.Output;
+import io.spinecut.query.physical.Sink;
 import io.spinecut.query.physical.Support;
 import io.spinecut.tree.bits.Bits;
 import java.util.ArrayDeque;
@@ -35,13 +37,15 @@ import java.util.stream.Stream;
  * is a group and can carry strings, which are further keys. Otherwise a key's rows are totalled.
  *
  * <p>It takes on columns as they are asked for, and at the end {@linkplain #dropUnread drops} those
- * that nothing reads.
+ * that nothing reads, and its rows' identity if nothing sees the order of their pairs.
  */
 public final class JoinTable extends Partitioned {
   private final int number;
   private final Operator<long[]> mask;
-  private final JoinKey key;
-  private final List<Field> identity;
+  private JoinKey key;
+  private List<Field> identity;
+  private final boolean isTotalled;
+  private boolean isPaired;
   private final List<Grouping.Aggregate> totals = new ArrayList<>();
   private final List<Field> texts = new ArrayList<>();
   private final List<Object> slots = new ArrayList<>();
@@ -53,6 +57,7 @@ public final class JoinTable extends Partitioned {
     this.mask = mask;
     this.key = key;
     this.identity = identity;
+    this.isTotalled = identity.isEmpty();
   }
 
   private static List<Operator<?>> inputs(Operator<long[]> mask, JoinKey key, List<Field> fields) {
@@ -200,9 +205,34 @@ public final class JoinTable extends Partitioned {
     }
   }
 
+  /** Has the joins whose order a plan doesn't see list their pairs in any. */
+  public static void dropUnseenOrders(Output plan) {
+    Set<Operator<?>> read = reach(plan.roots(), new HashMap<>());
+    // A plan that hopes leaves it to another to say where a check fails.
+    List<Operator<?>> shown = plan.hopeful() ? plan.resultRoots() : plan.roots();
+    Set<RowSource> ordered = new HashSet<>();
+    Stream.concat(
+            shown.stream().filter(it -> !(it instanceof Sink)),
+            read.stream().filter(Pairs::seesOrder))
+        .filter(it -> it.scope() == Scope.GROUPS)
+        .forEach(it -> ordered.add(RowSource.under(it)));
+    for (Operator<?> operator : read) {
+      if (operator instanceof Pairs pairs && !ordered.contains(pairs)) {
+        pairs.dropOrder();
+        pairs.tables().forEach(side -> ((JoinTable) side).dropIdentity());
+      }
+    }
+  }
+
   /** Leaves the tables below some operators with only the columns that those read. */
   public static void dropUnread(List<Operator<?>> roots) {
-    Map<JoinTable, Set<Object>> read = new HashMap<>();
+    Map<JoinTable, Set<Object>> columns = new HashMap<>();
+    var _ = reach(roots, columns);
+    columns.forEach(JoinTable::keepOnly);
+  }
+
+  /** The operators that some read, directly or not. It notes the columns among them. */
+  private static Set<Operator<?>> reach(List<Operator<?>> roots, Map<JoinTable, Set<Object>> read) {
     Set<Operator<?>> seen = new HashSet<>();
     Deque<Operator<?>> open = new ArrayDeque<>(roots);
     while (open.poll() instanceof Operator<?> next) {
@@ -220,7 +250,7 @@ public final class JoinTable extends Partitioned {
       }
       open.addAll(next.inputs());
     }
-    read.forEach(JoinTable::keepOnly);
+    return seen;
   }
 
   private void keepOnly(Set<Object> columns) {
@@ -240,7 +270,41 @@ public final class JoinTable extends Partitioned {
   }
 
   boolean isTotalled() {
-    return identity.isEmpty();
+    return isTotalled;
+  }
+
+  void notePaired() {
+    isPaired = true;
+  }
+
+  /** Only a document's rows can be dealt into slices without it. */
+  private void dropIdentity() {
+    if (key instanceof JoinKey.Sliced sliced && mask.scope() == Scope.DOCUMENT) {
+      key = new JoinKey.Sliced(sliced.whole(), sliced.slices(), sliced.isLeft(), 0);
+      identity = List.of();
+    }
+  }
+
+  @Override
+  public boolean hasRows() {
+    return !isTotalled;
+  }
+
+  @Override
+  public boolean prefersToStay() {
+    return isPaired;
+  }
+
+  @Override
+  public void watch(GroupTable partition, int expected) {
+    if (key instanceof JoinKey.Sliced sliced) {
+      sliced.slices().requireRoom(partition, expected);
+    }
+  }
+
+  @Override
+  public boolean takesAnyOrder() {
+    return true;
   }
 
   /** The keys that put the rows in order. */

@@ -1,13 +1,14 @@
 package io.spinecut.query.operator.sink;
 
+import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.group.HotKeys;
-import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Sink;
 import io.spinecut.query.physical.Support;
 import io.spinecut.query.rows.Buckets;
 import io.spinecut.query.wire.Wire;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -16,21 +17,27 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Spreads the rows of a join's hot keys over several partitions. The side that has more of them
  * deals them into slices, and the other puts a copy of each of its own into every slice. A sample
- * tells which keys are hot, and no pair depends on that.
+ * tells which keys are hot, or else a count of every key does, and no pair depends on that.
  *
  * <p>A slice's number is 0 for a key that isn't cut. Otherwise it is odd if the left side is cut.
  */
 public final class KeySlices extends Sink<KeySlices.Cuts> {
+  /** The code of the error by which a task says that the sample has missed a hot key. */
+  public static final String MISSED = "MISSED_HOT_KEY";
+
   /** About a partition's worth. */
   private static final int SLICE_ROWS = 16_000;
 
-  private final Sample left;
-  private final Sample right;
+  // A partition is crowded if it takes so much heap, and has so many times its share of the rows.
+  private static final long CROWDED_BYTES = 24 << 20;
+  private static final long CROWDED_SHARES = 4;
+
+  private final Finder left;
+  private final Finder right;
 
   /** How one key's rows are cut. */
   record Cut(boolean ofLeft, int slices) {
@@ -46,16 +53,33 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
    */
   record Cuts(Map<Long, Cut> keys, long pairs) {}
 
-  /** All pairs of these rows are going to be listed. */
+  /** All pairs of these rows are going to be listed. To count every key takes an exchange. */
   public KeySlices(
-      Operator<long[]> lefts, JoinKey leftKey, Operator<long[]> rights, JoinKey rightKey) {
-    this(Sample.of(lefts, leftKey), Sample.of(rights, rightKey));
+      Operator<long[]> lefts,
+      JoinKey leftKey,
+      Operator<long[]> rights,
+      JoinKey rightKey,
+      boolean countsAll) {
+    this(finder(lefts, leftKey, countsAll), finder(rights, rightKey, countsAll));
   }
 
-  private KeySlices(Sample left, Sample right) {
+  private static Finder finder(Operator<long[]> rows, JoinKey key, boolean countsAll) {
+    return countsAll ? new CountedKeys(rows, key, 2 * SLICE_ROWS) : Sample.of(rows, key);
+  }
+
+  private KeySlices(Finder left, Finder right) {
     super("slices of hot keys", List.of(), List.of(left, right));
     this.left = left;
     this.right = right;
+  }
+
+  /** Stops a side's partition that was to have about so many rows, before it fills the heap. */
+  void requireRoom(GroupTable partition, int expected) {
+    if (left instanceof Sample
+        && partition.size() > Math.max(2 * SLICE_ROWS, CROWDED_SHARES * expected)
+        && partition.footprint() > CROWDED_BYTES) {
+      throw SpinecutException.invalid(MISSED, "too many of a join's rows share a key");
+    }
   }
 
   /** Whether a row of one side that is in this slice is in others too. */
@@ -111,21 +135,43 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
     return new Cuts(cuts, in.readLong());
   }
 
-  private static final class Sample extends Sink<HotKeys> {
-    private final Operator<long[]> mask;
-    private final JoinKey key;
-
+  /** Finds the hot keys of one side. */
+  abstract static class Finder extends Sink<HotKeys> {
     /** It sees one row in so many. */
     final int spacing;
 
+    Finder(String name, List<?> parameters, List<? extends Operator<?>> inputs, int spacing) {
+      super(name, parameters, inputs);
+      this.spacing = spacing;
+    }
+
+    @Override
+    public HotKeys absorb(HotKeys hot, DataInput in) throws IOException {
+      hot.addAll(in);
+      return hot;
+    }
+
+    @Override
+    public void write(HotKeys hot, DataOutput out) throws IOException {
+      hot.write(out);
+    }
+
+    @Override
+    public HotKeys read(DataInput in) throws IOException {
+      return absorb(start(), in);
+    }
+  }
+
+  private static final class Sample extends Finder {
+    private static final int MOST_KEYS = 1_024;
+
+    private final Operator<long[]> mask;
+    private final JoinKey key;
+
     private Sample(Operator<long[]> mask, JoinKey key, int spacing) {
-      super(
-          "hot keys",
-          key instanceof JoinKey.Single one ? FieldReader.forms(one.fields()) : List.of(),
-          Stream.concat(Stream.of(mask), key.inputs().stream()).toList());
+      super("hot keys", key.forms(), key.inputsWith(mask), spacing);
       this.mask = mask;
       this.key = key;
-      this.spacing = spacing;
     }
 
     /** Only the document's rows have tiles to leave out. */
@@ -147,7 +193,7 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
 
     @Override
     public HotKeys start() {
-      return new HotKeys();
+      return new HotKeys(MOST_KEYS);
     }
 
     @Override
@@ -158,22 +204,6 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
         hot.add(HotKeys.hashes(key.width(), own.count(), own.keys()));
       }
       return hot;
-    }
-
-    @Override
-    public HotKeys absorb(HotKeys hot, DataInput in) throws IOException {
-      hot.addAll(in);
-      return hot;
-    }
-
-    @Override
-    public void write(HotKeys hot, DataOutput out) throws IOException {
-      hot.write(out);
-    }
-
-    @Override
-    public HotKeys read(DataInput in) throws IOException {
-      return absorb(start(), in);
     }
   }
 }

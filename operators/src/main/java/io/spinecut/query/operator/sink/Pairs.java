@@ -43,9 +43,12 @@ public final class Pairs extends Operator<Pairs.Block> implements ByPartition, R
   /** A block's columns stay in a core's cache. */
   private static final int BLOCK_PAIRS = 8_192;
 
+  private static final String NUMBER = "number of the pair";
+
   private final JoinTable left;
   private final JoinTable right;
   private final Count count;
+  private boolean isOrdered = true;
 
   /**
    * Some pairs in a row.
@@ -73,6 +76,20 @@ public final class Pairs extends Operator<Pairs.Block> implements ByPartition, R
     this.left = left;
     this.right = right;
     this.count = count;
+    left.notePaired();
+    right.notePaired();
+  }
+
+  /** Whether an operator over pairs would need them to come in the same order every time. */
+  static boolean seesOrder(Operator<?> operator) {
+    return operator instanceof Sink<?> sink
+        ? !sink.takesAnyOrder()
+        : operator.name().equals(NUMBER);
+  }
+
+  /** Lets the pairs come in any order, before a plan is made. */
+  void dropOrder() {
+    isOrdered = false;
   }
 
   @Override
@@ -120,10 +137,11 @@ public final class Pairs extends Operator<Pairs.Block> implements ByPartition, R
     }
   }
 
-  private static UnaryOperator<int[]> order(JoinTable side, GroupTable table) {
+  private UnaryOperator<int[]> order(JoinTable side, GroupTable table) {
     int[] keys = IntStream.concat(side.identityKeys(), side.otherKeys()).toArray();
     // Totals are only added up.
-    return groups -> side.isTotalled() ? groups : Matches.sortedBy(table, keys, groups);
+    return groups ->
+        !isOrdered || side.isTotalled() ? groups : Matches.sortedBy(table, keys, groups);
   }
 
   @Override
@@ -174,7 +192,7 @@ public final class Pairs extends Operator<Pairs.Block> implements ByPartition, R
   /** A number that no other pair has. It is the same in every round, and says nothing of order. */
   public Operator<Numbers> numbers() {
     return perPair(
-        "number of the pair",
+        NUMBER,
         List.of(),
         (frame, block) -> {
           long[] numbers = frame.scratch().longs();

@@ -190,6 +190,10 @@ public final class Compilation {
     return sets == SetPlan.BY_KEY_WITH_LONG_STRINGS;
   }
 
+  public boolean hasCarefulPairs() {
+    return sets == sets.withCarefulPairs();
+  }
+
   public boolean mayGatherByKey() {
     return !sets.isInPlace();
   }

@@ -122,7 +122,11 @@ record KeyedRows(
     return areSampled
         ? Objects.requireNonNull(sampled).slices
         : new KeySlices(
-            rows.wanted().operator(), key(), right.rows.wanted().operator(), right.key());
+            rows.wanted().operator(),
+            key(),
+            right.rows.wanted().operator(),
+            right.key(),
+            rows.compilation().hasCarefulPairs());
   }
 
   /** A table with a group for each row, to be paired with another side's. */

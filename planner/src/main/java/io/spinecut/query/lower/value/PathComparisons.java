@@ -97,6 +97,9 @@ final class PathComparisons {
     if (crowded == null) {
       return null;
     }
+    if (PairedNodes.hopedOne(context, over) != null) {
+      return compare(relation, left, new Side(only(right), false));
+    }
     Side several = new Side(new Each(over.along(over.route().keep(crowded)), body), true);
     Mask one = compare(relation, left, new Side(only(right), false));
     if (relation == Relation.EQUAL && areOwn(left.atoms) && !isChildren(left.atoms)) {

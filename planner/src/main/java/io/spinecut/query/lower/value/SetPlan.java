@@ -16,12 +16,26 @@ public enum SetPlan {
    * The same, and a string value may be long. Each is first measured, so a query comes to this only
    * once one has been too long.
    */
-  BY_KEY_WITH_LONG_STRINGS;
+  BY_KEY_WITH_LONG_STRINGS,
+
+  IN_PLACE_WITH_CAREFUL_PAIRS,
+  BY_KEY_WITH_CAREFUL_PAIRS;
 
   /** The code of the check that fails then. */
   public static final String REPEATED_KEY = "REPEATED_KEY";
 
   public boolean isInPlace() {
-    return this == IN_PLACE || this == IN_PLACE_WITH_PAIRS;
+    return this == IN_PLACE || this == IN_PLACE_WITH_PAIRS || this == IN_PLACE_WITH_CAREFUL_PAIRS;
+  }
+
+  /**
+   * The same, but a join counts every key before it lists pairs, and always has them in order. A
+   * query comes to it if a sample has missed a hot key, or if it hopes, fails and has no other
+   * plan.
+   */
+  public SetPlan withCarefulPairs() {
+    return isInPlace()
+        ? IN_PLACE_WITH_CAREFUL_PAIRS
+        : this == BY_KEY ? BY_KEY_WITH_CAREFUL_PAIRS : this;
   }
 }
