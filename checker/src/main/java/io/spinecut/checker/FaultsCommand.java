@@ -7,6 +7,7 @@ import io.spinecut.checker.load.Api;
 import io.spinecut.checker.load.Deadline;
 import io.spinecut.checker.load.Inheritance;
 import io.spinecut.checker.load.Shelf;
+import io.spinecut.checker.load.SourceServer;
 import io.spinecut.checker.load.Workload;
 import io.spinecut.checker.nemesis.Fault;
 import io.spinecut.checker.nemesis.Nemesis;
@@ -105,8 +106,10 @@ final class FaultsCommand extends RecordingCommand {
       if (!awaitStart(rig) || (from != null && !upgrade(rig, shelf))) {
         return;
       }
-      try (Workload workload =
-          new Workload(rig.api(), shelf, seed, Duration.ofMillis(restMillis), scale)) {
+      // An isolated machine has a loopback of its own.
+      try (var sources = isolate ? null : new SourceServer(rig.dir().resolve("secrets"));
+          Workload workload =
+              new Workload(rig.api(), shelf, seed, Duration.ofMillis(restMillis), scale, sources)) {
         Nemesis nemesis = new Nemesis(rig, workload, kinds, seed);
         Deadline.Trouble empty =
             () ->
@@ -117,6 +120,7 @@ final class FaultsCommand extends RecordingCommand {
                 history, Promise.RECOVERS_UNATTENDED, "after the first ingest began", empty)
             && nemesis.run(count, Duration.ofMinutes(minutes), System.err::println)
             && (from == null || awaitConversion(rig, nemesis))
+            && workload.awaitCompaction()
             && workload.finish(Deadline.LIMIT)
             && awaitGroupsFreed(rig)
             && history.observe(

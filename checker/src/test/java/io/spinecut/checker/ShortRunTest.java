@@ -27,5 +27,6 @@ class ShortRunTest {
     Path history = dir.resolve("history.jsonl");
     assertThat(status).as("%s:%n%s", history, Verifier.verify(List.of(history))).isZero();
     assertThat(History.read(history)).filteredOn(Event.Injection.class::isInstance).hasSize(4);
+    assertThat(history).content().contains("was compacted", "in Parquet, of fetched parquet");
   }
 }

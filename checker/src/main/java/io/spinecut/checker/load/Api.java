@@ -261,6 +261,12 @@ public final class Api implements AutoCloseable {
     return recorded(of, file, offset, limit, reply);
   }
 
+  /** Puts every row of a query on a version that no recipe makes into a new file. Not recorded. */
+  Reply allRows(String url, String id, RowsFile file) throws InterruptedException {
+    String path = "/v1/queries/" + id + "/rows?format=" + file.format();
+    return send(url, request(url, path), PATIENCE, response -> added(response, file));
+  }
+
   /** Exports the table's nodes into an empty file. */
   Reply subtrees(String url, Paging of, RowsFile file) throws InterruptedException {
     ObjectNode body = body(of.saved().document(), of.saved().version(), of.text());

@@ -4,13 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.spinecut.checker.history.History;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.history.Reply;
-import io.spinecut.checker.model.Digest;
 import io.spinecut.checker.model.FlatTree;
 import io.spinecut.checker.model.Recipe;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -26,20 +23,19 @@ final class Derivers {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final Api api;
-  private final String flat;
-  private final String picked;
-  private final String nested;
-  private final Map<String, Long> latest = new HashMap<>();
+  private final Succession flat;
+  private final Succession picked;
+  private final Succession nested;
 
   Derivers(Api api, long seed) {
     this.api = api;
-    flat = "flat-" + seed;
-    picked = "picked-" + seed;
-    nested = "nested-" + seed;
+    flat = new Succession(api, "flat-" + seed);
+    picked = new Succession(api, "picked-" + seed);
+    nested = new Succession(api, "nested-" + seed);
   }
 
   List<String> documents() {
-    return List.of(flat, picked, nested);
+    return List.of(flat.document(), picked.document(), nested.document());
   }
 
   void take(Client client, Random random) throws InterruptedException {
@@ -50,12 +46,12 @@ final class Derivers {
     FlatTree tree = new FlatTree(recipe);
     String key = Client.newId();
     byte[] rows = tree.allRows().getBytes(UTF_8);
-    String path = "/documents/" + flat + "?format=" + (recipe.json() ? "jsonl" : "xml");
-    note(client, flat, client.persist(url -> api.underKey(url, key, "PUT", path, rows)));
+    String path = "/documents/" + flat.document() + "?format=" + (recipe.json() ? "jsonl" : "xml");
+    flat.note(client, client.persist(url -> api.underKey(url, key, "PUT", path, rows)));
     derive(client, random, flat, picked, "/from-query", Map.of("query", tree.pickingQuery()));
-    examine(client, picked, tree.pickedRows());
+    picked.examine(client, tree.pickedRows());
     Reply reply = derive(client, random, picked, nested, "/from-rows", tree.nesting());
-    examine(client, nested, tree.nested());
+    nested.examine(client, tree.nested());
     api.history()
         .observe(
             Promise.EXACT,
@@ -67,63 +63,28 @@ final class Derivers {
   private Reply derive(
       Client client,
       Random random,
-      String source,
-      String target,
+      Succession source,
+      Succession target,
       String action,
       Map<String, String> members)
       throws InterruptedException {
     String key = Client.newId();
     byte[] body =
-        JSON.<ObjectNode>valueToTree(members).put("document", source).toString().getBytes(UTF_8);
-    String path = "/documents/" + target + action + "?wait=20000";
+        JSON.<ObjectNode>valueToTree(members)
+            .put("document", source.document())
+            .toString()
+            .getBytes(UTF_8);
+    String path = "/documents/" + target.document() + action + "?wait=20000";
     Client.Attempt request = url -> api.underKey(url, key, "POST", path, body);
     Reply reply =
         client.persist(random.nextInt(4) == 0 ? _ -> client.sideBySide(request, request) : request);
-    Reply again = client.persist(request);
-    History history = api.history();
-    history.observe(
-        Promise.NO_SECOND_VERSION,
-        again.version() == reply.version(),
-        "%s got version %d, and then %d".formatted(target, reply.version(), again.version()));
-    history.observe(
-        Promise.FRESH,
-        reply.body().path("sourceVersion").asLong() == latest(source),
-        "after version %d of %s: %s".formatted(latest(source), source, reply));
-    note(client, target, reply);
+    target.repeat(client, request, reply);
+    api.history()
+        .observe(
+            Promise.FRESH,
+            reply.body().path("sourceVersion").asLong() == source.latest(),
+            "after version %d of %s: %s".formatted(source.latest(), source.document(), reply));
+    target.note(client, reply);
     return reply;
-  }
-
-  /** Takes note of a new version, and removes the one before it. */
-  private void note(Client client, String document, Reply reply) throws InterruptedException {
-    long before = latest(document);
-    if (!api.history()
-        .observe(Promise.ONLY_RETRYABLE_ERRORS, reply.succeeded(), document + ": " + reply)) {
-      return;
-    }
-    api.history()
-        .observe(
-            Promise.NO_SECOND_VERSION,
-            before == 0 || reply.version() == before + 1,
-            "version %d of %s followed %d".formatted(reply.version(), document, before));
-    latest.put(document, reply.version());
-    if (before > 0) {
-      client.persist(url ->
-          api.call(url, "DELETE", "/documents/" + document + "?version=" + before, Map.of()));
-    }
-  }
-
-  private void examine(Client client, String document, String expected)
-      throws InterruptedException {
-    Reply export = client.persist(url -> api.digestOf(url, document));
-    api.history()
-        .observe(
-            Promise.EXACT,
-            export.body().path("digest").asText().equals(Digest.of(expected)),
-            "the export of %s version %d: %d"
-                .formatted(document, latest(document), export.status()));
-  }
-
-  private long latest(String document) {
-    return latest.getOrDefault(document, 0L);
   }
 }

@@ -52,6 +52,11 @@ final class Growers {
   private long highest;
   private int turns;
 
+  /** The size of the version that is due to be compacted, or 0. */
+  private long wastefulBytes;
+
+  private volatile boolean sawCompaction;
+
   Growers(Api api, String document, boolean pauses) {
     this.api = api;
     this.pauses = pauses;
@@ -64,9 +69,7 @@ final class Growers {
 
   void take(Client client, Random random) throws InterruptedException {
     if (versions.isEmpty() || latest().text().length() > MOST_CHARACTERS) {
-      Growth first = Growth.draw(random, FIRST_NODES);
-      String key = Client.newId();
-      note(client.persist(url -> api.underKey(url, key, "PUT", path(""), bytes(first))), first);
+      replace(client, Growth.draw(random, FIRST_NODES));
       return;
     }
     for (Sent sent : race(random)) {
@@ -95,6 +98,62 @@ final class Growers {
       examine(client, versions.lastKey());
       Thread.sleep(PAUSE.dividedBy(20));
     }
+  }
+
+  /**
+   * Another kind of turn, since random appends seldom give cause for a compaction. It makes a
+   * version that must be compacted, and reads it in each turn until that shows in its size.
+   */
+  void provokeCompaction(Client client, Random random, int scale) throws InterruptedException {
+    if (wastefulBytes == 0) {
+      wastefulBytes = replaceHalf(client, random, scale).body().path("storedBytes").asLong();
+      return;
+    }
+    Reply now = client.persist(url -> api.call(url, "GET", path(""), Map.of()));
+    long bytes = now.body().path("storedBytes").asLong(wastefulBytes);
+    examine(client, versions.lastKey());
+    if (bytes != wastefulBytes) {
+      api.history()
+          .observe(
+              Promise.CONVERSION_ENDS,
+              true,
+              "version %d was compacted from %d bytes to %d"
+                  .formatted(highest, wastefulBytes, bytes));
+      sawCompaction = true;
+      wastefulBytes = 0;
+    }
+  }
+
+  boolean sawCompaction() {
+    return sawCompaction;
+  }
+
+  /** Stores a document, appends within half of its chunks, and keeps only the last version. */
+  private Reply replaceHalf(Client client, Random random, int scale) throws InterruptedException {
+    Growth first = Growth.draw(random, FIRST_NODES * 2 / 3 * scale);
+    Reply reply = replace(client, first);
+    List<String> ids = first.ids();
+    int chunks = reply.body().path("chunks").asInt();
+    for (int chunk = 0; 2 * chunk < chunks; chunk++) {
+      var append =
+          new Append(
+              Growth.draw(random, 5), ids.get((int) ((chunk + 0.5) / chunks * ids.size())), false);
+      String key = Client.newId();
+      reply =
+          client.persist(url -> api.underKey(url, key, "POST", path(append), bytes(append.source)));
+      note(reply, latest().with(append.source, append.target));
+    }
+    while (versions.size() > 1) {
+      remove(client, versions.firstKey());
+    }
+    return reply;
+  }
+
+  private Reply replace(Client client, Growth content) throws InterruptedException {
+    String key = Client.newId();
+    Reply reply = client.persist(url -> api.underKey(url, key, "PUT", path(""), bytes(content)));
+    note(reply, content);
+    return reply;
   }
 
   private void remove(Client client, long number) throws InterruptedException {
@@ -134,14 +193,10 @@ final class Growers {
     Client client = new Client(api, random);
     var upload =
         new Api.Upload(document, Client.newId(), new Recipe(Recipe.Shape.BUSHY, false, 1, 0), 0);
-    String path =
-        path(
-            "/append"
-                + (append.atRoot ? "" : "?under=" + URLEncoder.encode(append.query(), UTF_8)));
     List<String> options =
         append.atRoot ? List.of("--append") : List.of("--append", "--under", append.query());
     Client.Attempt request =
-        url -> api.underKey(url, upload.key(), "POST", path, bytes(append.source));
+        url -> api.underKey(url, upload.key(), "POST", path(append), bytes(append.source));
     Reply reply =
         client.persist(
             switch (random.nextInt(6)) {
@@ -201,6 +256,11 @@ final class Growers {
 
   private Growth latest() {
     return versions.lastEntry().getValue();
+  }
+
+  private String path(Append append) {
+    return path(
+        "/append" + (append.atRoot ? "" : "?under=" + URLEncoder.encode(append.query(), UTF_8)));
   }
 
   private String path(String rest) {

@@ -63,6 +63,7 @@ final class RowsFile {
               .flatMap(page -> page.path("rows").valueStream())
               .map(RowsFile::cells)
               .toList();
+      case "parquet" -> Parquet.read(bytes.toByteArray());
       case "arrow" -> arrow();
       default -> lines().map(line -> List.of(line.replaceFirst("^<t>(.*)</t>$", "$1"))).toList();
     };

@@ -4,6 +4,7 @@ import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
 import io.spinecut.checker.model.Text;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Concurrent writers and readers. Two documents gain versions and lose old ones; a third is also
@@ -54,8 +56,10 @@ public final class Workload implements AutoCloseable {
   private final String repeated;
   private final Growers growers;
   private final Growers pausingGrowers;
+  private final Growers wasters;
   private final SetReaders sets;
   private final Derivers derivers;
+  private final Importers importers;
   private final Shelf shelf;
   private final List<Thread> threads = new ArrayList<>();
   private final Map<Thread, Long> busySince = new ConcurrentHashMap<>();
@@ -66,6 +70,12 @@ public final class Workload implements AutoCloseable {
    * documents grow with {@code scale}. The shelf holds what an earlier release left, if anything.
    */
   public Workload(Api api, Shelf shelf, long seed, Duration pause, int scale) {
+    this(api, shelf, seed, pause, scale, null);
+  }
+
+  /** The same, with a server that the workers may fetch from. */
+  public Workload(
+      Api api, Shelf shelf, long seed, Duration pause, int scale, @Nullable SourceServer sources) {
     this.shelf = shelf;
     this.api = api;
     this.pause = pause;
@@ -126,6 +136,13 @@ public final class Workload implements AutoCloseable {
     start(derivers::take, new Random(seeds.nextLong()), 20);
     pausingGrowers = new Growers(api, "compacted-" + seed, true);
     start(pausingGrowers::take, new Random(seeds.nextLong()), 5);
+    importers = new Importers(api, "imported-" + seed, sources);
+    start(importers::take, new Random(seeds.nextLong()), 10);
+    wasters = new Growers(api, "wasteful-" + seed, false);
+    start(
+        (client, random) -> wasters.provokeCompaction(client, random, scale),
+        new Random(seeds.nextLong()),
+        5);
   }
 
   /** Sends one coordinator several queries at once, which differ only in their literals. */
@@ -159,6 +176,15 @@ public final class Workload implements AutoCloseable {
 
   public Shelf shelf() {
     return shelf;
+  }
+
+  /** Records, and returns, whether a version has been compacted or soon is. The clients go on. */
+  public boolean awaitCompaction() throws IOException, InterruptedException {
+    return Deadline.await(
+        api.history(),
+        Promise.CONVERSION_ENDS,
+        "after the last fault, for a compaction",
+        () -> wasters.sawCompaction() ? Optional.empty() : Optional.of("no version was compacted"));
   }
 
   /** Whether every operation begun before this time has had a final reply. */
@@ -361,6 +387,7 @@ public final class Workload implements AutoCloseable {
           }
           growers.examineAll(client);
           pausingGrowers.examineAll(client);
+          wasters.examineAll(client);
         });
   }
 
@@ -377,6 +404,8 @@ public final class Workload implements AutoCloseable {
             client.remove(document.name());
           }
           client.remove(repeated);
+          client.remove(wasters.document());
+          client.remove(importers.document());
           client.remove(growers.document());
           client.remove(pausingGrowers.document());
           for (String member : sets.documents()) {

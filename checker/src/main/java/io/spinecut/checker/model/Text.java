@@ -119,7 +119,7 @@ public final class Text {
     return text.toString().getBytes(StandardCharsets.UTF_8);
   }
 
-  private static byte[] gzip(byte[] bytes) {
+  public static byte[] gzip(byte[] bytes) {
     var packed = new ByteArrayOutputStream();
     try (OutputStream out = new GZIPOutputStream(packed)) {
       out.write(bytes);

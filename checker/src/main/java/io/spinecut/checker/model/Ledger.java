@@ -1,0 +1,50 @@
+package io.spinecut.checker.model;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Flat rows of a number and a name, as any source of records can hold them. */
+public record Ledger(List<Row> rows) {
+  /** Ties keep the order of the sources, so it tells a row that is lost, repeated or misplaced. */
+  public static final String QUERY =
+      "for $x in /json/_ order by number($x/amount) return [number($x/amount), string($x/name)]";
+
+  /** One record. */
+  public record Row(long amount, String name) {}
+
+  public static Ledger draw(Random random, int rows) {
+    return new Ledger(
+        IntStream.range(0, rows)
+            .mapToObj(_ -> new Row(random.nextInt(-999, 1_000), "n" + random.nextLong(1L << 40)))
+            .toList());
+  }
+
+  public static Ledger join(List<Ledger> parts) {
+    return new Ledger(parts.stream().flatMap(part -> part.rows.stream()).toList());
+  }
+
+  /** Also what an export must give. */
+  public String jsonLines() {
+    return lines("{\"amount\":", ",\"name\":\"", "\"}");
+  }
+
+  public String csv() {
+    return "amount,name\n" + lines("", ",", "");
+  }
+
+  private String lines(String before, String between, String after) {
+    return rows.stream()
+        .map(row -> before + row.amount + between + row.name + after + "\n")
+        .collect(Collectors.joining());
+  }
+
+  public List<List<String>> answer() {
+    return rows.stream()
+        .sorted(Comparator.comparingLong(Row::amount))
+        .map(row -> List.of(Long.toString(row.amount), row.name))
+        .toList();
+  }
+}
