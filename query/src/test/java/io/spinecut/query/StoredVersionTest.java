@@ -46,7 +46,10 @@ import org.junit.jupiter.params.provider.ValueSource;
       "3-appendix/xml",
       "3-appendix/json",
       "3-parts/xml",
-      "3-parts/json"
+      "3-parts/json",
+      "4/xml",
+      "4/json",
+      "4/jsonl"
     })
 class StoredVersionTest {
   @Parameter String name = "";

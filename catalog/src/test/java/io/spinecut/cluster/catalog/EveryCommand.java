@@ -29,8 +29,8 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * A history for {@link StoredLogWriter} with every command, in many orders. What an older build
- * lacks is given as text, so that this runs on the classes of each.
+ * A history for {@link StoredLogWriter} with every command, in many orders. Each stored log came
+ * from the form that this had in its build.
  */
 final class EveryCommand {
   private static final int STEPS = 500;
@@ -98,7 +98,7 @@ final class EveryCommand {
     String query = prefix + "q" + random.nextInt(20);
     String result = prefix + "result" + random.nextInt(8);
     int spare = 4 + random.nextInt(2);
-    switch (random.nextInt(34)) {
+    switch (random.nextInt(44)) {
       case 0, 1 -> begin(document, "k" + random.nextInt(12), OptionalLong.empty());
       case 2, 3 -> begin(document, "k" + random.nextInt(12), OptionalLong.of(latest(document)));
       case 4, 5 -> commit(catalog, upload);
@@ -126,6 +126,10 @@ final class EveryCommand {
       case 30 -> catalog.acquireLease("chore", document, LEASE);
       case 31 -> catalog.resolve(document, 0, LEASE);
       case 32 -> sleep.accept(LEASE.toMillis() / 3);
+      case 33, 34, 35, 36, 37 -> append(document);
+      case 38, 39 -> compact(document);
+      case 40, 41 -> pinSeveral(query, document);
+      case 42 -> addLimitedToken();
       default -> readAll(document, id, query);
     }
   }
@@ -133,6 +137,48 @@ final class EveryCommand {
   private Upload begin(String document, String key, OptionalLong ifMatch) {
     uploads.add(catalog.beginUpload(USER, document, prefix + key, ifMatch, bytes(""), LEASE));
     return uploads.getLast();
+  }
+
+  private void append(String document) {
+    String base = catalog.resolve(document, 0, Duration.ZERO).getUploadId();
+    List<String> shared = someSharedBy(base);
+    shared.add(base);
+    Upload upload = begin(document, "append" + requests++, OptionalLong.empty());
+    catalog.commit(
+        upload.getId(),
+        upload.getAttempt(),
+        placement().toBuilder().setAppended(true).build(),
+        bytes(""),
+        new Catalog.Sharing(base, shared));
+  }
+
+  private void compact(String document) {
+    String id = catalog.resolve(document, 0, Duration.ZERO).getUploadId();
+    catalog.noteConversion(id, 1);
+    catalog.convert(
+        id,
+        placement().toBuilder().setChunkFormat(4).build(),
+        bytes("compacted"),
+        someSharedBy(id));
+  }
+
+  private List<String> someSharedBy(String uploadId) {
+    List<String> shared = new ArrayList<>(catalog.sharedBy(uploadId));
+    shared.removeIf(_ -> random.nextInt(4) == 0);
+    return shared;
+  }
+
+  private void pinSeveral(String id, String document) {
+    var request = query(id, document).toBuilder().setOptions(bytes("large".repeat(2_000)));
+    request.addNamesBuilder().setName("d0");
+    request.addNamesBuilder().setName("d*").setCollection(true);
+    catalog.renew(catalog.pin(request.build(), LEASE), LEASE);
+  }
+
+  private void addLimitedToken() {
+    var grant = Token.newBuilder().setUser(USER).setRole(Token.Role.READ).setDocuments("d*");
+    long end = StoredLogWriter.WALL + Duration.ofDays(12).toMillis();
+    catalog.addToken(grant.setExpiresAt(end).build(), Tokens.hash("limited" + requests++));
   }
 
   private long latest(String document) {

@@ -28,7 +28,11 @@ final class StoredFolder {
   }
 
   static String xml(int items) {
-    return IntStream.rangeClosed(1, items)
+    return xml(1, items);
+  }
+
+  static String xml(int first, int last) {
+    return IntStream.rangeClosed(first, last)
         .mapToObj(n -> "<item n=\"" + n + "\">text</item>")
         .collect(Collectors.joining("", "<list>", "</list>"));
   }

@@ -15,6 +15,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * files again: a release that changes a format adds one, from {@link StoredFolderWriter}.
  */
 @ParameterizedClass
-@ValueSource(strings = {"1.zip", "2.zip", "3.zip", "3-appendix.zip"})
+@ValueSource(strings = {"1.zip", "2.zip", "3.zip", "3-appendix.zip", "4.zip"})
 class StoredFolderTest {
   @Parameter String name = "";
   @TempDir Path dir;
@@ -63,6 +64,10 @@ class StoredFolderTest {
     assertThat(ada.query("answered", "list", TOTAL).answer()).isEqualTo("55");
     assertThat(ada.query("new", "list", TOTAL).answer()).isEqualTo("4501500");
     assertThat(ada.ingest("list", StoredFolder.xml(1)).path("version").asInt()).isEqualTo(3);
+    if (hasAppends()) {
+      ada.send("POST", "/v1/documents/shared/append", StoredFolder.xml(1)).expect(201);
+      assertThat(ada.query("grown", "shared", TOTAL).answer()).isEqualTo("8002001");
+    }
   }
 
   @Test
@@ -112,7 +117,7 @@ class StoredFolderTest {
     return new ApiUser(catalog.apiUrl().orElseThrow(), StoredFolder.TOKEN);
   }
 
-  private static void assertDocuments(ApiUser user) {
+  private void assertDocuments(ApiUser user) {
     TestCluster.await(() ->
         user.get("/v1/status")
                 .expect(200)
@@ -124,11 +129,27 @@ class StoredFolderTest {
     JsonNode documents = user.get("/v1/documents").expect(200).path("documents");
     assertThat(documents)
         .extracting(each -> each.path("document").asText() + " " + each.path("keepVersions"))
-        .containsExactly("list 0", "object 2");
+        .containsExactlyElementsOf(
+            hasAppends()
+                ? List.of("list 0", "object 2", "shared 0")
+                : List.of("list 0", "object 2"));
     assertThat(user.get("/v1/documents/list").expect(200).path("versions")).hasToString("[2]");
     assertThat(user.get("/v1/documents/list/content").body())
         .isEqualToIgnoringNewLines(StoredFolder.xml(3_000));
     assertThat(user.get("/v1/documents/object/content").body())
         .isEqualToIgnoringNewLines(StoredFolder.JSON);
+    if (hasAppends()) {
+      TestCluster.await(() -> user.get("/v1/documents/shared/content").status() == 200);
+      assertThat(user.get("/v1/documents/shared").expect(200).path("versions"))
+          .hasToString("[2,3]");
+      assertThat(user.get("/v1/documents/shared/content?version=2").body())
+          .isEqualToIgnoringNewLines(StoredFolder.xml(3_010));
+      assertThat(user.get("/v1/documents/shared/content").body())
+          .isEqualToIgnoringNewLines(StoredFolder.xml(4_000));
+    }
+  }
+
+  private boolean hasAppends() {
+    return name.compareTo("4") > 0;
   }
 }

@@ -78,8 +78,17 @@ final class StoredFolderWriter {
       }
       ada.send("PUT", "/v1/documents/object?format=json", StoredFolder.JSON).expect(201);
       ada.put("/v1/documents/object/retention", Map.of("keepVersions", 2)).expect(200);
+      grow(ada);
       new CatalogAdmin(channels, c1.catalogAddresses()).backup(dir.resolve("backup"));
       catalog.removeMember("q1");
     }
+  }
+
+  /** Two versions that share the chunks of a removed one. */
+  private static void grow(ApiUser user) {
+    user.ingest("shared", StoredFolder.xml(3_000));
+    user.send("POST", "/v1/documents/shared/append", StoredFolder.xml(3_001, 3_010)).expect(201);
+    user.send("POST", "/v1/documents/shared/append", StoredFolder.xml(3_011, 4_000)).expect(201);
+    user.delete("/v1/documents/shared?version=1").expect(200);
   }
 }
