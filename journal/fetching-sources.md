@@ -54,4 +54,4 @@ No file of the cluster's but the settings held either key.
 - One compressed file, and one CSV file, is read and tokenized by one core, and starts again if its worker is lost. For a single large gzip file, a pipe into `ingest` has more cores tokenizing.
 - Parquet is downloaded whole before it is read.
 - There is one set of keys and one region for all buckets.
-- Only SeaweedFS was tried, never Amazon's own S3. The fault checker doesn't fetch.
+- Only SeaweedFS was tried, never Amazon's own S3. The fault checker fetches only by HTTPS.

@@ -21,8 +21,11 @@ The options were compared on paper.
 
 ## What stays outside
 
+The first two rows' fractions are in `HeapShare`. The others are still where they are used.
+
 | What | Why |
 |---|---|
 | The largest message, a stream's window, a task's scratch | They are sizes of one thing, with nothing to reserve |
 | The numbers of threads that tokenize and fetch | Their buffers outlast each use. If the 80 MB of two tokenizers were reserved beside 64 MB of slices, a worker of 256 MB would have 9 MB of its pool left |
 | The outputs that wait for one query's merging | It is a limit for each query, at which tasks are sent in waves |
+| A worker's runs for exchanges, a quarter of the heap's size | It is the point at which they go to disk |

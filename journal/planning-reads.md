@@ -124,4 +124,4 @@ The scrub's second checksum went through a mapping of the whole file, and is now
 - **Hedging** should leave alone a worker that is waiting for its disk like the others, and prefer a warm copy. The wait is in each task's output, and would have to be in the batch. The console's timeline needs the same.
 - Opening a chunk, and the size of the synopses, have [since been dealt with](salting-parts.md).
 - **A search for a word** goes through the cache, and can push hot columns out. So can an ingest. See [keeping hot columns](keeping-hot-columns.md).
-- **Memory for a quarter of a copy** wasn't measured.
+- **Memory for a quarter of a copy** was [measured later](keeping-hot-columns.md).

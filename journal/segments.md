@@ -1,6 +1,6 @@
 # Segments: versions that share files, and grow
 
-The design for `--append`, `--append --under`, and one way to store chunks, drafts and results. **Pieces 1 to 6 of [the order of building](#the-order-of-building) are built, and [appends.md](appends.md) says where they depart from this. [Compaction](converting-and-compacting.md) took the place of piece 10. Pieces 7 to 9 are designed and not built.**
+The design for `--append`, `--append --under`, and one way to store chunks, drafts and results. **Pieces 1 to 6 of [the order of building](#the-order-of-building) are built, and [appends.md](appends.md) says where they depart from this. [Compaction](converting-and-compacting.md) took the place of piece 10. Pieces 7 to 9 are designed and not built, but [their replicator and repairs are shared](one-replicator.md).**
 It goes with [the shuffle](one-shuffle.md) and [chunk 4 and manifest 3](chunk-format-4.md). Times are one thread's CPU on a busy 32-vCPU EPYC VM, three runs each. *Estimate* marks what was worked out and not run.
 "Full size" is 40 versions of 4 TB, each in 60,000 chunks and 4,000 groups, on 500 machines.
 

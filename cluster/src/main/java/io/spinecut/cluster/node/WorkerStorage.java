@@ -25,6 +25,7 @@ import io.spinecut.cluster.storage.StorageWorker;
 import io.spinecut.cluster.storage.WorkerStore;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.tree.TileLimits;
+import io.spinecut.tree.memory.HeapShare;
 import io.spinecut.tree.memory.MemoryUse;
 import io.spinecut.tree.write.TokenSink;
 import java.io.IOException;
@@ -40,8 +41,8 @@ public final class WorkerStorage implements AutoCloseable {
   /** Three ordinary slices with their working memory. More would only wait, and grow the heap. */
   private static final long SLICE_BYTES_PER_CORE = 80 << 20;
 
-  /** A thread that fetches holds a slice, and all of those may take a sixth of the heap. */
-  private static final long HEAP_BYTES_PER_READER = 96 << 20;
+  /** A thread that fetches holds a slice. */
+  private static final long HEAP_BYTES_PER_READER = 16 << 20;
 
   private final WorkerStore store;
   private final List<BindableService> services;
@@ -73,7 +74,7 @@ public final class WorkerStorage implements AutoCloseable {
     Runtime runtime = Runtime.getRuntime();
     int threads =
         Math.clamp(
-            runtime.maxMemory() * 2 / 5 / TokenSink.HEAP_BYTES, 1, runtime.availableProcessors());
+            HeapShare.TOKENIZERS.bytes() / TokenSink.HEAP_BYTES, 1, runtime.availableProcessors());
     var compute = new BackgroundThreads(threads, rightOfWay::giveWay);
     var ingest =
         new IngestWorker(
@@ -87,7 +88,7 @@ public final class WorkerStorage implements AutoCloseable {
     var endpoint = new IngestEndpoint(ingest, memoryBytes);
     rounds = shelves -> new RoundsWorker(ingest, endpoint, compute, shelves);
     var slices = ServerInterceptors.intercept(endpoint, rightOfWay);
-    int readers = Math.clamp(runtime.maxMemory() / HEAP_BYTES_PER_READER, 1, 2 * threads);
+    int readers = Math.clamp(HeapShare.FETCHERS.bytes() / HEAP_BYTES_PER_READER, 1, 2 * threads);
     var fetcher =
         new FetchWorker(
             new RemoteFiles(sources, settings.callTimeout().multipliedBy(2)),

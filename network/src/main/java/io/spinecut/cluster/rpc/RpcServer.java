@@ -17,6 +17,7 @@ import io.grpc.netty.shaded.io.netty.util.ResourceLeakDetector;
 import io.grpc.netty.shaded.io.netty.util.internal.ThreadExecutorMap;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.HeapShare;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -44,7 +45,7 @@ public final class RpcServer implements AutoCloseable {
    * The largest message that a node takes. It is copied a few times before anything can refuse it.
    */
   public static final int MAX_MESSAGE_BYTES =
-      (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
+      (int) Math.min(256 << 20, HeapShare.LARGEST_MESSAGE.bytes());
 
   static final int MAX_METADATA_BYTES = 32 << 10;
 
@@ -58,8 +59,7 @@ public final class RpcServer implements AutoCloseable {
    * What a call may be sent before it reads. Left to adapt this, gRPC measures each connection with
    * a ping for every burst that it receives.
    */
-  static final int WINDOW_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 128, 1 << 20, 4 << 20);
+  static final int WINDOW_BYTES = Math.clamp(HeapShare.STREAM_WINDOW.bytes(), 1 << 20, 4 << 20);
 
   /**
    * Either end pings a connection that has been silent this long, and drops it after as long again.

@@ -1,6 +1,7 @@
 package io.spinecut.tree.bits;
 
 import io.spinecut.tree.memory.Heap;
+import io.spinecut.tree.memory.HeapShare;
 import java.util.Arrays;
 
 /** One thread's arrays for reading tiles, so that reading allocates none. They come back dirty. */
@@ -40,7 +41,7 @@ public final class Scratch {
     /** Past this, the arrays of an unusually large tile are let go. Each core has two pools. */
     private static final long MAX_RETAINED_BYTES =
         Math.clamp(
-            Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors(),
+            HeapShare.SCRATCH.bytes() / Runtime.getRuntime().availableProcessors(),
             6 << 20,
             16 << 20);
 
