@@ -25,3 +25,12 @@ for codec in "snappy", "zstd", "gzip", "lz4":
     table = pa.table(columns)
     options = {"store_schema": False, "write_statistics": False, "write_page_checksum": True}
     pq.write_table(table, f"{codec}.parquet", compression=codec, **options)
+
+strings = {
+    "s": pa.array(["field\ufffd"]),
+    "l": pa.array([["item\ufffd"]]),
+    "o": pa.array([{"s": "member\ufffd"}]),
+    "m": pa.array([[("key\ufffd", "value\ufffd")]], pa.map_(pa.string(), pa.string())),
+}
+for name, table in ("strings", pa.table(strings)), ("flat", pa.table(strings).select(["s"])):
+    pq.write_table(table, f"{name}.parquet", compression="none", store_schema=False)

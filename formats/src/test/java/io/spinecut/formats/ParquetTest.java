@@ -1,5 +1,6 @@
 package io.spinecut.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.formats.input.InputFormat;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The files come from resources/parquet/write.py. */
@@ -41,6 +43,23 @@ class ParquetTest {
       assertThat(Converted.of(PARQUET, good, damaged).outcome())
           .startsWith("!MALFORMED_PARQUET f2: ");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "flat,field",
+    "strings,field",
+    "strings,item",
+    "strings,member",
+    "strings,key",
+    "strings,value"
+  })
+  void aStringThatIsNotUtf8IsRefused(String name, String word) throws IOException {
+    byte[] good = file(name);
+    // The replacement character itself follows each word, and loses its first byte.
+    byte[] bad = new String(good, ISO_8859_1).replace(word + "ï", word + "x").getBytes(ISO_8859_1);
+
+    assertThat(Converted.of(PARQUET, good, bad).outcome()).startsWith("!BAD_ENCODING f2: ");
   }
 
   private static byte[] file(String codec) throws IOException {

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Parquet's types as JSON. */
@@ -31,9 +32,14 @@ final class ParquetValues {
   interface Writer {
     void write(Object value, ValueBuffer text);
 
-    default void writeOrNull(@Nullable Object value, ValueBuffer text) {
+    /** {@code raw} gives the value as it is stored. */
+    default void writeOrNull(@Nullable Object value, Supplier<Object> raw, ValueBuffer text) {
       if (value == null) {
         text.append(NULL, 0, NULL.length);
+      } else if (value instanceof String string && hasLostBytes(string, raw)) {
+        throw SpinecutException.invalid(
+            "BAD_ENCODING",
+            "a string has bytes that aren't valid UTF-8; write it in UTF-8, or as a binary value");
       } else {
         write(value, text);
       }
@@ -41,6 +47,12 @@ final class ParquetValues {
   }
 
   private ParquetValues() {}
+
+  /** The library puts the replacement character for whatever isn't UTF-8. */
+  private static boolean hasLostBytes(String decoded, Supplier<Object> raw) {
+    return decoded.indexOf(0xFFFD) >= 0
+        && !Arrays.equals(decoded.getBytes(UTF_8), (byte[]) raw.get());
+  }
 
   static Writer writer(SchemaNode node) {
     return switch (node) {
@@ -67,10 +79,12 @@ final class ParquetValues {
           return Arrays.copyOf(key.bytes(), key.length());
         });
     return (value, text) -> {
+      StructAccessor struct = (StructAccessor) value;
       text.appendCodePoint('{');
       for (int index = 0; index < keys.length; index++) {
         text.append(keys[index], 0, keys[index].length);
-        writers[index].writeOrNull(((StructAccessor) value).getValue(index), text);
+        int at = index;
+        writers[at].writeOrNull(struct.getValue(at), () -> struct.getRawValue(at), text);
       }
       text.appendCodePoint('}');
     };
@@ -89,7 +103,8 @@ final class ParquetValues {
         if (index > 0) {
           text.appendCodePoint(',');
         }
-        item.writeOrNull(items.get(index), text);
+        int at = index;
+        item.writeOrNull(items.get(at), () -> items.getRaw(at), text);
       }
       text.appendCodePoint(']');
     };
@@ -103,14 +118,14 @@ final class ParquetValues {
         ascii(before, text);
         before = ",";
         int start = text.length();
-        key.writeOrNull(entry.getKey(), text);
+        key.writeOrNull(entry.getKey(), entry::getRawKey, text);
         if (text.bytes()[start] != '"') {
           String spelling = new String(text.bytes(), start, text.length() - start, UTF_8);
           text.truncate(start);
           string(spelling, text);
         }
         text.appendCodePoint(':');
-        item.writeOrNull(entry.getValue(), text);
+        item.writeOrNull(entry.getValue(), entry::getRawValue, text);
       }
       text.appendCodePoint('}');
     };
