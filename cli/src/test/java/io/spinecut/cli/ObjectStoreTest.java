@@ -98,6 +98,7 @@ final class ObjectStoreTest {
       var _ = put("many/_SUCCESS", "");
       String below = put("many/z/1.jsonl", rows(0, 1));
       trial.assertSame("many/*.jsonl", files);
+      trial.assertSame("odd +/*", List.of(put("odd +/a b+é%41.jsonl", rows(0, 1))));
       trial.assertSame("many/**/?.jsonl", List.of(below));
       assertThat(trial.refusal(URL + "many/*.csv")).contains("nothing matches");
     }

@@ -2,6 +2,7 @@ package io.spinecut.cluster.remote;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -30,6 +32,7 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -101,6 +104,7 @@ final class ObjectStore implements Server {
     var request =
         ListObjectsV2Request.builder()
             .bucket(address.bucket)
+            .encodingType(EncodingType.URL) // XML can't hold every character of a key.
             .prefix(address.key.substring(0, wildcard.start()));
     String[] glob = WILDCARD.splitWithDelimiters(address.key, 0);
     List<RemoteFile> files = new ArrayList<>();
@@ -151,7 +155,13 @@ final class ObjectStore implements Server {
     return ends.get(key.length());
   }
 
-  private static RemoteFile file(String url, String tag, long bytes) {
+  private static RemoteFile file(String url, @Nullable String tag, long bytes) {
+    if (tag == null) {
+      throw SpinecutException.invalid(
+          "BAD_SOURCE",
+          RemoteFiles.name(url)
+              + " has no ETag to show a change by; download it, and ingest the file");
+    }
     return RemoteFile.newBuilder().setUrl(url).setTag(unquoted(tag)).setBytes(bytes).build();
   }
 
@@ -170,7 +180,7 @@ final class ObjectStore implements Server {
     var head = body.response();
     return Reply.of(
         url,
-        unquoted(head.eTag()),
+        unquoted(Objects.requireNonNullElse(head.eTag(), "")),
         Objects.requireNonNullElse(head.contentLength(), -1L),
         head.contentRange(),
         body);
