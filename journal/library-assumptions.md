@@ -8,6 +8,9 @@
 | gRPC | a snapshot of 1.85 (5fda0c7c35): keep-alive, statuses, deferred calls, the server's callbacks, blocking calls, name resolution, the allocator | 1.85.1, whose core's source we could not get. Each mismatch was reproduced on it |
 | Netty | only how gRPC sets it up. `ConnectionsTest` tries its limits | 4.2.17, shaded in gRPC |
 | JDK | 25: mapping, closing an arena, `force`, which file calls free a virtual thread's carrier, `HttpURLConnection`'s retries | 25 |
+| Hardwood (Parquet) | 1.1.0: the writer's schema, threads and closing; the reader's strings and checksums | 1.1.0 |
+| FastCSV | 4.4.1: the reader's defaults, closing quotes, and what it throws | 4.4.1 |
+| AWS SDK | `aws-core` 2.59.7: how it finds an endpoint | 2.59.7. We could not get that version's source for `s3` or its HTTP client, so those were tried against a mock and SeaweedFS |
 
 ## Mismatches
 
@@ -45,6 +48,26 @@ Each has a fix and, but for the last, a test. Those in changing voters have [the
 | An interrupt during file work | It closes that channel alone, and the store doesn't take it for a failed disk |
 | Workers' and voters' own files | Each is synced, renamed, and then its folder is synced |
 
+## Parquet, CSV and S3
+
+These libraries came after a5670f57. Each mismatch was shown on a running cluster.
+
+| We assumed | In fact | So |
+|---|---|---|
+| A Parquet string was valid UTF-8 | Hardwood puts U+FFFD in place of other bytes | `café` in Latin-1 was stored changed, with no error. It is now refused |
+| A Parquet writer that is dropped is collected | It owns a thread for each core, which only `close` or `abort` ends | Each download that failed while its rows were read left those on the coordinator: 12 after three, on four cores |
+| The SDK lists any key | It has keys escaped only on request, and XML can't hold a control character | One such key under a prefix gave every glob there `SOURCE_UNAVAILABLE`, for ever. We now ask for the escapes |
+| Every object has an ETag | The SDK gives null if the store sends none | That was an `INTERNAL` error, and is now a refusal |
+
+| Confirmed | How |
+|---|---|
+| Parquet's values | Hardwood's 267 sample files were read by us and by DuckDB 1.5.1, and their first 3,000 rows compared. 188 agree. We refuse 45: variants, intervals, Brotli, LZO, encryption, damage, and a map without values. DuckDB refuses 14 more. In the other 20, the first difference is one of form: nanoseconds, geometry, JSON columns, repeated names, or oddly annotated lists and maps |
+| A damaged page | Hardwood checks its CRC, if the file has one |
+| The writer refuses an empty or repeated name | A result's columns never have one. DuckDB reads our decimals, dates, times, NaN, nulls and an empty table |
+| FastCSV wraps every `Throwable`, and by default allows an unclosed quote | We unwrap the first and forbid the second. It has no comments and trims nothing by default |
+| A listing or a body that is cut short; 503 `SlowDown` | Each is asked for again, and the version is exact |
+| An empty page in a listing; `Content-Encoding: gzip`; keys with `+`, `%`, `#`, `//` or `./` | Each gives the exact version |
+
 ## Left as it is
 
 - Ratis relies on a new log segment's name being saved with its first sync. ext4 and XFS do that; POSIX doesn't promise it.
@@ -55,3 +78,6 @@ Each has a fix and, but for the last, a test. Those in changing voters have [the
 - The JDK frees a virtual thread's carrier during `force`, but not during an ordinary read, write or deletion. A worker with one core
   answers no heartbeat meanwhile, so a very slow disk looks like a dead worker. Tasks have their own threads.
 - gRPC keeps a host's addresses for 30 s, on top of the JVM's cache. A name that moves to another machine is followed that much later.
+- Without `s3.endpoint`, the SDK obeys `AWS_ENDPOINT_URL` in a worker's environment. That is from its source, and wasn't tried.
+- Any 400 from a store is final, S3's `RequestTimeout` too. A key with a carriage return is refused.
+- A Parquet column of the type JSON is stored as a string.
