@@ -121,7 +121,9 @@ final class Coordinator {
     parts.add(new Chore("worker-states", Monitor.REVIEW, Monitor.REVIEW, monitor::review));
     parts.add(new Chore("reach", Standing.INTERVAL, Standing.INTERVAL, monitor::compareReach));
     if (config.warmup()) {
-      parts.add(new Warmup(config.dir(), catalog)).start(identity);
+      Warmup warmup = parts.add(new Warmup(config.dir(), catalog));
+      warmup.keepTo(monitor.lullsOn(config.host()));
+      warmup.start(identity);
       parts.add(Warmup.startOnLedger(catalog));
     }
 

@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 
 /**
  * Exchanges, sorts and ranks many groups, for the {@link Warmup}. Those loops are many times slower
@@ -62,10 +63,12 @@ final class GroupRehearsal implements AutoCloseable {
     return xml.append("</r>").toString();
   }
 
-  void run(Runnable giveWay) {
+  void run(BooleanSupplier awaitTurn) {
     for (Query query : queries) {
       for (Page page : List.of(Page.FIRST, new Page(0, 10))) {
-        giveWay.run();
+        if (!awaitTurn.getAsBoolean()) {
+          return;
+        }
         var _ = query.run(document.manifest(), page, exchange.forQuery(query.text() + page));
       }
       if (onCoordinator) {

@@ -85,6 +85,17 @@ final class Monitor {
     return watch != null && watch.isOf(member) ? Optional.ofNullable(watch.last) : Optional.empty();
   }
 
+  /** When the workers of a host have no queries. On a host without any, that is always. */
+  Lulls lullsOn(String host) {
+    return new Lulls(
+        LEAST_INTERVAL.plus(TICK.multipliedBy(3)),
+        () ->
+            watches.values().stream()
+                .filter(watch -> watch.member.getAddress().startsWith(host + ":"))
+                .mapToLong(watch -> watch.last instanceof Heartbeat last ? last.getCalls() : 0)
+                .sum());
+  }
+
   /** Sends the pings that are due. */
   void tick() {
     List<Member> members = view.members();

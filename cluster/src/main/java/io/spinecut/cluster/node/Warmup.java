@@ -116,6 +116,8 @@ final class Warmup implements AutoCloseable {
   private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
   private volatile boolean running;
   private volatile boolean closed;
+  private volatile Lulls lulls = new Lulls(Duration.ZERO, () -> 0);
+  private long deadlineNanos;
 
   /** {@code giveWay} holds it back while real queries need the cores. */
   Warmup(Course course, Path nodeFolder, Runnable giveWay) {
@@ -145,7 +147,7 @@ final class Warmup implements AutoCloseable {
 
   /** A worker's, which runs real queries' tasks after each round of samples. */
   void start(NodeIdentity identity, Practice practice) {
-    start(identity, () -> practice.runRound(giveWay), practice::end);
+    start(identity, () -> practice.runRound(this::awaitTurn), practice::end);
   }
 
   private void start(NodeIdentity identity, Runnable afterRound, Runnable atEnd) {
@@ -157,8 +159,7 @@ final class Warmup implements AutoCloseable {
           afterRound.run();
           history.add(Clocks.now());
           return rounds < course.rounds
-              && !closed
-              && System.nanoTime() - start < course.longest.toNanos()
+              && !isOver()
               && !(course == Course.WORKER
                   && rounds > QUIET_ROUNDS
                   && history.getLast().isQuietSince(history.get(rounds - 1 - QUIET_ROUNDS)));
@@ -182,6 +183,21 @@ final class Warmup implements AutoCloseable {
     running = true;
     Thread.ofPlatform().daemon().name("warm-up").start(warm);
     loaded.completeOnTimeout(true, LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS).join();
+  }
+
+  /** From now on it goes on only in these. Its time runs out all the same. */
+  void keepTo(Lulls lulls) {
+    this.lulls = lulls;
+  }
+
+  /** Returns false if real queries have left it no time. */
+  private boolean awaitTurn() {
+    giveWay.run();
+    return lulls.await(this::isOver);
+  }
+
+  private boolean isOver() {
+    return closed || System.nanoTime() - deadlineNanos > 0;
   }
 
   boolean isRunning() {
@@ -229,6 +245,7 @@ final class Warmup implements AutoCloseable {
 
   /** Runs rounds of every query until {@code goOn} refuses their number, and returns it. */
   int exercise(NodeIdentity identity, IntPredicate goOn) {
+    deadlineNanos = System.nanoTime() + course.longest.toNanos();
     List<Supplier<WarmupSample>> makers =
         WarmupSample.ofSize(course.elements).stream()
             .limit(course == Course.WORKER ? Long.MAX_VALUE : FIRST_SAMPLES)
@@ -272,7 +289,7 @@ final class Warmup implements AutoCloseable {
               groups != null
                   ? groups
                   : new GroupRehearsal(identity, scratch, course == Course.COORDINATOR);
-          groups.run(giveWay);
+          groups.run(this::awaitTurn);
         }
         for (int sample = 0; sample < makers.size(); sample++) {
           if (sample == FIRST_SAMPLES) {
@@ -284,7 +301,10 @@ final class Warmup implements AutoCloseable {
             manifests.add(documents.getLast().manifest());
           }
           for (String template : samples.get(sample).queries()) {
-            giveWay.run();
+            // A coordinator's first round loads its classes, which no lull may put off.
+            if ((api == null || round > 0) && !awaitTurn()) {
+              return round;
+            }
             if (api == null) {
               var executor =
                   dispatcher.executor("warm-up", new OnOneWorker(Integer.toString(sample)));
@@ -317,10 +337,8 @@ final class Warmup implements AutoCloseable {
    * runs only once a query. This keeps that code in use, for little CPU, while it catches up.
    */
   private void trickle(ApiRehearsal api, List<String> templates, int queries) {
-    long start = System.nanoTime();
-    for (int asked = 0;
-        asked < queries && !closed && System.nanoTime() - start < course.longest.toNanos() / 2;
-        asked++) {
+    deadlineNanos = System.nanoTime() + course.longest.toNanos() / 2;
+    for (int asked = 0; asked < queries && awaitTurn() && !isOver(); asked++) {
       api.ask(0, templates.get(asked % 2).formatted(990));
       if (asked % TRICKLED_A_LEDGER_CALL == 0) {
         askLedger.run();

@@ -24,6 +24,7 @@ import io.spinecut.query.exchange.LostInput;
 import io.spinecut.query.exchange.RunStore;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -34,6 +35,8 @@ import java.util.function.UnaryOperator;
 final class Worker {
   /** What the node's process has to reach. */
   record Started(TaskRunner runner, TaskService tasks) {}
+
+  private static final Duration SHORTEST_LULL = Duration.ofMillis(200);
 
   private Worker() {}
 
@@ -72,6 +75,20 @@ final class Worker {
     if (config.warmup()) {
       warmup.start(identity, practice);
     }
+    ResultWorker results = parts.add(new ResultWorker(store, transfers, config.workerThreads()));
+    TaskRunner runner = new TaskRunner(results.shelves(), exchange.site());
+    TaskService tasks =
+        parts.add(
+            new TaskService(
+                new ReadingAhead(
+                    faults.apply(engine(store, runner, parts.add(new TaskProcess()))),
+                    store,
+                    new ReadAhead(runner)),
+                runner::merge,
+                runner::forget,
+                config.workerThreads(),
+                rightOfWay));
+    warmup.keepTo(new Lulls(SHORTEST_LULL, tasks::calls));
     Presence presence =
         new Presence(
             config,
@@ -85,9 +102,8 @@ final class Worker {
                     .setHeldGroupBytes(runs.usage().heapBytes() + runs.usage().diskBytes())
                     .setSpilledBytes(runs.usage().spilledBytes())
                     .setCorruptCopies(store.corruptCopies())
+                    .setCalls(tasks.calls())
                     .build());
-    ResultWorker results = parts.add(new ResultWorker(store, transfers, config.workerThreads()));
-    TaskRunner runner = new TaskRunner(results.shelves(), exchange.site());
     List<BindableService> services = new ArrayList<>(storage.services());
     services.add(results);
     services.add(storage.rounds(results.shelves()));
@@ -95,17 +111,6 @@ final class Worker {
     services.add(presence);
     services.add(link.witness());
     services.add(exchange);
-    TaskService tasks =
-        parts.add(
-            new TaskService(
-                new ReadingAhead(
-                    faults.apply(engine(store, runner, parts.add(new TaskProcess()))),
-                    store,
-                    new ReadAhead(runner)),
-                runner::merge,
-                runner::forget,
-                config.workerThreads(),
-                rightOfWay));
     services.add(tasks);
     RpcServer server =
         parts.add(RpcServer.start(config.host(), config.port(), identity, services, link.fence()));

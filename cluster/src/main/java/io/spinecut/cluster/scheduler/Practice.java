@@ -8,6 +8,7 @@ import io.spinecut.cluster.scheduler.proto.TaskRequest;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tasks of recent real queries, which a worker runs on its own chunks while it warms up. Samples
@@ -53,10 +54,12 @@ public final class Practice extends PracticeGrpc.PracticeImplBase implements Rpc
     return List.copyOf(newest);
   }
 
-  /** Gives each task that it holds a turn, and calls {@code giveWay} before each. */
-  public void runRound(Runnable giveWay) {
+  /** Gives each task that it holds a turn, for as long as {@code awaitTurn} grants them. */
+  public void runRound(BooleanSupplier awaitTurn) {
     for (TaskRequest request : kept()) {
-      giveWay.run();
+      if (!awaitTurn.getAsBoolean()) {
+        return;
+      }
       try {
         repeat(request);
       } catch (RuntimeException | OutOfMemoryError cutShort) {

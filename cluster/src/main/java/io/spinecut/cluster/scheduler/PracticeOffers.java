@@ -21,7 +21,7 @@ final class PracticeOffers {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   /** After one superstep's offers. It bounds their cost under a flood of queries. */
-  private static final Duration REST = Duration.ofMillis(20);
+  private static final Duration REST = Duration.ofMillis(100);
 
   private final Function<String, Channel> channels;
   private final AtomicBoolean sending = new AtomicBoolean();

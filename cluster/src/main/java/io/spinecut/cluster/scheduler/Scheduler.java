@@ -203,7 +203,15 @@ public final class Scheduler {
 
   /** A worker that is warming up gets tasks only where no other copy is warm or further along. */
   public void setWarming(String worker, boolean warming) {
-    worker(worker).setWarming(warming, clock.getAsLong());
+    long now = clock.getAsLong();
+    WorkerState state = worker(worker);
+    boolean isFirstWarm =
+        state.isWarming() && !warming && workers.values().stream().noneMatch(WorkerState::canHelp);
+    state.setWarming(warming, now);
+    if (isFirstWarm) {
+      // It would otherwise get every task that it has a copy for.
+      workers.values().forEach(other -> other.catchUpWith(state, now));
+    }
   }
 
   public boolean isSuspect(String worker) {

@@ -35,6 +35,9 @@ final class WorkerState {
 
   private static final double FRESH_FADE_NANOS = 5e9;
 
+  /** After this share of the time that another's warm-up took. */
+  private static final double NEARLY_WARM = 0.7;
+
   final String id;
   int openCalls;
 
@@ -51,6 +54,7 @@ final class WorkerState {
   long answers;
 
   private long answeredNanos;
+  private boolean countsAsWarm;
   private volatile boolean warming;
   private volatile long warmingSinceNanos;
   private volatile boolean wasWarming;
@@ -91,17 +95,28 @@ final class WorkerState {
   }
 
   void setWarming(boolean isWarming, long now) {
+    countsAsWarm &= isWarming;
     if (warming) {
       warmedNanos = now;
       wasWarming = true;
     } else {
       warmingSinceNanos = now;
     }
-    warming = isWarming;
+    warming = isWarming && !countsAsWarm;
+  }
+
+  /** Takes it for warm from now on if it began about when the other did, which has just ended. */
+  void catchUpWith(WorkerState first, long now) {
+    if (warming && now - warmingSinceNanos >= NEARLY_WARM * (now - first.warmingSinceNanos)) {
+      countsAsWarm = true;
+      setWarming(true, now);
+    }
   }
 
   void setBoot(long latest, long now) {
     if (latest != boot) {
+      warming |= countsAsWarm;
+      countsAsWarm = false;
       warmingSinceNanos = now;
     }
     boot = latest;

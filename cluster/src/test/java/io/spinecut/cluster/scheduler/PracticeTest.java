@@ -62,7 +62,7 @@ class PracticeTest {
       while (practised.isEmpty()) {
         assertThat(dispatcher.executor("q2", document).run(superstep("good"))).hasSize(2);
         Thread.sleep(10);
-        practice.runRound(() -> {});
+        practice.runRound(() -> true);
       }
     }
     assertThat(practised).containsExactly("good1");
@@ -77,13 +77,13 @@ class PracticeTest {
       offer(stub, "oldest");
       offer(stub, "gone");
       plans.forEach(plan -> offer(stub, plan));
-      practice.runRound(() -> {});
+      practice.runRound(() -> true);
       assertThat(practised).startsWith("gone").containsAll(plans).hasSize(Practice.MOST_TASKS);
 
       practised.clear();
       practice.end();
       offer(stub, "late");
-      practice.runRound(() -> {});
+      practice.runRound(() -> true);
       assertThat(practised).isEmpty();
     }
   }

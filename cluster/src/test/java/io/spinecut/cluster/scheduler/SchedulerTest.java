@@ -140,6 +140,24 @@ class SchedulerTest {
   }
 
   @Test
+  void theFirstWarmWorkerSharesWithThoseThatStartedWithIt() {
+    Document large = cluster.document(2_000, MILLIS / 10);
+    cluster.workers.keySet().forEach(id -> cluster.scheduler.setWarming(id, true));
+    cluster.at(30_000 * MILLIS, () -> cluster.scheduler.setBoot("w3", 2));
+    cluster.at(40_000 * MILLIS, () -> cluster.scheduler.setWarming("w1", false));
+    cluster.at(40_500 * MILLIS, () -> cluster.scheduler.setWarming("w2", true));
+    SimulatedQuery query = cluster.submit(41_000 * MILLIS, large, 1);
+    cluster.at(42_000 * MILLIS, () -> cluster.scheduler.setBoot("w2", 2));
+    SimulatedQuery afterRestart = cluster.submit(43_000 * MILLIS, large, 1);
+    cluster.runToEnd();
+
+    assertThat(tasksOf(stats(query, 0), "w1")).isBetween(230, 340);
+    assertThat(tasksOf(stats(query, 0), "w2")).isBetween(230, 340);
+    assertThat(tasksOf(stats(query, 0), "w3")).isZero();
+    assertThat(tasksOf(stats(afterRestart, 0), "w2")).isZero();
+  }
+
+  @Test
   void ofWarmingWorkersTheOneThatHasJustStartedGetsNothing() {
     cluster.workers.keySet().forEach(id -> cluster.scheduler.setWarming(id, true));
     cluster.at(30_000 * MILLIS, () -> cluster.scheduler.setBoot("w2", 2));

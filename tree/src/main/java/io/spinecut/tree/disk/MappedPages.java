@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class MappedPages implements Pages {
   private static final int PAGE_BITS = 12;
+  private static final long WORD_BYTES = (long) Long.SIZE << PAGE_BITS;
 
   /** Linux cuts a longer request down to the readahead or the device's limit, without a word. */
   static final int REQUEST_BYTES = 128 << 10;
@@ -55,10 +56,20 @@ public final class MappedPages implements Pages {
     int first = (int) (offset >>> PAGE_BITS);
     int last = (int) (offset + length - 1 >>> PAGE_BITS);
     for (int word = first >>> 6; word <= last >> 6; word++) {
-      if ((~present[word] & bits(word, first, last)) != 0) {
+      if ((~present[word] & bits(word, first, last)) != 0 && !askForAllOf(word)) {
         return ask(offset, length, first, last);
       }
     }
+    return true;
+  }
+
+  /** Asking for 64 pages costs little more than for one, and the next tile's bytes lie there. */
+  private boolean askForAllOf(int word) {
+    long start = word * WORD_BYTES;
+    if (!bytes.asSlice(start, Math.min(WORD_BYTES, bytes.byteSize() - start)).isLoaded()) {
+      return false;
+    }
+    present[word] = -1L;
     return true;
   }
 

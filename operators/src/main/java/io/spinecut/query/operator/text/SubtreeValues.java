@@ -20,6 +20,9 @@ final class SubtreeValues extends Texts {
   /** A column that most rows lack costs more to search than its values do to join. */
   private static final int MOST_FIELDS = 256;
 
+  /** The fragments of huge values have no filter. Each search would unpack them, as a join does. */
+  private static final int HUGE_BYTES = 16 << 10;
+
   private final Frame frame;
   private final long[] wanted;
   private final byte[] inHole;
@@ -68,6 +71,12 @@ final class SubtreeValues extends Texts {
     for (int field = -1; field < tile.fields(); field++) {
       if ((field < 0 ? tile : tile.field(field)).value(StringValues.TEXT_HOLDERS)
           instanceof ValueColumn column) {
+        if (field < 0 && column.mayBeLongerThan(HUGE_BYTES)) {
+          long[] present = scratch.mask();
+          column.present(present);
+          Bits.or(scratch.and(present, covered), found, scratch.rows());
+          continue;
+        }
         long[] own = traces.find(scratch, column, covered);
         Bits.or(own, found, scratch.rows());
         if (isForSearch && !scratch.isEmpty(own)) {
