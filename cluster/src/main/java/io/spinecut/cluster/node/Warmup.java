@@ -278,6 +278,9 @@ final class Warmup implements AutoCloseable {
       int round = 0;
       do {
         if (round > 0) {
+          if (!awaitTurn()) {
+            return round;
+          }
           repeats.set(course.repeats);
           // Plans are kept by form and version, and making them must be rehearsed too.
           runner.forget();

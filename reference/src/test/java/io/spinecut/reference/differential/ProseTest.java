@@ -11,6 +11,7 @@ import io.spinecut.tree.TileLimits;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -117,6 +118,23 @@ class ProseTest {
       })
   void valuesAreMadeOfOthers(String query) {
     check(query);
+  }
+
+  @Test
+  void aSearchFindsWordsInHugeValuesAndBesideThem() {
+    String filler = "lorem ipsum ".repeat(30_000);
+    byte[] text =
+        ("<r><p>%1$sneedle</p><p>%1$s</p><p>nee<i>d</i>le</p><p>a<i>needle</i>b</p>"
+                + "<p>%1$snee<i>dle</i></p><p>nee<i>x</i>le</p></r>")
+            .formatted(filler)
+            .getBytes(UTF_8);
+    List<Cut> cuts =
+        List.of(
+            Cut.of(text, Notation.XML, text.length), Cut.of(text, Notation.XML, text.length / 5));
+    Verdict verdict =
+        new Trial(TreeReader.read(text, Notation.XML), cuts, 50_000_000)
+            .judge("//p[contains(., 'needle')]/string-length()");
+    assertThat(verdict.name()).as(verdict.detail()).startsWith(Trial.EQUAL);
   }
 
   private static void check(String query) {
