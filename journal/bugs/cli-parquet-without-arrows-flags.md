@@ -8,6 +8,6 @@ Client commands now get it. `test_launcher.py` runs the real launcher, and faile
 
 Since Parquet came, the launcher's cache of classes was never made. `Training` runs on the small jar, where verifying `RemoteRows` loaded `ArrowToParquet`, which isn't there. The launcher hides that failure, and ran every command on the whole class path.
 
-`ParquetOutput` now keeps that class out of `RemoteRows`, and the launcher gives the whole class path to a command that names Parquet. `test_launcher.py` checks that `Main` comes from the cache, and runs the client commands on the small jar.
+`RemoteRows` now only calls a static method of that class, which the verifier needn't load, and the launcher gives the whole class path to a command that names Parquet. `test_launcher.py` checks that `Main` comes from the cache, and runs the client commands on the small jar.
 
 A small `query` on four busy vCPUs, as the mean of five, three times in turn: 372 (the cluster's first queries), 164 and 151 ms with the cache, and 362, 384 and 439 without.

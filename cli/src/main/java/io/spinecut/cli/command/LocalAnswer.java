@@ -2,10 +2,10 @@ package io.spinecut.cli.command;
 
 import io.spinecut.cli.launch.TemporaryCluster;
 import io.spinecut.cli.output.OutputFormat;
-import io.spinecut.cli.output.ParquetOutput;
 import io.spinecut.cli.output.RowPrinter;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.cluster.results.ArrowFormat;
+import io.spinecut.cluster.results.ArrowToParquet;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
@@ -72,7 +72,7 @@ record LocalAnswer(Terminal terminal, RowOptions rows, Function<Page, Query.Resu
       if (rows.format == OutputFormat.ARROW) {
         writeArrow(table, shelf, terminal.out());
       } else if (rows.format == OutputFormat.PARQUET) {
-        ParquetOutput.write(terminal.out(), arrow -> writeArrow(table, shelf, arrow));
+        ArrowToParquet.convert(terminal.out(), arrow -> writeArrow(table, shelf, arrow));
       } else {
         printText(table, shelf);
       }

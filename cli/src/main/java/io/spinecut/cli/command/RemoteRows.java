@@ -2,7 +2,6 @@ package io.spinecut.cli.command;
 
 import io.spinecut.cli.output.AnswerPrinter;
 import io.spinecut.cli.output.OutputFormat;
-import io.spinecut.cli.output.ParquetOutput;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.Answer;
 import io.spinecut.client.ApiException;
@@ -10,6 +9,7 @@ import io.spinecut.client.QueryResult;
 import io.spinecut.client.RowFormat;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.client.StoredRows;
+import io.spinecut.cluster.results.ArrowToParquet;
 import io.spinecut.formats.table.CellsFormat;
 import io.spinecut.query.model.Page;
 import io.spinecut.results.rows.Batch;
@@ -98,7 +98,7 @@ final class RemoteRows {
   private void download(StoredRows stored) throws IOException {
     if (options.format == OutputFormat.PARQUET) {
       // Arrow comes in ranges, side by side, and a fault costs only those in flight.
-      ParquetOutput.write(
+      ArrowToParquet.convert(
           terminal.out(),
           arrow -> stored.download(RowFormat.ARROW, options.offset, options.limit, arrow));
       return;

@@ -5,6 +5,7 @@ import dev.hardwood.schema.FileSchema;
 import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.WriterConfig;
 import java.io.ByteArrayInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a Parquet file with the rows and types of an {@link ArrowFormat} stream. Each write must
- * hold whole messages. The file has no footer, and so can't pass for whole, until it is finished.
+ * hold whole messages. The file has no footer, and so can't pass for whole, if its source fails.
  */
 public final class ArrowToParquet extends OutputStream {
   private static final long ROW_GROUP_BYTES = 8 << 20;
@@ -35,8 +36,21 @@ public final class ArrowToParquet extends OutputStream {
   private @Nullable Schema schema;
   private @Nullable ParquetFileWriter writer;
 
-  public ArrowToParquet(OutputStream out) {
+  /** Writes some rows as an Arrow stream. */
+  public interface Source {
+    void writeTo(OutputStream arrow) throws IOException;
+  }
+
+  private ArrowToParquet(OutputStream out) {
     this.out = out;
+  }
+
+  public static void convert(OutputStream out, Source rows) throws IOException {
+    var file = new ArrowToParquet(out);
+    try (Closeable _ = file::endThreads) {
+      rows.writeTo(file);
+      Objects.requireNonNull(file.writer).close();
+    }
   }
 
   @Override
@@ -58,8 +72,10 @@ public final class ArrowToParquet extends OutputStream {
     }
   }
 
-  public void finish() throws IOException {
-    Objects.requireNonNull(writer).close();
+  private void endThreads() throws IOException {
+    if (writer != null) {
+      writer.abort();
+    }
   }
 
   private void begin(Schema fields) throws IOException {

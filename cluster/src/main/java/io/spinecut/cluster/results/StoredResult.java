@@ -58,10 +58,12 @@ public final class StoredResult {
   /** The same as a whole Parquet file. */
   public void writeParquet(long offset, long limit, OutputStream out) throws IOException {
     ArrowFormat arrow = new ArrowFormat(table.columns());
-    ArrowToParquet file = new ArrowToParquet(out);
-    file.write(arrow.heading());
-    write(arrow, offset, limit, file, ArrowToParquet.HEAP_BYTES);
-    file.finish();
+    ArrowToParquet.convert(
+        out,
+        file -> {
+          file.write(arrow.heading());
+          write(arrow, offset, limit, file, ArrowToParquet.HEAP_BYTES);
+        });
   }
 
   private void write(TableFormat format, long offset, long limit, OutputStream out, long heldByOut)
