@@ -72,7 +72,10 @@ public final class Query {
   /** The plan of this query on one version, bound to its arguments, and what workers are sent. */
   private record Prepared(Plan plan, byte[] recipe, byte[] question, List<String> hints) {}
 
-  private final Source source;
+  /** How a run treats its groups. */
+private enum Tactic { SETTLING, PLAIN, RANKING_FIRST }
+
+private final Source source;
   private final Program written;
   private final boolean isDeep;
   private final Form form;
@@ -178,13 +181,13 @@ public final class Query {
 
   /** What the query takes on one document, whose layout may let it leave out checks and passes. */
   public String explain(Layout layout) {
-    return Explanation.of(prepare(layout, Page.FIRST, false).plan);
+    return Explanation.of(prepare(layout, Page.FIRST, false, false).plan);
   }
 
   /** Throws the query's error, if it has one, or whatever the executor throws. */
   public Result run(Layout layout, Page page, SuperstepExecutor executor) {
     try {
-      return Heap.within(() -> run(layout, page, executor, 0, false, true));
+      return Heap.within(() -> run(layout, page, executor, 0, false, Tactic.SETTLING));
     } catch (SpinecutException e) {
       throw Heap.isFull(e) ? executor.explainFullHeap(e) : e;
     }
@@ -196,8 +199,9 @@ public final class Query {
       SuperstepExecutor executor,
       int done,
       boolean general,
-      boolean settles) {
-    Prepared prepared = prepare(layout, page, general);
+      Tactic tactic) {
+Prepared prepared = prepare(layout, page, general, tactic == Tactic.RANKING_FIRST);
+boolean settles = tactic == Tactic.SETTLING;
     Driver driver = new Driver(prepared.plan, prepared.recipe, layout, executor, done, settles);
     try (driver) {
       if (kept == null) {
@@ -207,20 +211,20 @@ public final class Query {
       }
       if (driver.hasFailed(SetPlan.REPEATED_KEY::equals)) {
         return new Query(this, SetPlan.IN_PLACE_WITH_PAIRS, kept)
-            .run(layout, page, executor, driver.supersteps(), general, settles);
+            .run(layout, page, executor, driver.supersteps(), general, tactic);
       }
       if (driver.hasFailed(code -> prepared.plan.isHopeful() || code.equals(ItemSets.OVERFLOW))
           && gatheringByKey() instanceof Query other) {
-        return other.run(layout, page, executor, driver.supersteps(), general, settles);
+        return other.run(layout, page, executor, driver.supersteps(), general, tactic);
       }
       if (prepared.plan.isHopeful()
           && driver.hasFailed(_ -> true)
           && with(sets.withCarefulPairs(), layout, page, general) instanceof Query other) {
-        return other.run(layout, page, executor, driver.supersteps(), general, settles);
+        return other.run(layout, page, executor, driver.supersteps(), general, tactic);
       }
       if (driver.hasFailed(Text.TOO_LONG::equals)
           && with(SetPlan.BY_KEY_WITH_LONG_STRINGS, layout, page, general) instanceof Query other) {
-        return other.run(layout, page, executor, driver.supersteps(), general, settles);
+        return other.run(layout, page, executor, driver.supersteps(), general, tactic);
       }
       // An error about a text node without a row would name its element, and whether it has a row
       // can depend on the cut.
@@ -229,7 +233,7 @@ public final class Query {
           && driver.supersteps() > 0
           && accepted.expanded()
           && !prepared.plan.isExpanded()) {
-        return run(layout, page, executor, driver.supersteps(), true, settles);
+        return run(layout, page, executor, driver.supersteps(), true, tactic);
       }
       StoredTable table = driver.store();
       if (table != null) {
@@ -247,12 +251,12 @@ public final class Query {
           table,
           prepared.plan.stringKind());
     } catch (Driver.Mistaken _) {
-      return run(layout, page, executor, driver.supersteps(), general, false);
-    } catch (SpinecutException e) {
+      return run(layout, page, executor, driver.supersteps(), general, Tactic.PLAIN); } catch (Driver.FewShown _) {
+return run(layout, page, executor, driver.supersteps(), general, Tactic.RANKING_FIRST); } catch (SpinecutException e) {
       if (!e.code().equals(KeySlices.MISSED)) {
         throw e;
       }
-      return withCarefulPairs().run(layout, page, executor, driver.supersteps(), general, settles);
+      return withCarefulPairs().run(layout, page, executor, driver.supersteps(), general, tactic);
     }
   }
 
@@ -263,7 +267,7 @@ public final class Query {
     }
     try {
       Query other = new Query(this, plan, kept);
-      var _ = other.prepare(layout, page, general);
+      var _ = other.prepare(layout, page, general, false);
       return other;
     } catch (SpinecutException _) {
       return null;
@@ -284,8 +288,8 @@ public final class Query {
     return accepted.columns() == null;
   }
 
-  private Prepared prepare(Layout layout, Page page, boolean general) {
-    return DeepStack.run(isDeep, () -> plan(layout, page, general));
+  private Prepared prepare(Layout layout, Page page, boolean general, boolean ranksFirst) {
+    return DeepStack.run(isDeep, () -> plan(layout, page, general, ranksFirst));
   }
 
   private void requireDocuments(Layout layout) {
@@ -301,7 +305,7 @@ public final class Query {
     }
   }
 
-  private Prepared plan(Layout layout, Page page, boolean general) {
+  private Prepared plan(Layout layout, Page page, boolean general, boolean ranksFirst) {
     requireDocuments(layout);
     Advice advice = PLANNER.advise(form, layout);
     List<Misreading> misreadings =
@@ -309,7 +313,7 @@ public final class Query {
     misreadings.addAll(inquiries);
     NameSearch search = misreadings.isEmpty() ? null : NameSearch.of(misreadings);
     Recipe recipe =
-        PLANNER.plan(form, accepted, layout, WantedRows.of(page), search, sets, general);
+        PLANNER.plan(form, accepted, layout, WantedRows.of(page).rankingFirst(ranksFirst), search, sets, general);
     Arguments arguments = form.arguments().with(Advice.verdict(misreadings, source));
     Shelf shelf = givesScalar() ? null : page.shelf();
     return new Prepared(

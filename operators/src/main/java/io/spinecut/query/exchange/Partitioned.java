@@ -1,5 +1,7 @@
 package io.spinecut.query.exchange;
 
+import io.spinecut.query.physical.Frame;
+import org.jspecify.annotations.Nullable;
 import io.spinecut.query.group.GroupHashes;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.physical.Operator;
@@ -11,12 +13,25 @@ import java.util.List;
 
 /** A sink of groups, which may stay on the workers and be merged there, a partition at a time. */
 public abstract class Partitioned extends Sink<GroupTable> implements TableKind {
-  protected Partitioned(String name, List<?> parameters, List<? extends Operator<?>> inputs) {
+  private @Nullable Operator<long[]> only;
+
+protected Partitioned(String name, List<?> parameters, List<? extends Operator<?>> inputs) {
     super(name, parameters, inputs);
   }
 
-  /**
-   * How many of the first keys decide a group's partition. Unless it is all of them, something must
+  /** Leaves a sink that heeds {@link #taken} only some of its rows, before a plan is made. */
+public final void takeOnly(Operator<long[]> rows) {
+ alsoCollect("only some", rows);
+ only = rows;
+}
+
+/** Those of some rows that it is to collect. */
+protected final long[] taken(Frame frame, long[] rows) {
+ return only == null ? rows : frame.among(rows, only);
+}
+
+/**
+ * How many of the first keys decide a group's partition. Unless it is all of them, something must
    * bound the number of groups that share those.
    */
   public int bucketKeys(GroupTable table) {

@@ -51,6 +51,7 @@ public final class Spread {
   private long heldGroups;
 
   private long heldBytes;
+private int receipts;
 
   /** The run of the groups that came to the driver. */
   private byte @Nullable [] rest;
@@ -73,7 +74,7 @@ public final class Spread {
     groups += receipt.groups;
     footprint += receipt.footprint;
     heldGroups += receipt.groups;
-    heldBytes += receipt.bytes;
+    heldBytes += receipt.bytes;receipts++;
   }
 
   /** Takes, once all tasks have counted, the groups of those that kept none. */
@@ -100,7 +101,10 @@ public final class Spread {
     return (int) made.slots().count();
   }
 
-  /** About how many distinct groups there are. */
+  /** How many groups such a task has kept, in the mean. */
+public long groupsOfATask() { return heldGroups / Math.max(1, receipts); }
+
+/** About how many distinct groups there are. */
   public long estimate() {
     return isNeverMerged() ? groups : Math.min(groups, sketch.estimate());
   }

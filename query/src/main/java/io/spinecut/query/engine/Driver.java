@@ -35,7 +35,17 @@ public final class Driver implements AutoCloseable {
     private static final long serialVersionUID = 1;
   }
 
-  private final Plan plan;
+  /** The page shows so few of the groups that the query had better start again, and rank first. */
+public static final class FewShown extends RuntimeException {
+ private static final long serialVersionUID = 1;
+}
+
+/** That is so if it shows one in this many, and one task in the next number is enough to tell. */
+private static final int FEW_SHOWN = 32;
+
+private static final int EARLY = 4;
+
+private final Plan plan;
   private final Graph graph;
   private final Skeleton skeleton;
   private final Layout layout;
@@ -81,7 +91,7 @@ public final class Driver implements AutoCloseable {
     this.layout = layout;
     this.places = Places.of(layout);
     this.exchange = new Exchange(graph, recipe, executor, this::nextSuperstep);
-    this.results = new Results(graph, exchange);
+    this.results = new Results(plan, exchange);
     this.constants = DriverFrame.ofConstants(graph, results::get);
     this.pruning =
         new Pruning(
@@ -340,8 +350,15 @@ public final class Driver implements AutoCloseable {
       counted.add(in);
       if (stage != null) {
         exchange.count(in, stage);
-      }
-    }
+ stopIfFewAreShown();
+ }
+}
+
+private void stopIfFewAreShown() {
+ if (plan.lateColumns() instanceof LateColumns late && received.cardinality() <= Math.ceilDiv(chunks.length, EARLY) && exchange.hasManyGroups(graph.id(late.groups()), (long) FEW_SHOWN * late.keep())) {
+ throw new FewShown();
+ }
+}
 
     void finish() {
       if (received.cardinality() != chunks.length) {

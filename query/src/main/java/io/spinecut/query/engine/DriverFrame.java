@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.operator.sink.ListedKeys;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.sink.Listing;
@@ -107,7 +108,7 @@ final class DriverFrame extends TilelessFrame {
   private static boolean usesRanks(Graph graph) {
     for (int id = 0; id < graph.size(); id++) {
       for (Operator<?> input : graph.operator(id).inputs()) {
-        if (input instanceof Listing && input.scope() == Operator.Scope.GROUPS) {
+        if (input instanceof Listing && input.scope() == Operator.Scope.GROUPS && !(graph.operator(id) instanceof ListedKeys)) {
           return true;
         }
       }

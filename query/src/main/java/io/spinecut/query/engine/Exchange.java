@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.exchange.DriverAsker;
@@ -75,7 +76,10 @@ final class Exchange implements AutoCloseable {
   /** From here on a partition's calls cost more than a larger table's misses in the cache. */
   private static final int MANY_REDUCERS = 24;
 
-  /** Reads what a task gave, unless it lost an input. */
+  /** To keep one in so many of the groups that a worker may return costs a task as much as a pass. */
+private static final int WORTH_A_PASS = 10;
+
+/** Reads what a task gave, unless it lost an input. */
   @FunctionalInterface
   interface Outputs {
     void read(int task, DataInput in) throws IOException;
@@ -126,7 +130,12 @@ final class Exchange implements AutoCloseable {
     return spreads.containsKey(sink);
   }
 
-  /** Of a finished sink, wherever its groups are. */
+  /** Whether its tasks so far have kept so many of a sink's groups, and each a good number. */
+boolean hasManyGroups(int sink, long least) {
+ return spreads.get(sink) instanceof Spread spread && spread.groupsOfATask() >= executor().settings().inlineGroups() / WORTH_A_PASS && spread.estimate() >= least;
+}
+
+/** Of a finished sink, wherever its groups are. */
   boolean isTooLargeToSend(int sink) {
     if (executor == null || !(graph.operator(sink) instanceof Partitioned kind) || kind.isSmall()) {
       return false;
@@ -241,7 +250,7 @@ final class Exchange implements AutoCloseable {
   Object gather(int sink) {
     List<Integer> only = List.of(sink);
     int partitions = partitions(spreadsOf(only));
-    return collect(only, partitions, only, Reduction.gathering(sink), noQuestions())[0];
+    return collect(only, partitions, _ -> true, only, Reduction.gathering(sink), noQuestions())[0];
   }
 
   private Questioning noQuestions() {
@@ -256,11 +265,10 @@ final class Exchange implements AutoCloseable {
   /** Collects some sinks over a source's groups. Each is then finished. */
   void reduce(
       List<Integer> parted,
-      int partitions,
-      List<Integer> targets,
+      int partitions, IntPredicate wanted, List<Integer> targets,
       Wire.Writer work,
       Questioning questioning) {
-    Object[] results = collect(parted, partitions, targets, work, questioning);
+    Object[] results = collect(parted, partitions, wanted, targets, work, questioning);
     for (int at = 0; at < results.length; at++) {
       finish(targets.get(at), results[at]);
     }
@@ -268,14 +276,12 @@ final class Exchange implements AutoCloseable {
 
   private Object[] collect(
       List<Integer> parted,
-      int partitions,
-      List<Integer> targets,
+      int partitions, IntPredicate wanted, List<Integer> targets,
       Wire.Writer work,
       Questioning questioning) {
     Object[] results = targets.stream().map(sink -> graph.sink(sink).start()).toArray();
     List<Size> sizes = parted.stream().map(_ -> new Size()).toList();
-    Round round = new Round(questioning, spreadsOf(parted), partitions, work, this::replace);
-    round.run((_, in) -> {
+    Round round = new Round(questioning, spreadsOf(parted), partitions, work, this::replace); round.run(wanted, (_, in) -> {
       for (Size size : sizes) {
         size.add(in);
       }

@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import java.util.Collections;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.FarSighted.Sight;
@@ -150,7 +151,12 @@ final class Graph {
     }
   }
 
-  int size() {
+  /** Whether one so many times as large and as high would be within the limits. */
+boolean mayGrow(int times) {
+ return times * size() <= MAX_OPERATORS && times * Collections.max(heights) <= MAX_HEIGHT;
+}
+
+int size() {
     return operators.size();
   }
 

@@ -61,6 +61,14 @@ public final class Plan {
   private final Shortcuts shortcuts;
   private final List<Pass> passes;
   private final @Nullable EarlyPage early;
+
+/** What a plan that ranks first would spare. */
+private final @Nullable LateColumns late;
+
+/** In such a plan, the listing of the page's keys. */
+private final @Nullable Listing ranking;
+
+
   private final Map<Integer, List<@Nullable Boundary<Object>>> byLineage;
 
   /** The plan for a document of any layout. */
@@ -107,7 +115,11 @@ public final class Plan {
     }
     spools.forEach(roots::addAll);
     Listing unranked = parts.size() == 1 && page.offset() == 0 ? parts.getFirst().unranked : null;
-    graph = new Graph(roots, unranked, mayOccur);
+    Graph direct = new Graph(roots, unranked, mayOccur);
+LateColumns columns = findLateColumns(direct);
+late = page.ranksFirst() ? null : columns;
+ranking = page.ranksFirst() && columns != null ? columns.narrow() : null;
+graph = ranking == null ? direct : new Graph(roots, unranked, mayOccur);
     shortcuts = findShortcuts.apply(graph);
     BitSet needed = graph.neededFor(roots);
     List<Pass> ranked = Schedule.without(graph, id -> shortcuts.covers(id) || !needed.get(id));
@@ -134,7 +146,7 @@ public final class Plan {
     spools = shared.spools;
     shortcuts = shared.shortcuts;
     passes = shared.passes;
-    early = shared.early;
+    early = shared.early;late = shared.late;ranking = shared.ranking;
     byLineage = shared.byLineage;
     graph = new Graph(shared.graph, arguments);
   }
@@ -149,7 +161,24 @@ public final class Plan {
     return graph.size();
   }
 
-  private void listPage(List<Output.Part> run, boolean alone) {
+  private @Nullable LateColumns findLateColumns(Graph direct) {
+ if (page.stored() || !(output.result() instanceof Output.Table table) || table.runs().size() != 1 || table.runs().getFirst().size() != 1) {
+ return null;
+ }
+ int keep = Math.clamp(page.offset() + page.limit(), 0, Listing.MAX_ROWS);
+ return LateColumns.of(table.runs().getFirst().getFirst(), keep, direct, checks);
+}
+
+@Nullable LateColumns lateColumns() {
+ return LateColumns.mayFollow(passes) ? late : null;
+}
+
+/** If a sink lists the page, and the plan ranks first, the listing that has found the same rows. */
+@Nullable Listing rankingOf(int sink) {
+ return ranking != null && graph.id(parts.getFirst().listing) == sink ? ranking : null;
+}
+
+private void listPage(List<Output.Part> run, boolean alone) {
     Output.Part part = run.getFirst();
     long end = page.offset() + Math.min(page.limit(), Long.MAX_VALUE - page.offset());
     Operator.Scope scope = part.rows().scope();

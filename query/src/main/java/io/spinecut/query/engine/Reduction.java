@@ -344,7 +344,10 @@ public final class Reduction {
     }
   }
 
-  private static void writeSize(GroupTable table, DataOutput out) throws IOException {
+  /** Of the group with a position that a task gave it. */
+static int partitionOf(long position) { return (int) (position >>> Integer.SIZE) - 1; }
+
+private static void writeSize(GroupTable table, DataOutput out) throws IOException {
     Wire.writeLong(out, table.size());
     Wire.writeLong(out, table.keyBytes());
   }

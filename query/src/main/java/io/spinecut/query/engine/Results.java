@@ -1,5 +1,7 @@
 package io.spinecut.query.engine;
 
+import io.spinecut.query.operator.sink.Shortlist;
+import io.spinecut.query.operator.sink.Listing;
 import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.physical.Operator;
@@ -28,7 +30,8 @@ final class Results {
     PARTITION
   }
 
-  private final Graph graph;
+  private final Plan plan;
+private final Graph graph;
   private final Exchange exchange;
   private final Broadcasts broadcasts;
   private final Map<Integer, Object> gathered = new HashMap<>();
@@ -45,8 +48,7 @@ final class Results {
 
   private @Nullable GroupSources sources;
 
-  Results(Graph graph, Exchange exchange) {
-    this.graph = graph;
+  Results(Plan plan, Exchange exchange) { this.plan = plan; this.graph = plan.graph();
     this.exchange = exchange;
     this.broadcasts = new Broadcasts(exchange);
   }
@@ -197,8 +199,20 @@ final class Results {
                 .over(source)
                 .anyMatch(id -> !exchange.isFinished(id) && !targets.contains(id)),
             out -> write(whole.stream().boxed().toList(), questioning, out));
-    exchange.reduce(tables, partitions, targets, work, questioning);
-  }
+    exchange.reduce(tables, partitions, partitionsWithRows(targets), targets, work, questioning);
+}
+
+/** A page that has been ranked is in only a few. */
+private IntPredicate partitionsWithRows(List<Integer> targets) {
+ if (targets.size() > 1 || !(plan.rankingOf(targets.getFirst()) instanceof Listing ranking)) {
+ return _ -> true;
+ }
+ BitSet partitions = new BitSet();
+ for (Shortlist.Entry entry : ((Shortlist) get(graph.id(ranking))).entries()) {
+ partitions.set(Reduction.partitionOf(entry.position()));
+ }
+ return partitions::get;
+}
 
   /** Whether a sink is still to be computed, and waits for no pass and for no other round. */
   private boolean isReady(int id) {

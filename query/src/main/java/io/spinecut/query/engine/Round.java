@@ -1,5 +1,6 @@
 package io.spinecut.query.engine;
 
+import java.util.function.IntPredicate;
 import io.spinecut.query.exchange.Lots;
 import io.spinecut.query.exchange.Receipt;
 import io.spinecut.query.exchange.Spread;
@@ -45,9 +46,17 @@ final class Round implements Lots.Stage {
 
   /** Each partition counts once. */
   void run(Exchange.Outputs outputs) {
-    exchange.bringNear(parted, partitions, true);
-    run(IntStream.range(0, partitions).boxed().toList(), false, outputs);
-  }
+ run(_ -> true, outputs);
+}
+
+/** The same for some of them. */
+void run(IntPredicate chosen, Exchange.Outputs outputs) {
+ List<Integer> wanted = IntStream.range(0, partitions).filter(chosen).boxed().toList();
+ if (wanted.size() == partitions) {
+ exchange.bringNear(parted, partitions, true);
+ }
+ run(wanted, false, outputs);
+}
 
   @Override
   public void runAgain(Set<Integer> lost) {

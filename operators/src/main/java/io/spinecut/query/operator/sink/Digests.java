@@ -55,7 +55,7 @@ final class Digests extends Partitioned {
   @Override
   public GroupTable collect(GroupTable digests, Frame frame) {
     Scratch scratch = frame.scratch();
-    long[] rows = frame.among(frame.real(), source.rows());
+    long[] rows = taken(frame, frame.among(frame.real(), source.rows()));
     if (scratch.isEmpty(rows)) {
       return digests;
     }

@@ -1,5 +1,7 @@
 package io.spinecut.query.operator.sink;
 
+import io.spinecut.query.operator.scalar.Strings;
+import java.util.stream.IntStream;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.exchange.ByPartition;
@@ -33,7 +35,15 @@ public final class Grouping extends Partitioned implements RowSource {
   /** How the valid numbers of a group are totalled. */
   public record Aggregate(NumberCombiner kind, Operator<Numbers> numbers) {}
 
-  private final Operator<long[]> mask;
+  /**
+ * Another table of the members, in which each group finds something of its own, and nothing else looks.
+ *
+ * @param keys give, on that table's rows, the keys of their groups
+ */
+public record Detail(Partitioned table, List<Field> keys) {}
+
+private final List<Detail> details = new ArrayList<>();
+private final Operator<long[]> mask;
   private final List<Field> keys;
   private final List<Aggregate> aggregates;
   private final int bucketKeys;
@@ -76,7 +86,26 @@ public final class Grouping extends Partitioned implements RowSource {
     aggregates.add(aggregate);
   }
 
-  /** Every group. */
+  public void add(Detail detail) { details.add(detail); }
+
+public List<Detail> details() { return List.copyOf(details); }
+
+/** Makes this a {@link Detail} of a grouping by its first keys. */
+public void serve(Grouping owner) { owner.add(new Detail(this, keys.subList(0, owner.keys.size()))); }
+
+/** The keys on the groups' rows, just as the table has them. */
+public List<Field> ownKeys() {
+ return IntStream.range(0, keys.size()).mapToObj(this::ownKey).toList();
+}
+
+private Field ownKey(int key) {
+ Operator<long[]> isTrue = Strings.startsWith(keyText(key), Strings.constant("true"));
+ return new Field(List.of(new Field.StringCase(keyIs(key, Answer.Type.STRING), keyText(key)),
+ new Field.NumberCase(keyIs(key, Answer.Type.NUMBER), keyNumber(key)),
+ new Field.BooleanCase(keyIs(key, Answer.Type.BOOLEAN), isTrue)));
+}
+
+/** Every group. */
   public Operator<long[]> groups() {
     return perGroup("groups", List.of(), (frame, _) -> frame.scratch().all());
   }
@@ -144,15 +173,19 @@ public final class Grouping extends Partitioned implements RowSource {
 
   /** On the rows of any scope, whether some group has these keys. */
   public Operator<long[]> contains(List<Field> values) {
+return contains(this, values);
+}
+
+static Operator<long[]> contains(Operator<GroupTable> table, List<Field> values) {
     List<Operator<?>> inputs = FieldReader.inputs(values);
-    inputs.add(this);
+    inputs.add(table);
     return Filter.of(
         "is a key",
         FieldReader.forms(values),
         inputs,
         (frame, rows) -> {
           RowKeys found = new RowKeys(frame, values, rows);
-          int[] groups = frame.get(this).lookUp(found.count(), found).groups();
+          int[] groups = frame.get(table).lookUp(found.count(), found).groups();
           for (int at = 0; at < found.count(); at++) {
             if (groups[at] == GroupTable.ABSENT) {
               Bits.clear(rows, found.rows()[at]);
@@ -245,7 +278,7 @@ public final class Grouping extends Partitioned implements RowSource {
   }
 
   long[] members(Frame frame) {
-    return frame.among(frame.real(), mask);
+    return taken(frame, frame.among(frame.real(), mask));
   }
 
   @Override
