@@ -13,11 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of columns' values as they cross the network. Values of one length, as ids are, lose
- * the bits that they share at each place, which takes a fifth of zstd's time. One thread uses it.
+ * the bits that they share at each place, which takes far less time than zstd. One thread uses it.
  *
  * <pre>
  * how many bytes there are; and unless there are none, each value's length, or 0 if they differ
- * if they have one length, for each block of values and each long of a value: {@link PackedLongs}
+ * if they have one length, for each block of values and each long of a value:
+ *   {@link IdDigits} and {@link PackedLongs}
  * or else for each portion: the length of its zstd frame and that, or 0 and the portion as it is
  * </pre>
  */
@@ -36,6 +37,7 @@ final class SentBytes implements AutoCloseable {
   private @Nullable ZstdDecompressCtx decompressor;
   private byte[] frame = {};
   private long[] parts = {};
+  private long[] numbers = {};
 
   SentBytes(PackedLongs longs) {
     this.longs = longs;
@@ -119,7 +121,8 @@ final class SentBytes implements AutoCloseable {
         for (int id = 0, at = first * length + place; id < taken; id++, at += length) {
           parts[id] = Bytes.getLong(ids, at) & mask;
         }
-        longs.pack(parts, taken, out);
+        IdDigits.number(parts, taken, numbers).write(out);
+        longs.pack(numbers, taken, out);
       }
     }
   }
@@ -129,7 +132,9 @@ final class SentBytes implements AutoCloseable {
     for (int first = 0; first < count; first += IDS_A_BLOCK) {
       int taken = Math.min(IDS_A_BLOCK, count - first);
       for (int place = 0; place < length; place += widthAt(place, length)) {
+        IdDigits digits = IdDigits.read(in);
         longs.unpack(in, parts, taken);
+        digits.restore(parts, taken);
         for (int id = 0, at = first * length + place; id < taken; id++, at += length) {
           Bytes.setLong(ids, at, parts[id]);
         }
@@ -144,6 +149,7 @@ final class SentBytes implements AutoCloseable {
   private long[] reserveParts(int count) {
     if (parts.length < Math.min(count, IDS_A_BLOCK)) {
       parts = new long[Math.min(count, IDS_A_BLOCK)];
+      numbers = new long[parts.length];
     }
     return parts;
   }

@@ -74,8 +74,34 @@ public final class SentRows {
         Wire.writeLong(out, column.values);
         writeCodes(codes, rows, out);
       }
-      longs.pack(column.words, column.values, out);
+      longs.pack(
+          given.equals(block.columns.getFirst()) ? steps(column) : column.words,
+          column.values,
+          out);
       text.write(column, compresses, out);
+    }
+  }
+
+  /** Buckets mostly rise, so the steps between them take fewer bits. */
+  private static long[] steps(RowColumn buckets) {
+    long[] words = buckets.words;
+    if (words[0] == 0 && PackedLongs.varying(words, 0, buckets.values) == 0) {
+      return words;
+    }
+    Heap.expect((long) Long.BYTES * buckets.values);
+    long[] steps = new long[buckets.values];
+    steps[0] = words[0];
+    for (int row = 1; row < steps.length; row++) {
+      steps[row] = (words[row] - words[row - 1]) & (Buckets.COUNT - 1);
+    }
+    return steps;
+  }
+
+  private static void addUp(long[] steps, int rows) {
+    if (steps[0] != 0 || PackedLongs.varying(steps, 0, rows) != 0) {
+      for (int row = 1; row < rows; row++) {
+        steps[row] = (steps[row] + steps[row - 1]) & (Buckets.COUNT - 1);
+      }
     }
   }
 
@@ -147,5 +173,6 @@ public final class SentRows {
       column.values = values;
       text.read(in, column);
     }
+    addUp(block.buckets(), rows);
   }
 }

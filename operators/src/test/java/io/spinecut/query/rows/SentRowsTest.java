@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SentRowsTest {
@@ -34,6 +35,25 @@ class SentRowsTest {
   @Test
   void idsLoseTheBitsThatTheyShare() {
     assertThat(bytesARow(false, RandomRows.text(random, ROWS, () -> 20, 0))).isBetween(10.0, 10.5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0123456789abcdef, 4", "0123456789ABCDEF, 4", "abcdefghijklmnopqrstuvwxyz234567, 5"})
+  void theDigitsOfIdsTakeFewBitsAndAStrayCharacterSurvives(String alphabet, int bits) {
+    RowColumn ids = RandomRows.text(random, ROWS, () -> 42, 0);
+    for (int at = 0; at < 42 * ROWS; at++) {
+      ids.bytes()[at] = (byte) (at % 42 < 2 ? 'x' : alphabet.charAt(random.nextInt(1 << bits)));
+    }
+    assertThat(bytesARow(false, ids)).isLessThan(5 * bits + 1);
+    for (int stray = 0; stray < 256; stray++) {
+      ids.bytes()[42 * 100 + 20] = (byte) stray;
+      var some = new RowColumn(0, ids.words(), 200, ids.bytes(), 42 * 200);
+      RowBlock block = new RowBlock(200, new long[200], List.of(some));
+      List<Row> arrived = new ArrayList<>();
+      new SentRows()
+          .read(SentRows.of(false, to -> to.add(block)), it -> arrived.addAll(RandomRows.rows(it)));
+      assertThat(arrived).isEqualTo(RandomRows.rows(block));
+    }
   }
 
   @Test
