@@ -73,9 +73,13 @@ public final class Query {
   private record Prepared(Plan plan, byte[] recipe, byte[] question, List<String> hints) {}
 
   /** How a run treats its groups. */
-private enum Tactic { SETTLING, PLAIN, RANKING_FIRST }
+  private enum Tactic {
+    SETTLING,
+    PLAIN,
+    RANKING_FIRST
+  }
 
-private final Source source;
+  private final Source source;
   private final Program written;
   private final boolean isDeep;
   private final Form form;
@@ -200,8 +204,8 @@ private final Source source;
       int done,
       boolean general,
       Tactic tactic) {
-Prepared prepared = prepare(layout, page, general, tactic == Tactic.RANKING_FIRST);
-boolean settles = tactic == Tactic.SETTLING;
+    Prepared prepared = prepare(layout, page, general, tactic == Tactic.RANKING_FIRST);
+    boolean settles = tactic == Tactic.SETTLING;
     Driver driver = new Driver(prepared.plan, prepared.recipe, layout, executor, done, settles);
     try (driver) {
       if (kept == null) {
@@ -251,8 +255,10 @@ boolean settles = tactic == Tactic.SETTLING;
           table,
           prepared.plan.stringKind());
     } catch (Driver.Mistaken _) {
-      return run(layout, page, executor, driver.supersteps(), general, Tactic.PLAIN); } catch (Driver.FewShown _) {
-return run(layout, page, executor, driver.supersteps(), general, Tactic.RANKING_FIRST); } catch (SpinecutException e) {
+      return run(layout, page, executor, driver.supersteps(), general, Tactic.PLAIN);
+    } catch (Driver.FewShown _) {
+      return run(layout, page, executor, driver.supersteps(), general, Tactic.RANKING_FIRST);
+    } catch (SpinecutException e) {
       if (!e.code().equals(KeySlices.MISSED)) {
         throw e;
       }
@@ -313,7 +319,14 @@ return run(layout, page, executor, driver.supersteps(), general, Tactic.RANKING_
     misreadings.addAll(inquiries);
     NameSearch search = misreadings.isEmpty() ? null : NameSearch.of(misreadings);
     Recipe recipe =
-        PLANNER.plan(form, accepted, layout, WantedRows.of(page).rankingFirst(ranksFirst), search, sets, general);
+        PLANNER.plan(
+            form,
+            accepted,
+            layout,
+            WantedRows.of(page).rankingFirst(ranksFirst),
+            search,
+            sets,
+            general);
     Arguments arguments = form.arguments().with(Advice.verdict(misreadings, source));
     Shelf shelf = givesScalar() ? null : page.shelf();
     return new Prepared(

@@ -1,37 +1,37 @@
 package io.spinecut.query.exchange;
 
-import io.spinecut.query.physical.Frame;
-import org.jspecify.annotations.Nullable;
 import io.spinecut.query.group.GroupHashes;
 import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Sink;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A sink of groups, which may stay on the workers and be merged there, a partition at a time. */
 public abstract class Partitioned extends Sink<GroupTable> implements TableKind {
   private @Nullable Operator<long[]> only;
 
-protected Partitioned(String name, List<?> parameters, List<? extends Operator<?>> inputs) {
+  protected Partitioned(String name, List<?> parameters, List<? extends Operator<?>> inputs) {
     super(name, parameters, inputs);
   }
 
   /** Leaves a sink that heeds {@link #taken} only some of its rows, before a plan is made. */
-public final void takeOnly(Operator<long[]> rows) {
- alsoCollect("only some", rows);
- only = rows;
-}
+  public final void takeOnly(Operator<long[]> rows) {
+    alsoCollect("only some", rows);
+    only = rows;
+  }
 
-/** Those of some rows that it is to collect. */
-protected final long[] taken(Frame frame, long[] rows) {
- return only == null ? rows : frame.among(rows, only);
-}
+  /** Those of some rows that it is to collect. */
+  protected final long[] taken(Frame frame, long[] rows) {
+    return only == null ? rows : frame.among(rows, only);
+  }
 
-/**
- * How many of the first keys decide a group's partition. Unless it is all of them, something must
+  /**
+   * How many of the first keys decide a group's partition. Unless it is all of them, something must
    * bound the number of groups that share those.
    */
   public int bucketKeys(GroupTable table) {

@@ -51,7 +51,7 @@ public final class Spread {
   private long heldGroups;
 
   private long heldBytes;
-private int receipts;
+  private int receipts;
 
   /** The run of the groups that came to the driver. */
   private byte @Nullable [] rest;
@@ -74,7 +74,8 @@ private int receipts;
     groups += receipt.groups;
     footprint += receipt.footprint;
     heldGroups += receipt.groups;
-    heldBytes += receipt.bytes;receipts++;
+    heldBytes += receipt.bytes;
+    receipts++;
   }
 
   /** Takes, once all tasks have counted, the groups of those that kept none. */
@@ -102,9 +103,11 @@ private int receipts;
   }
 
   /** How many groups such a task has kept, in the mean. */
-public long groupsOfATask() { return heldGroups / Math.max(1, receipts); }
+  public long groupsOfATask() {
+    return heldGroups / Math.max(1, receipts);
+  }
 
-/** About how many distinct groups there are. */
+  /** About how many distinct groups there are. */
   public long estimate() {
     return isNeverMerged() ? groups : Math.min(groups, sketch.estimate());
   }

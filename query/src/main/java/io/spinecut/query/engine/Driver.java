@@ -36,16 +36,16 @@ public final class Driver implements AutoCloseable {
   }
 
   /** The page shows so few of the groups that the query had better start again, and rank first. */
-public static final class FewShown extends RuntimeException {
- private static final long serialVersionUID = 1;
-}
+  public static final class FewShown extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
-/** That is so if it shows one in this many, and one task in the next number is enough to tell. */
-private static final int FEW_SHOWN = 32;
+  /** That is so if it shows one in this many, and one task in the next number is enough to tell. */
+  private static final int FEW_SHOWN = 32;
 
-private static final int EARLY = 4;
+  private static final int EARLY = 4;
 
-private final Plan plan;
+  private final Plan plan;
   private final Graph graph;
   private final Skeleton skeleton;
   private final Layout layout;
@@ -350,15 +350,18 @@ private final Plan plan;
       counted.add(in);
       if (stage != null) {
         exchange.count(in, stage);
- stopIfFewAreShown();
- }
-}
+        stopIfFewAreShown();
+      }
+    }
 
-private void stopIfFewAreShown() {
- if (plan.lateColumns() instanceof LateColumns late && received.cardinality() <= Math.ceilDiv(chunks.length, EARLY) && exchange.hasManyGroups(graph.id(late.groups()), (long) FEW_SHOWN * late.keep())) {
- throw new FewShown();
- }
-}
+    private void stopIfFewAreShown() {
+      if (plan.lateColumns(pass) instanceof LateColumns late
+          && received.cardinality() <= Math.ceilDiv(chunks.length, EARLY)
+          && late.witnesses().stream()
+              .anyMatch(sink -> exchange.hasManyGroups(sink, (long) FEW_SHOWN * late.keep()))) {
+        throw new FewShown();
+      }
+    }
 
     void finish() {
       if (received.cardinality() != chunks.length) {

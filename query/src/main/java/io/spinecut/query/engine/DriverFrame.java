@@ -1,8 +1,8 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.operator.sink.ListedKeys;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.operator.sink.ListedKeys;
 import io.spinecut.query.operator.sink.Listing;
 import io.spinecut.query.operator.sink.Pairs;
 import io.spinecut.query.operator.sink.RowSource;
@@ -108,7 +108,9 @@ final class DriverFrame extends TilelessFrame {
   private static boolean usesRanks(Graph graph) {
     for (int id = 0; id < graph.size(); id++) {
       for (Operator<?> input : graph.operator(id).inputs()) {
-        if (input instanceof Listing && input.scope() == Operator.Scope.GROUPS && !(graph.operator(id) instanceof ListedKeys)) {
+        if (input instanceof Listing
+            && input.scope() == Operator.Scope.GROUPS
+            && !(graph.operator(id) instanceof ListedKeys)) {
           return true;
         }
       }

@@ -1,6 +1,5 @@
 package io.spinecut.query.engine;
 
-import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.spinecut.query.exchange.DriverAsker;
@@ -39,6 +38,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -76,10 +76,12 @@ final class Exchange implements AutoCloseable {
   /** From here on a partition's calls cost more than a larger table's misses in the cache. */
   private static final int MANY_REDUCERS = 24;
 
-  /** To keep one in so many of the groups that a worker may return costs a task as much as a pass. */
-private static final int WORTH_A_PASS = 10;
+  /**
+   * To keep one in so many of the groups that a worker may return costs a task as much as a pass.
+   */
+  private static final int WORTH_A_PASS = 10;
 
-/** Reads what a task gave, unless it lost an input. */
+  /** Reads what a task gave, unless it lost an input. */
   @FunctionalInterface
   interface Outputs {
     void read(int task, DataInput in) throws IOException;
@@ -131,11 +133,13 @@ private static final int WORTH_A_PASS = 10;
   }
 
   /** Whether its tasks so far have kept so many of a sink's groups, and each a good number. */
-boolean hasManyGroups(int sink, long least) {
- return spreads.get(sink) instanceof Spread spread && spread.groupsOfATask() >= executor().settings().inlineGroups() / WORTH_A_PASS && spread.estimate() >= least;
-}
+  boolean hasManyGroups(int sink, long least) {
+    return spreads.get(sink) instanceof Spread spread
+        && spread.groupsOfATask() >= executor().settings().inlineGroups() / WORTH_A_PASS
+        && spread.estimate() >= least;
+  }
 
-/** Of a finished sink, wherever its groups are. */
+  /** Of a finished sink, wherever its groups are. */
   boolean isTooLargeToSend(int sink) {
     if (executor == null || !(graph.operator(sink) instanceof Partitioned kind) || kind.isSmall()) {
       return false;
@@ -265,7 +269,9 @@ boolean hasManyGroups(int sink, long least) {
   /** Collects some sinks over a source's groups. Each is then finished. */
   void reduce(
       List<Integer> parted,
-      int partitions, IntPredicate wanted, List<Integer> targets,
+      int partitions,
+      IntPredicate wanted,
+      List<Integer> targets,
       Wire.Writer work,
       Questioning questioning) {
     Object[] results = collect(parted, partitions, wanted, targets, work, questioning);
@@ -276,20 +282,25 @@ boolean hasManyGroups(int sink, long least) {
 
   private Object[] collect(
       List<Integer> parted,
-      int partitions, IntPredicate wanted, List<Integer> targets,
+      int partitions,
+      IntPredicate wanted,
+      List<Integer> targets,
       Wire.Writer work,
       Questioning questioning) {
     Object[] results = targets.stream().map(sink -> graph.sink(sink).start()).toArray();
     List<Size> sizes = parted.stream().map(_ -> new Size()).toList();
-    Round round = new Round(questioning, spreadsOf(parted), partitions, work, this::replace); round.run(wanted, (_, in) -> {
-      for (Size size : sizes) {
-        size.add(in);
-      }
-      for (int at = 0; at < results.length; at++) {
-        results[at] = graph.sink(targets.get(at)).absorb(results[at], in);
-      }
-      count(in, round);
-    });
+    Round round = new Round(questioning, spreadsOf(parted), partitions, work, this::replace);
+    round.run(
+        wanted,
+        (_, in) -> {
+          for (Size size : sizes) {
+            size.add(in);
+          }
+          for (int at = 0; at < results.length; at++) {
+            results[at] = graph.sink(targets.get(at)).absorb(results[at], in);
+          }
+          count(in, round);
+        });
     return results;
   }
 

@@ -1,6 +1,5 @@
 package io.spinecut.query.engine;
 
-import java.util.Collections;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.FarSighted.Sight;
@@ -13,6 +12,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -152,11 +152,11 @@ final class Graph {
   }
 
   /** Whether one so many times as large and as high would be within the limits. */
-boolean mayGrow(int times) {
- return times * size() <= MAX_OPERATORS && times * Collections.max(heights) <= MAX_HEIGHT;
-}
+  boolean mayGrow(int times) {
+    return times * size() <= MAX_OPERATORS && times * Collections.max(heights) <= MAX_HEIGHT;
+  }
 
-int size() {
+  int size() {
     return operators.size();
   }
 

@@ -62,12 +62,11 @@ public final class Plan {
   private final List<Pass> passes;
   private final @Nullable EarlyPage early;
 
-/** What a plan that ranks first would spare. */
-private final @Nullable LateColumns late;
+  /** What a plan that ranks first would spare. */
+  private final @Nullable LateColumns late;
 
-/** In such a plan, the listing of the page's keys. */
-private final @Nullable Listing ranking;
-
+  /** In such a plan, the listing of the page's keys. */
+  private final @Nullable Listing ranking;
 
   private final Map<Integer, List<@Nullable Boundary<Object>>> byLineage;
 
@@ -116,10 +115,10 @@ private final @Nullable Listing ranking;
     spools.forEach(roots::addAll);
     Listing unranked = parts.size() == 1 && page.offset() == 0 ? parts.getFirst().unranked : null;
     Graph direct = new Graph(roots, unranked, mayOccur);
-LateColumns columns = findLateColumns(direct);
-late = page.ranksFirst() ? null : columns;
-ranking = page.ranksFirst() && columns != null ? columns.narrow() : null;
-graph = ranking == null ? direct : new Graph(roots, unranked, mayOccur);
+    LateColumns columns = findLateColumns(direct);
+    late = page.ranksFirst() ? null : columns;
+    ranking = page.ranksFirst() && columns != null ? columns.narrow() : null;
+    graph = ranking == null ? direct : new Graph(roots, unranked, mayOccur);
     shortcuts = findShortcuts.apply(graph);
     BitSet needed = graph.neededFor(roots);
     List<Pass> ranked = Schedule.without(graph, id -> shortcuts.covers(id) || !needed.get(id));
@@ -146,7 +145,9 @@ graph = ranking == null ? direct : new Graph(roots, unranked, mayOccur);
     spools = shared.spools;
     shortcuts = shared.shortcuts;
     passes = shared.passes;
-    early = shared.early;late = shared.late;ranking = shared.ranking;
+    early = shared.early;
+    late = shared.late;
+    ranking = shared.ranking;
     byLineage = shared.byLineage;
     graph = new Graph(shared.graph, arguments);
   }
@@ -162,23 +163,34 @@ graph = ranking == null ? direct : new Graph(roots, unranked, mayOccur);
   }
 
   private @Nullable LateColumns findLateColumns(Graph direct) {
- if (page.stored() || !(output.result() instanceof Output.Table table) || table.runs().size() != 1 || table.runs().getFirst().size() != 1) {
- return null;
- }
- int keep = Math.clamp(page.offset() + page.limit(), 0, Listing.MAX_ROWS);
- return LateColumns.of(table.runs().getFirst().getFirst(), keep, direct, checks);
-}
+    if (page.stored()
+        || !(output.result() instanceof Output.Table table)
+        || table.runs().size() != 1
+        || table.runs().getFirst().size() != 1) {
+      return null;
+    }
+    int keep = Math.clamp(page.offset() + page.limit(), 0, Listing.MAX_ROWS);
+    return LateColumns.of(table.runs().getFirst().getFirst(), keep, direct, checks);
+  }
 
-@Nullable LateColumns lateColumns() {
- return LateColumns.mayFollow(passes) ? late : null;
-}
+  /** Null if it has none, or if to start again during a pass would repeat much. */
+  @Nullable LateColumns lateColumns(Pass pass) {
+    boolean mayStartAgain =
+        late != null
+            && LateColumns.mayFollow(passes)
+            && passes.subList(0, passes.indexOf(pass)).stream()
+                .allMatch(it -> it.looksOnlyAtRoots(graph));
+    return mayStartAgain ? late : null;
+  }
 
-/** If a sink lists the page, and the plan ranks first, the listing that has found the same rows. */
-@Nullable Listing rankingOf(int sink) {
- return ranking != null && graph.id(parts.getFirst().listing) == sink ? ranking : null;
-}
+  /**
+   * If a sink lists the page, and the plan ranks first, the listing that has found the same rows.
+   */
+  @Nullable Listing rankingOf(int sink) {
+    return ranking != null && graph.id(parts.getFirst().listing) == sink ? ranking : null;
+  }
 
-private void listPage(List<Output.Part> run, boolean alone) {
+  private void listPage(List<Output.Part> run, boolean alone) {
     Output.Part part = run.getFirst();
     long end = page.offset() + Math.min(page.limit(), Long.MAX_VALUE - page.offset());
     Operator.Scope scope = part.rows().scope();

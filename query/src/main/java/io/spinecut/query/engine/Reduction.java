@@ -345,9 +345,11 @@ public final class Reduction {
   }
 
   /** Of the group with a position that a task gave it. */
-static int partitionOf(long position) { return (int) (position >>> Integer.SIZE) - 1; }
+  static int partitionOf(long position) {
+    return (int) (position >>> Integer.SIZE) - 1;
+  }
 
-private static void writeSize(GroupTable table, DataOutput out) throws IOException {
+  private static void writeSize(GroupTable table, DataOutput out) throws IOException {
     Wire.writeLong(out, table.size());
     Wire.writeLong(out, table.keyBytes());
   }

@@ -1,9 +1,9 @@
 package io.spinecut.query.engine;
 
-import io.spinecut.query.operator.sink.Shortlist;
-import io.spinecut.query.operator.sink.Listing;
 import static java.util.Objects.requireNonNull;
 
+import io.spinecut.query.operator.sink.Listing;
+import io.spinecut.query.operator.sink.Shortlist;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Sink;
 import io.spinecut.query.wire.Wire;
@@ -31,7 +31,7 @@ final class Results {
   }
 
   private final Plan plan;
-private final Graph graph;
+  private final Graph graph;
   private final Exchange exchange;
   private final Broadcasts broadcasts;
   private final Map<Integer, Object> gathered = new HashMap<>();
@@ -48,7 +48,9 @@ private final Graph graph;
 
   private @Nullable GroupSources sources;
 
-  Results(Plan plan, Exchange exchange) { this.plan = plan; this.graph = plan.graph();
+  Results(Plan plan, Exchange exchange) {
+    this.plan = plan;
+    this.graph = plan.graph();
     this.exchange = exchange;
     this.broadcasts = new Broadcasts(exchange);
   }
@@ -200,19 +202,19 @@ private final Graph graph;
                 .anyMatch(id -> !exchange.isFinished(id) && !targets.contains(id)),
             out -> write(whole.stream().boxed().toList(), questioning, out));
     exchange.reduce(tables, partitions, partitionsWithRows(targets), targets, work, questioning);
-}
+  }
 
-/** A page that has been ranked is in only a few. */
-private IntPredicate partitionsWithRows(List<Integer> targets) {
- if (targets.size() > 1 || !(plan.rankingOf(targets.getFirst()) instanceof Listing ranking)) {
- return _ -> true;
- }
- BitSet partitions = new BitSet();
- for (Shortlist.Entry entry : ((Shortlist) get(graph.id(ranking))).entries()) {
- partitions.set(Reduction.partitionOf(entry.position()));
- }
- return partitions::get;
-}
+  /** A page that has been ranked is in only a few. */
+  private IntPredicate partitionsWithRows(List<Integer> targets) {
+    if (targets.size() > 1 || !(plan.rankingOf(targets.getFirst()) instanceof Listing ranking)) {
+      return _ -> true;
+    }
+    BitSet partitions = new BitSet();
+    for (Shortlist.Entry entry : ((Shortlist) get(graph.id(ranking))).entries()) {
+      partitions.set(Reduction.partitionOf(entry.position()));
+    }
+    return partitions::get;
+  }
 
   /** Whether a sink is still to be computed, and waits for no pass and for no other round. */
   private boolean isReady(int id) {

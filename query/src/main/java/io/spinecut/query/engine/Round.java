@@ -1,6 +1,5 @@
 package io.spinecut.query.engine;
 
-import java.util.function.IntPredicate;
 import io.spinecut.query.exchange.Lots;
 import io.spinecut.query.exchange.Receipt;
 import io.spinecut.query.exchange.Spread;
@@ -13,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
@@ -46,17 +46,17 @@ final class Round implements Lots.Stage {
 
   /** Each partition counts once. */
   void run(Exchange.Outputs outputs) {
- run(_ -> true, outputs);
-}
+    run(_ -> true, outputs);
+  }
 
-/** The same for some of them. */
-void run(IntPredicate chosen, Exchange.Outputs outputs) {
- List<Integer> wanted = IntStream.range(0, partitions).filter(chosen).boxed().toList();
- if (wanted.size() == partitions) {
- exchange.bringNear(parted, partitions, true);
- }
- run(wanted, false, outputs);
-}
+  /** The same for some of them. */
+  void run(IntPredicate chosen, Exchange.Outputs outputs) {
+    List<Integer> wanted = IntStream.range(0, partitions).filter(chosen).boxed().toList();
+    if (wanted.size() == partitions) {
+      exchange.bringNear(parted, partitions, true);
+    }
+    run(wanted, false, outputs);
+  }
 
   @Override
   public void runAgain(Set<Integer> lost) {

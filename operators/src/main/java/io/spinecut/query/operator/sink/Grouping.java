@@ -1,7 +1,5 @@
 package io.spinecut.query.operator.sink;
 
-import io.spinecut.query.operator.scalar.Strings;
-import java.util.stream.IntStream;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.exchange.ByPartition;
@@ -13,6 +11,7 @@ import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Groups the rows of a mask by keys and totals numbers for each group. The groups then act as rows
@@ -36,14 +36,15 @@ public final class Grouping extends Partitioned implements RowSource {
   public record Aggregate(NumberCombiner kind, Operator<Numbers> numbers) {}
 
   /**
- * Another table of the members, in which each group finds something of its own, and nothing else looks.
- *
- * @param keys give, on that table's rows, the keys of their groups
- */
-public record Detail(Partitioned table, List<Field> keys) {}
+   * Another table of the members, in which each group finds something of its own, and nothing else
+   * looks.
+   *
+   * @param keys give, on that table's rows, the keys of their groups
+   */
+  public record Detail(Partitioned table, List<Field> keys) {}
 
-private final List<Detail> details = new ArrayList<>();
-private final Operator<long[]> mask;
+  private final List<Detail> details = new ArrayList<>();
+  private final Operator<long[]> mask;
   private final List<Field> keys;
   private final List<Aggregate> aggregates;
   private final int bucketKeys;
@@ -86,26 +87,34 @@ private final Operator<long[]> mask;
     aggregates.add(aggregate);
   }
 
-  public void add(Detail detail) { details.add(detail); }
+  public void add(Detail detail) {
+    details.add(detail);
+  }
 
-public List<Detail> details() { return List.copyOf(details); }
+  public List<Detail> details() {
+    return List.copyOf(details);
+  }
 
-/** Makes this a {@link Detail} of a grouping by its first keys. */
-public void serve(Grouping owner) { owner.add(new Detail(this, keys.subList(0, owner.keys.size()))); }
+  /** Makes this a {@link Detail} of a grouping by its first keys. */
+  public void serve(Grouping owner) {
+    owner.add(new Detail(this, keys.subList(0, owner.keys.size())));
+  }
 
-/** The keys on the groups' rows, just as the table has them. */
-public List<Field> ownKeys() {
- return IntStream.range(0, keys.size()).mapToObj(this::ownKey).toList();
-}
+  /** The keys on the groups' rows, just as the table has them. */
+  public List<Field> ownKeys() {
+    return IntStream.range(0, keys.size()).mapToObj(this::ownKey).toList();
+  }
 
-private Field ownKey(int key) {
- Operator<long[]> isTrue = Strings.startsWith(keyText(key), Strings.constant("true"));
- return new Field(List.of(new Field.StringCase(keyIs(key, Answer.Type.STRING), keyText(key)),
- new Field.NumberCase(keyIs(key, Answer.Type.NUMBER), keyNumber(key)),
- new Field.BooleanCase(keyIs(key, Answer.Type.BOOLEAN), isTrue)));
-}
+  private Field ownKey(int key) {
+    Operator<long[]> isTrue = Strings.startsWith(keyText(key), Strings.constant("true"));
+    return new Field(
+        List.of(
+            new Field.StringCase(keyIs(key, Answer.Type.STRING), keyText(key)),
+            new Field.NumberCase(keyIs(key, Answer.Type.NUMBER), keyNumber(key)),
+            new Field.BooleanCase(keyIs(key, Answer.Type.BOOLEAN), isTrue)));
+  }
 
-/** Every group. */
+  /** Every group. */
   public Operator<long[]> groups() {
     return perGroup("groups", List.of(), (frame, _) -> frame.scratch().all());
   }
@@ -173,10 +182,10 @@ private Field ownKey(int key) {
 
   /** On the rows of any scope, whether some group has these keys. */
   public Operator<long[]> contains(List<Field> values) {
-return contains(this, values);
-}
+    return contains(this, values);
+  }
 
-static Operator<long[]> contains(Operator<GroupTable> table, List<Field> values) {
+  static Operator<long[]> contains(Operator<GroupTable> table, List<Field> values) {
     List<Operator<?>> inputs = FieldReader.inputs(values);
     inputs.add(table);
     return Filter.of(

@@ -33,8 +33,10 @@ public final class KeyCounts extends Partitioned implements ByPartition {
    * @param owner the grouping whose own keys those are, if any
    */
   public Operator<Numbers> countAt(List<Field> keys, @Nullable Grouping owner) {
-    if (owner != null) { grouping.serve(owner); }
-Operator<GroupTable> counted = owner == null ? this : owner.alongside(this);
+    if (owner != null) {
+      grouping.serve(owner);
+    }
+    Operator<GroupTable> counted = owner == null ? this : owner.alongside(this);
     return Operator.local(
         "count of key",
         FieldReader.forms(keys),

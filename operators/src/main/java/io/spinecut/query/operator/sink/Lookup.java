@@ -53,8 +53,10 @@ public final class Lookup<V> extends Partitioned {
    */
   public Operator<Cells<V>> at(
       Operator<long[]> mask, List<Field> fields, @Nullable Grouping owner) {
-    if (owner != null) { owner.add(new Grouping.Detail(this, keys)); }
-Operator<GroupTable> table = owner == null ? this : owner.alongside(this);
+    if (owner != null) {
+      owner.add(new Grouping.Detail(this, keys));
+    }
+    Operator<GroupTable> table = owner == null ? this : owner.alongside(this);
     return Operator.local(
         "look up",
         FieldReader.forms(fields),
@@ -124,7 +126,8 @@ Operator<GroupTable> table = owner == null ? this : owner.alongside(this);
   @Override
   public GroupTable collect(GroupTable totals, Frame frame) {
     Cells<V> cells = frame.get(input);
-    RowKeys members = new RowKeys(frame, keys, taken(frame, frame.scratch().and(cells.valid(), frame.real())));
+    RowKeys members =
+        new RowKeys(frame, keys, taken(frame, frame.scratch().and(cells.valid(), frame.real())));
     int[] groups = totals.add(members.count(), members);
     GroupObjects<V> objects = totals.objects();
     var mayChange = combiner.mayChange(cells);

@@ -46,7 +46,10 @@ public final class Quantile {
     for (int round = 0; round < Brackets.ROUNDS; round++) {
       List<Partitioned> tables = new ArrayList<>();
       for (Source source : sources) {
-        tables.add(open == null ? digests(source, owner) : histogram(source, open));
+        tables.add(open == null ? new Digests(source) : histogram(source, open));
+        if (owner != null) {
+          owner.add(new Grouping.Detail(tables.getLast(), source.keys()));
+        }
       }
       if (open != null) {
         tables.add(open);
@@ -62,13 +65,7 @@ public final class Quantile {
         frame -> keys.isEmpty() ? constant(frame, settled) : byGroup(frame, keys, settled));
   }
 
-  private static Digests digests(Source source, @Nullable Grouping owner) {
- Digests digests = new Digests(source);
- if (owner != null) { owner.add(new Grouping.Detail(digests, source.keys())); }
- return digests;
-}
-
-private static Numbers constant(Frame frame, List<Operator<GroupTable>> settled) {
+  private static Numbers constant(Frame frame, List<Operator<GroupTable>> settled) {
     for (Operator<GroupTable> round : settled) {
       GroupTable table = frame.get(round);
       if (table.size() > 0 && table.totals(0).get(0) instanceof BigDecimal quantile) {

@@ -1,6 +1,5 @@
 package io.spinecut.query.lower.value;
 
-import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
@@ -19,6 +18,7 @@ import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.operator.sink.Lookup;
 import io.spinecut.query.operator.sink.Sharers;
 import io.spinecut.query.physical.Field;
@@ -91,14 +91,22 @@ public final class GroupMembers {
         && all.focus().leadsBack(over.route())) {
       Context rows = all.enter(over);
       Mask inRange =
-          inRange(members.grouping(), rows.where(Sequences.exists(rows, item)),
+          inRange(
+              members.grouping(),
+              rows.where(Sequences.exists(rows, item)),
               adopted(rows, keys, all),
               orderOfNodes(members, all, rows),
               range);
       Nodes nodes = over.along(over.route().keep(inRange));
       kept = members.body() instanceof Nodes ? nodes : new Each(nodes, item);
     } else if (Singles.isAtMostOne(body) && (members.single() || members.followsMembers())) {
-      Mask inRange = inRange(members.grouping(), all.where(Sequences.exists(all, body)), keys, members.order(), range);
+      Mask inRange =
+          inRange(
+              members.grouping(),
+              all.where(Sequences.exists(all, body)),
+              keys,
+              members.order(),
+              range);
       kept = members.body().where(inRange);
     } else {
       throw refusePosition();
@@ -136,14 +144,15 @@ public final class GroupMembers {
   }
 
   /** The rows of a context whose position among those with the same keys is in a range. */
-  private static Mask inRange(Groups owner, Context rows, List<Atom> keys, List<SortKey> order, PositionRange range) {
+  private static Mask inRange(
+      Groups owner, Context rows, List<Atom> keys, List<SortKey> order, PositionRange range) {
     if (range.high() == 1
         && rows.isInDocument()
         && order.getFirst().value().equals(SortKey.DOCUMENT_ORDER.value())) {
       boolean last = range.fromEnd() != order.getFirst().descending();
       Groups ends = new Groups(rows, keys);
-ends.sink().serve(owner.sink());
-return ends.onMembers(last ? NumberCombiner.MAX : NumberCombiner.MIN, Amounts.RANK)
+      ends.sink().serve(owner.sink());
+      return ends.onMembers(last ? NumberCombiner.MAX : NumberCombiner.MIN, Amounts.RANK)
           .equalTo(Amounts.RANK);
     }
     return Leaders.inRange(
@@ -151,11 +160,11 @@ return ends.onMembers(last ? NumberCombiner.MAX : NumberCombiner.MIN, Amounts.RA
         order,
         range,
         own -> {
- var leaders = byKey(rows, keys, own.union(), own.cells());
- List<Field> fields = fields(rows, keys);
- owner.sink().add(new Grouping.Detail(leaders, fields));
- return new ItemSets(own.union(), leaders.at(rows.wanted().operator(), fields, null));
-});
+          var leaders = byKey(rows, keys, own.union(), own.cells());
+          List<Field> fields = fields(rows, keys);
+          owner.sink().add(new Grouping.Detail(leaders, fields));
+          return new ItemSets(own.union(), leaders.at(rows.wanted().operator(), fields, null));
+        });
   }
 
   /**
