@@ -98,6 +98,7 @@ public final class Outboxes {
       if (site.runs().takeSpare(ticket.exchange(), kind) instanceof GroupTable spare) {
         return spare;
       }
+      ((GroupTable) partial).hashBy(ticket.exchange());
       ((GroupTable) partial).expect(lastSizes.getOrDefault(kind, 0));
       return partial;
     }

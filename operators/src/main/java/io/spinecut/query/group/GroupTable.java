@@ -243,6 +243,17 @@ public class GroupTable {
     return next;
   }
 
+  /** Spares an empty table from hashing its long values again for {@link GroupHashes} of a seed. */
+  public void hashBy(long seed) {
+    KeyHasher hasher = new KeyHasher(seed);
+    for (KeyIndex key : keys) {
+      if (key.size() > 0) {
+        throw new IllegalStateException("the table has keys already");
+      }
+      key.values().hashBy(hasher);
+    }
+  }
+
   /** Lets a table that has just been cleared have each group only once again. */
   public void findRepeats() {
     Arrays.stream(keys).forEach(KeyIndex::findRepeats);
@@ -302,6 +313,12 @@ public class GroupTable {
   /** Some of the groups, in that order. */
   public int[] sorted(int[] groups) {
     return Matches.sortedBy(this, IntStream.range(0, keys.length).toArray(), groups);
+  }
+
+  /** Tells whether a group's first key comes after that of one of them. */
+  public IntPredicate startsAfter(int bound) {
+    IntPredicate after = KeyOrder.after(values(0), value(0, bound));
+    return group -> after.test(value(0, group));
   }
 
   /** The groups in whatever order costs least. */

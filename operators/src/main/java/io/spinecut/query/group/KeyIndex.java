@@ -66,7 +66,8 @@ final class KeyIndex {
    * The number of each value of a list. Unless it {@code adds} those that are new, they are {@link
    * GroupTable#ABSENT}, and threads may share the index.
    */
-  int[] number(KeyList list, boolean adds) {
+  int[] number(KeyList given, boolean adds) {
+    KeyList list = given.hashedBy(values.hasher());
     Heap.expect((long) Integer.BYTES * list.size());
     int[] ids = new int[list.size()];
 
@@ -76,7 +77,7 @@ final class KeyIndex {
     return ids;
   }
 
-  /** The same for one block of the values. */
+  /** The same for one block of a list that has its hasher. */
   void number(KeyList list, int from, int to, boolean adds, int[] ids) {
     Room room = ROOM.get();
     long[] words = list.words();

@@ -19,6 +19,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +90,7 @@ public final class KeyList implements StringSink {
   private final Numeral numeral = new Numeral();
   private final byte[] room = new byte[Numeral.WHOLE_BYTES];
   private final Slice spelled = new Slice();
+  private KeyHasher hasher = HASHER;
   private long[] words = new long[16];
   private int size;
 
@@ -299,7 +301,7 @@ public final class KeyList implements StringSink {
     return signs;
   }
 
-  private static long stringWord(byte[] text, int start, int length) {
+  private long stringWord(byte[] text, int start, int length) {
     return length < Long.BYTES
         ? word(SHORT_STRING, Bytes.key(text, start, length))
         : longWord(LONG_STRING, text, start, length);
@@ -394,8 +396,31 @@ public final class KeyList implements StringSink {
     long word = other.words[at];
     if (word < 0) {
       keep(other.bytes, other.start(at), other.length(at));
+      if (!hasher.equals(other.hasher)) {
+        word = word & ~PAYLOAD | payload(hasher, other.bytes, other.spans[at]);
+      }
     }
     add(word);
+  }
+
+  KeyHasher hasher() {
+    return hasher;
+  }
+
+  /** Has an empty list make its long values' words with another hasher than {@link #HASHER}. */
+  void hashBy(KeyHasher other) {
+    hasher = other;
+  }
+
+  /** A list to be read, with the same values and the words that a hasher gives them. */
+  KeyList hashedBy(KeyHasher other) {
+    if (used == 0 || hasher.equals(other)) {
+      return this;
+    }
+    KeyList list = rearranged(IntStream.range(0, size).toArray());
+    list.hasher = other;
+    list.hashLongValues();
+    return list;
   }
 
   /** A list to be read, with each value at the place given for it. */
@@ -405,6 +430,7 @@ public final class KeyList implements StringSink {
     list.size = size;
     list.bytes = bytes;
     list.used = used;
+    list.hasher = hasher;
     list.words = new long[size];
     list.spans = new long[used > 0 ? size : 0];
     for (int at = 0; at < size; at++) {
@@ -462,13 +488,13 @@ public final class KeyList implements StringSink {
     add(word);
   }
 
-  private static long longWord(int form, byte[] text, int start, int length) {
+  private long longWord(int form, byte[] text, int start, int length) {
     boolean mayBeDigits = length <= Numeral.MAX_DIGITS && text[start] <= '9';
     long integer = mayBeDigits ? LongValues.integer(text, start, length) : -1;
     if (integer > 0) {
       return form == LONG_NUMBER ? NUMERIC | integer : integer;
     }
-    return word(form, payload(HASHER, text, span(start, length)));
+    return word(form, payload(hasher, text, span(start, length)));
   }
 
   private static long payload(KeyHasher hasher, byte[] bytes, long span) {
@@ -692,7 +718,7 @@ public final class KeyList implements StringSink {
   long[] hashes(KeyHasher hasher) {
     Heap.expect((long) Long.BYTES * size);
     long[] hashes = Arrays.copyOf(words, size);
-    if (used > 0) {
+    if (used > 0 && !hasher.equals(this.hasher)) {
       hashLongValues(hasher, hashes);
     }
     hasher.ofWords(hashes, size);
@@ -701,7 +727,7 @@ public final class KeyList implements StringSink {
 
   /** Finishes the words of a {@link #view}'s long values, which so far have only their forms. */
   private void hashLongValues() {
-    hashLongValues(HASHER, words);
+    hashLongValues(hasher, words);
   }
 
   private void hashLongValues(KeyHasher hasher, long[] words) {

@@ -6,6 +6,7 @@ import io.spinecut.tree.memory.Heap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.function.IntPredicate;
 
 /**
  * Sorts distinct values: empty, NaN, numbers, Booleans, strings. Each value is read as a series of
@@ -26,10 +27,14 @@ final class KeyOrder {
   private final int[] ids;
 
   private KeyOrder(KeyList values) {
+    this(values, values.size());
+  }
+
+  private KeyOrder(KeyList values, int sorted) {
     this.values = values;
-    Heap.expect(12L * values.size());
-    keys = new long[values.size()];
-    ids = new int[values.size()];
+    Heap.expect(12L * sorted);
+    keys = new long[sorted];
+    ids = new int[sorted];
     Arrays.setAll(ids, id -> id);
   }
 
@@ -47,6 +52,28 @@ final class KeyOrder {
         order.keys, id -> (long) leftRanks[pairs.left(id)] << 32 | rightRanks[pairs.right(id)]);
     RadixSort.sort(order.keys, order.ids, 0, pairs.size());
     return order.ids;
+  }
+
+  /** Tells by its number whether a value comes after one of them. */
+  static IntPredicate after(KeyList values, int bound) {
+    KeyOrder order = new KeyOrder(values, 0);
+    long first = order.part(bound, 0);
+    Slice limit = new Slice();
+    values.text(bound, limit);
+    return id -> {
+      if (values.form(id) == KeyList.LONG_STRING && values.form(bound) == KeyList.LONG_STRING) {
+        Slice text = order.text;
+        values.text(id, text);
+        return Arrays.compareUnsigned(
+                text.bytes(), text.start(), text.end(), limit.bytes(), limit.start(), limit.end())
+            > 0;
+      }
+      int sign = Long.compareUnsigned(order.part(id, 0), first);
+      for (int level = 1; sign == 0 && id != bound; level++) {
+        sign = Long.compareUnsigned(order.part(id, level), order.part(bound, level));
+      }
+      return sign > 0;
+    };
   }
 
   private static int[] ranks(int[] sorted) {

@@ -26,6 +26,7 @@ final class Numbering {
   KeyList start(int count) {
     expected = count;
     list.clear();
+    list.hashBy(index.values().hasher());
     return list;
   }
 

@@ -240,6 +240,23 @@ class GroupTableTest {
   }
 
   @Test
+  void tablesThatHashDifferentlyStillFindEachOthersKeys() {
+    GroupTable.KeyReader keys =
+        each(3, (_, row, into) -> into.addString(Slice.of("a long key " + row)));
+    GroupTable plain = new GroupTable(1, new int[0]);
+    GroupTable seeded = new GroupTable(1, new int[0]);
+    seeded.hashBy(7);
+    assertThat(seeded.add(3, keys)).isEqualTo(plain.add(3, keys));
+    assertThat(seeded.findValues(0, plain.values(0))).containsExactly(0, 1, 2);
+    assertThat(plain.find(3, seeded.allKeys())).containsExactly(0, 1, 2);
+    assertThat(Wire.decode(Wire.encode(plain::write), seeded::addWritten)).containsExactly(0, 1, 2);
+    for (long seed : new long[] {7, 8}) {
+      assertThat(new GroupHashes(seeded, 1, seed).of(2))
+          .isEqualTo(new GroupHashes(plain, 1, seed).of(2));
+    }
+  }
+
+  @Test
   void findingAddsNothing() {
     GroupTable table = new GroupTable(2, new int[0]);
     table.add(2, each(2, (key, row, into) -> into.addNumber(row * (key + 1L), 0)));
