@@ -357,8 +357,7 @@ public final class Driver implements AutoCloseable {
     private void stopIfFewAreShown() {
       if (plan.lateColumns(pass) instanceof LateColumns late
           && received.cardinality() <= Math.ceilDiv(chunks.length, EARLY)
-          && late.witnesses().stream()
-              .anyMatch(sink -> exchange.hasManyGroups(sink, (long) FEW_SHOWN * late.keep()))) {
+          && exchange.hasManyGroups(graph.id(late.groups()), (long) FEW_SHOWN * late.keep())) {
         throw new FewShown();
       }
     }

@@ -127,7 +127,7 @@ final class DriverFrame extends TilelessFrame {
     int[] all = table.unsorted();
     Frame frame = frames.apply(all);
     int[] rows = frame.scratch().ints();
-    int count = Bits.list(listing.contenders(frame), all.length, rows);
+    int count = Bits.list(listing.contenders(frame, table, all), all.length, rows);
     // Of several checks that fail, the one with the earliest row gives the error.
     boolean isRanked = count > 0 && listing.isSmall() && !listing.keepsBest();
     return isRanked || count > all.length / 2

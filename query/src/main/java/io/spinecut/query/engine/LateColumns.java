@@ -25,10 +25,8 @@ import org.jspecify.annotations.Nullable;
  * page's keys fills those tables for these alone, in one more pass. See journal/late-columns.md.
  *
  * @param keep how many groups there are up to the end of the page
- * @param witnesses the sinks that have no more groups than the grouping, which is one of them
  */
-record LateColumns(
-    Output.Part part, int keep, Grouping groups, List<Detail> tables, List<Integer> witnesses) {
+record LateColumns(Output.Part part, int keep, Grouping groups, List<Detail> tables) {
   /** The plan that ranks first is less than so many times as large and as high. */
   private static final int GROWTH = 3;
 
@@ -52,14 +50,7 @@ record LateColumns(
             .filter(it -> shown.contains(it.table()) && !needed.get(graph.id(it.table())))
             .filter(it -> it.table().scope() == Operator.Scope.DOCUMENT)
             .toList();
-    List<Integer> witnesses = new ArrayList<>(List.of(graph.id(groups)));
-    for (Detail detail : groups.details()) {
-      if (shown.contains(detail.table())
-          && detail.table().start().keyCount() == detail.keys().size()) {
-        witnesses.add(graph.id(detail.table()));
-      }
-    }
-    return tables.isEmpty() ? null : new LateColumns(part, keep, groups, tables, witnesses);
+    return tables.isEmpty() ? null : new LateColumns(part, keep, groups, tables);
   }
 
   /** Finds what a group's own columns are made of, down to the sinks that may mix groups. */

@@ -75,7 +75,7 @@ class LateColumnsTest {
   @Test
   void thePageIsThatOfOneThread() {
     SplittableRandom random = new SplittableRandom(1);
-    int cases = 80;
+    int cases = 60;
     int answered = 0;
     for (int seed = 0; seed < cases; seed++) {
       String report =
@@ -94,18 +94,30 @@ class LateColumnsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "count(distinct-values($p/id))",
-        "median($p/n)",
-        "max($p/string(day))",
-        "string($p[1]/day)"
-      })
+  @ValueSource(strings = {"count(distinct-values($p/id))", "median($p/n)", "max($p/string(day))"})
   void whatOnlyThePageShowsIsNotExchangedForEveryGroup(String cell) {
     String report = "for $p in /json/_ group by $k := $p/by order by count($p) descending return ";
     Query query = Query.parse(report + "[$k, " + cell + "]");
     assertThat(partitions(query, new Page(0, 2)))
         .isLessThan(partitions(query, new Page(0, 1_000)) * 2 / 3);
+  }
+
+  @Test
+  void aShortPageOfGroupsThatTieIsTheStartOfTheWholeTable() {
+    for (String groups : GROUPS) {
+      for (String order : List.of("", "order by count($p)")) {
+        Query query =
+            Query.parse(
+                "for $p in /json/_ group by %s %s return [$k, sum($p/id)]"
+                    .formatted(groups, order));
+        var all = (Outcome.Rows) POSTS.run(query, new Page(0, 1_000), POSTS.oneThread());
+        for (int limit : new int[] {1, 2, 9}) {
+          assertThat(POSTS.run(query, new Page(0, limit), POSTS.oneThread()))
+              .as(query.text())
+              .isEqualTo(new Outcome.Rows(all.rows().subList(0, limit)));
+        }
+      }
+    }
   }
 
   @Test

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Contenders {
   /** With more rows than this for each that is kept, a sample finds a bound first. */
-  private static final int SAMPLE_ABOVE = 16;
+  static final int SAMPLE_ABOVE = 16;
 
   private static final Field BY_POSITION =
       Field.of(new Field.NumberCase(Logic.TRUE, Nodes.POSITION));
@@ -36,7 +36,7 @@ final class Contenders {
   private final List<Ordering.Direction> directions;
   private final boolean inDocument;
   private final @Nullable RowSource grouping;
-  private boolean keepsTies;
+  private long @Nullable [] lastTies;
 
   /** Rows that tie are in the order of their nodes. */
   Contenders(Frame frame, List<Output.Order> order) {
@@ -153,10 +153,14 @@ final class Contenders {
     keepBest(0, keep, scratch.copy(rows), rows);
   }
 
-  /** The same for rows in any order: those that tie with the last of the first stay too. */
-  void keepBestWithTies(int keep, long[] rows) {
-    keepsTies = true;
+  /**
+   * The same for rows in any order: those that tie with the last of the first stay too. It returns
+   * those, if some are too many.
+   */
+  long[] keepBestWithTies(int keep, long[] rows) {
+    lastTies = scratch.none();
     keepBest(keep, rows);
+    return lastTies;
   }
 
   /** Of some rows that tie on the keys before a level, clears all but the first few. */
@@ -167,8 +171,10 @@ final class Contenders {
     if (keep == 0) {
       drop(tied, rows);
     } else if (level == order.size()) {
-      if (!keepsTies) {
+      if (lastTies == null) {
         keepEarliest(keep, tied, rows);
+      } else {
+        lastTies = tied;
       }
     } else {
       Ordering.Direction direction = directions.get(level);

@@ -3,6 +3,7 @@ package io.spinecut.query.operator.sink;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.FieldReader;
@@ -17,6 +18,7 @@ import io.spinecut.query.physical.Output;
 import io.spinecut.query.physical.Sink;
 import io.spinecut.query.physical.Support;
 import io.spinecut.query.wire.Wire;
+import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
@@ -25,10 +27,12 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -202,10 +206,24 @@ public final class Listing extends Sink<Shortlist> {
     return scope() == Scope.GROUPS ? RowSource.under(this) : null;
   }
 
-  /** The rows that it could keep, were the frame's in another order. */
-  public long[] contenders(Frame frame) {
+  /** The rows that it could keep, were the frame's in order. They are these groups of a table. */
+  public long[] contenders(Frame frame, GroupTable table, int[] groups) {
+    Scratch scratch = frame.scratch();
     long[] rows = frame.among(frame.real(), part.rows());
-    new Contenders(frame, part.order(), false, null).keepBestWithTies(keep, rows);
+    long[] ties = new Contenders(frame, part.order(), false, null).keepBestWithTies(keep, rows);
+    int[] tied = scratch.ints();
+    int count = Bits.list(ties, scratch.rows(), tied);
+    if (count / Contenders.SAMPLE_ABOVE > keep) {
+      // Ties go by the keys, and any few of them give a bound for the rest.
+      int[] sample = new int[(int) Math.sqrt((double) count * keep)];
+      Arrays.setAll(sample, at -> groups[tied[(int) ((long) at * count / sample.length)]]);
+      IntPredicate loses = table.startsAfter(table.sorted(sample)[keep - 1]);
+      for (int at = 0; at < count; at++) {
+        if (loses.test(groups[tied[at]])) {
+          Bits.clear(rows, tied[at]);
+        }
+      }
+    }
     return rows;
   }
 
