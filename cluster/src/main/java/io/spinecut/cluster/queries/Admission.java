@@ -40,8 +40,11 @@ final class Admission {
   /** So many users without a place are no burst of anybody's, but overload. */
   private static final int CROWD = 32;
 
-  /** What a query without tasks counts as, for its request and its entry in the catalog. */
-  private static final long LEAST_WORK_NANOS = 1_000_000;
+  /** A query with less work than this hardly waits on the workers, or makes others wait. */
+  private static final long COSTLY_NANOS = 10_000_000;
+
+  /** A new user's query is read even if there is no room, while fewer than this are being read. */
+  private static final int MOST_SAMPLED = 16;
 
   /** A query's place. It must be given back with {@link #leave}. */
   static final class Ticket {
@@ -72,6 +75,10 @@ final class Admission {
     /** Whether it has had its turn as a quiet user's. */
     boolean hasPassed() {
       return passed;
+    }
+
+    private boolean holdsCostlyPlace() {
+      return !passed && expectedNanos >= COSTLY_NANOS;
     }
 
     /** For a query that has had its turn. */
@@ -118,6 +125,9 @@ final class Admission {
   /** Of those running, the ones in the places for quiet users. */
   private int passed;
 
+  /** Of the others, the costly ones. */
+  private int costly;
+
   private int waiting;
 
   /** The queries that are {@linkplain #expect expected}, and how many users they are of. */
@@ -145,13 +155,14 @@ final class Admission {
   Room.Place expect(String name, long size) {
     return change(() -> {
       User user = userWithRoomFor(name, size);
+      double expected = user.demand.guess(all.typical());
       boolean hasRoom =
           Math.min(running - passed, pressure.places()) + waiting + coming
                   < pressure.places() + pressure.line()
-              && (waiting < pressure.line() || mayStart(user));
-      double expected = user.demand.guess(all.typical(), now);
-      if (!hasRoom && !(user.coming == 0 && hasPrecedence(user, expected))) {
-        throw refuse(user, expected);
+              && (waiting < pressure.line() || mayStart(user, expected));
+      if (!hasRoom && !(user.coming == 0 && (needsSample(user) || hasPrecedence(user, expected)))) {
+        user.demand.refusedUnread(now);
+        throw refuse();
       }
       countComing(user, 1);
       AtomicBoolean closed = new AtomicBoolean();
@@ -161,6 +172,13 @@ final class Admission {
         }
       };
     });
+  }
+
+  /** Only reading one of his queries can show that a user is quiet. */
+  private boolean needsSample(User user) {
+    return user.demand.isUnknown()
+        && user.running + user.waiting.size() == 0
+        && coming < MOST_SAMPLED;
   }
 
   private synchronized void countComing(User user, int change) {
@@ -177,13 +195,16 @@ final class Admission {
   Ticket enter(String name, long size, QueryCosts.Kind kind) {
     return change(() -> {
       User user = userWithRoomFor(name, size);
-      double expected = costs.nanos(kind, all.typical());
-      if (waiting >= pressure.line() && !mayStart(user) && !hasPrecedence(user, expected)) {
-        throw refuse(user, expected);
+      double expected = costs.nanos(kind);
+      if (waiting >= pressure.line()
+          && !mayStart(user, expected)
+          && !hasPrecedence(user, expected)) {
+        user.demand.refused(expected, now);
+        throw refuse();
       }
       pressure.arrived();
       Ticket ticket = new Ticket(user, bytes.enter(name, size), kind, expected, now);
-      if (mayStart(user) || mayPass(user, expected)) {
+      if (hasPlaceFor(ticket)) {
         start(ticket);
       } else {
         user.waiting.add(ticket);
@@ -195,21 +216,29 @@ final class Admission {
     });
   }
 
-  /** {@code taskNanos} is what the query's tasks took. Repeating it is harmless. */
-  void leave(Ticket ticket, long taskNanos) {
+  /** Repeating it is harmless. */
+  void leave(Ticket ticket, Work work) {
     var _ =
         change(() -> {
           if (ticket.running) {
-            ticket.user.demand.ran(LEAST_WORK_NANOS + taskNanos, now);
-            all.ran(LEAST_WORK_NANOS + taskNanos, now);
-            if (!ticket.eviction.isDone()) {
-              costs.ran(ticket.kind, (double) (LEAST_WORK_NANOS + taskNanos));
-            }
+            learn(ticket, work);
           }
           remove(ticket);
           admit();
           return ticket;
         });
+  }
+
+  private void learn(Ticket ticket, Work work) {
+    long nanos = QueryCosts.LEAST_NANOS + work.taskNanos();
+    ticket.user.demand.ran(nanos, now);
+    all.ran(nanos, now);
+    if (!ticket.eviction.isDone()) {
+      costs.ran(ticket.kind, (double) nanos);
+      if (ticket.holdsCostlyPlace()) {
+        pressure.costlyEnded(work.busyShare());
+      }
+    }
   }
 
   synchronized int running() {
@@ -240,12 +269,12 @@ final class Admission {
   private void catchUp() {
     now = clockNanos.getAsLong();
     int unplaced = waiting + Math.max(0, running + coming - mostRunning);
-    int limits = pressure.places() + pressure.line();
+    List<Integer> limits = limits();
     pressure.advance(now, unplaced > 0);
     if (unplaced >= CROWD && inLine.size() + comingUsers >= CROWD) {
       pressure.overload(now);
     }
-    if (pressure.places() + pressure.line() != limits) {
+    if (!limits().equals(limits)) {
       admit();
       shed();
     }
@@ -260,6 +289,10 @@ final class Admission {
         evict();
       }
     }
+  }
+
+  private List<Integer> limits() {
+    return List.of(pressure.places(), pressure.costlyPlaces(), pressure.line());
   }
 
   /**
@@ -293,7 +326,11 @@ final class Admission {
 
   /** With his next query. */
   private double askedBy(User user) {
-    return user.demand.asked(now) + user.demand.guess(all.typical(), now);
+    return askedBy(user, user.demand.guess(all.typical()));
+  }
+
+  private double askedBy(User user, double expected) {
+    return user.demand.asked(all.typical(), now) + expected;
   }
 
   private User userWithRoomFor(String name, long size) {
@@ -306,15 +343,22 @@ final class Admission {
     return mayPass(user, expected) || displacesAnother(user, expected);
   }
 
-  private SpinecutException refuse(User user, double expected) {
+  private SpinecutException refuse() {
     pressure.arrived();
-    user.demand.refused(expected, now);
     return full("queries waiting");
   }
 
-  private boolean mayStart(User user) {
+  private boolean hasPlaceFor(Ticket ticket) {
+    return mayStart(ticket.user, ticket.expectedNanos)
+        || mayPass(ticket.user, ticket.expectedNanos);
+  }
+
+  private boolean mayStart(User user, double expected) {
     int places = pressure.places();
-    return running < mostRunning && running - passed < places && user.running < places - places / 4;
+    return running < mostRunning
+        && running - passed < places
+        && user.running < places - places / 4
+        && (expected < COSTLY_NANOS || costly < pressure.costlyPlaces());
   }
 
   private boolean mayPass(User user, double expected) {
@@ -325,7 +369,7 @@ final class Admission {
   }
 
   private boolean isQuiet(User user, double expected) {
-    return pressure.isOverloaded() && user.demand.asked(now) + expected <= mostAskedByQuiet;
+    return pressure.isOverloaded() && askedBy(user, expected) <= mostAskedByQuiet;
   }
 
   /** A place in line changes hands only for a plain reason, since its query has been read. */
@@ -355,10 +399,12 @@ final class Admission {
   /** Short of overload a query's cost is left out, so that cheap ones can't starve it. */
   private Rank rank(User user, double expected) {
     return isQuiet(user, expected)
-        ? new Rank(false, user.demand.asked(now) + expected)
+        ? new Rank(false, askedBy(user, expected))
         : new Rank(
             true,
-            user.demand.had(now) + LEAST_WORK_NANOS + (pressure.isOverloaded() ? expected : 0));
+            user.demand.had(now)
+                + QueryCosts.LEAST_NANOS
+                + (pressure.isOverloaded() ? expected : 0));
   }
 
   private void shed() {
@@ -377,12 +423,15 @@ final class Admission {
 
   private void admit() {
     while (waiting > 0 && hasPlace()) {
-      User next =
-          Collections.min(
-              inLine,
-              Comparator.<User>comparingInt(user -> user.running).thenComparing(this::rankInLine));
-      Ticket ticket = next.waiting.getFirst();
-      if (!mayStart(next) && !mayPass(next, ticket.expectedNanos)) {
+      Ticket ticket =
+          inLine.stream()
+              .filter(user -> hasPlaceFor(user.waiting.getFirst()))
+              .min(
+                  Comparator.<User>comparingInt(user -> user.running)
+                      .thenComparing(this::rankInLine))
+              .map(user -> user.waiting.getFirst())
+              .orElse(null);
+      if (ticket == null) {
         break;
       }
       leaveLine(ticket);
@@ -393,6 +442,7 @@ final class Admission {
   private void start(Ticket ticket) {
     ticket.passed = mayPass(ticket.user, ticket.expectedNanos);
     passed += ticket.passed ? 1 : 0;
+    costly += ticket.holdsCostlyPlace() ? 1 : 0;
     started.add(ticket);
     ticket.running = true;
     ticket.startedNanos = now;
@@ -409,6 +459,7 @@ final class Admission {
       ticket.user.running--;
       running--;
       passed -= ticket.passed ? 1 : 0;
+      costly -= ticket.holdsCostlyPlace() ? 1 : 0;
       pressure.departed();
     } else {
       leaveLine(ticket);

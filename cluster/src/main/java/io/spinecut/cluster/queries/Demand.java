@@ -14,6 +14,7 @@ final class Demand {
   private double runs;
   private double refusals;
   private double refusedWork;
+  private double unread;
   private long changedNanos;
 
   Demand(long now) {
@@ -32,23 +33,34 @@ final class Demand {
     refusals++;
   }
 
+  /** It counts at what his other queries prove to cost, even later ones. */
+  void refusedUnread(long now) {
+    fade(now);
+    unread++;
+  }
+
+  /** Whether nothing is known of what his queries cost. */
+  boolean isUnknown() {
+    return runs + refusals == 0;
+  }
+
   double had(long now) {
     return work * left(now);
   }
 
   /** What one query has taken in the mean. */
   double typical() {
-    return runs == 0 ? 0 : work / runs;
+    return runs == 0 ? QueryCosts.LEAST_NANOS : work / runs;
   }
 
   /** With what was refused. */
-  double asked(long now) {
-    return (work + refusedWork) * left(now);
+  double asked(double usualNanos, long now) {
+    return (work + refusedWork + unread * guess(usualNanos)) * left(now);
   }
 
-  /** For a query that hasn't been read: the mean of his others and one of {@code usualNanos}. */
-  double guess(double usualNanos, long now) {
-    return (asked(now) + usualNanos) / ((runs + refusals) * left(now) + 1);
+  /** For a query that hasn't been read: the mean of his others, or else {@code usualNanos}. */
+  double guess(double usualNanos) {
+    return isUnknown() ? usualNanos : (work + refusedWork) / (runs + refusals);
   }
 
   boolean isForgotten(long now) {
@@ -65,6 +77,7 @@ final class Demand {
     runs *= left;
     refusals *= left;
     refusedWork *= left;
+    unread *= left;
     changedNanos = now;
   }
 }

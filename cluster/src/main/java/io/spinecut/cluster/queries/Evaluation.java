@@ -160,8 +160,10 @@ final class Evaluation {
     return running == null ? List.of() : running.timeline();
   }
 
-  long taskNanos() {
-    return timeline().stream().mapToLong(SuperstepStats::getTaskNanos).sum();
+  Work work() {
+    ClusterExecutor running = executor;
+    long taskNanos = timeline().stream().mapToLong(SuperstepStats::getTaskNanos).sum();
+    return running == null ? Work.NONE : new Work(taskNanos, running.busyShare());
   }
 
   private void run(Evaluator evaluator) {

@@ -101,7 +101,7 @@ final class Executions {
       error = RpcErrors.fromStatus(e);
     }
     execution.endedNanos = System.nanoTime();
-    admission.leave(execution.ticket, execution.evaluation.taskNanos());
+    admission.leave(execution.ticket, execution.evaluation.work());
     boolean isLater = execution.key.laterPage() != null;
     if (done != null && isLater && execution.key.storing() == null) {
       uncollected.put(execution.key, done);

@@ -16,12 +16,18 @@ final class Pressure {
   /** Enough to keep the workers busy while some queries are with the coordinator or the catalog. */
   private static final int LEAST_PLACES = 8;
 
+  /** Enough that a free place need not wait for the next arrival. */
+  private static final int LEAST_LINE = 2;
+
+  private static final int FIRST_COSTLY_PLACES = 2;
+
   private static final double RUNNING_SECONDS = 0.1;
-  private static final double WAITING_SECONDS = 0.5;
+  private static final double WAITING_SECONDS = 0.1;
   private static final double BACKLOG_SECONDS = 2;
 
   private final int mostRunning;
   private final int mostWaiting;
+  private CostlyPlaces costly;
   private boolean overloaded;
   private int contraryWindows;
   private long windowNanos;
@@ -33,6 +39,7 @@ final class Pressure {
     this.mostRunning = mostRunning;
     this.mostWaiting = mostWaiting;
     windowNanos = now;
+    costly = new CostlyPlaces(FIRST_COSTLY_PLACES, now);
   }
 
   /** A query has come, whether or not it is let in. */
@@ -45,8 +52,18 @@ final class Pressure {
     departures++;
   }
 
+  /** See {@link CostlyPlaces#ended}. */
+  void costlyEnded(double busyShare) {
+    costly.ended(busyShare);
+  }
+
   /** To be called before each change. */
   void advance(long now, boolean hasLine) {
+    if (overloaded) {
+      costly.advance(now, places());
+    } else {
+      costly = new CostlyPlaces(FIRST_COSTLY_PLACES, now);
+    }
     if (!overloaded && !hasLine) {
       contraryWindows = 0;
       startWindow(now);
@@ -88,21 +105,24 @@ final class Pressure {
   }
 
   int places() {
-    return limit(mostRunning, RUNNING_SECONDS);
+    return limit(LEAST_PLACES, mostRunning, RUNNING_SECONDS);
+  }
+
+  /** How many of the places may go to queries that need much of the workers. */
+  int costlyPlaces() {
+    return overloaded ? costly.count() : mostRunning;
   }
 
   int line() {
-    return limit(mostWaiting, WAITING_SECONDS);
+    return limit(LEAST_LINE, mostWaiting, WAITING_SECONDS);
   }
 
   /** How many may go on running, of those that have begun. */
   int backlog() {
-    return limit(mostRunning, BACKLOG_SECONDS);
+    return limit(LEAST_PLACES, mostRunning, BACKLOG_SECONDS);
   }
 
-  private int limit(int most, double seconds) {
-    return overloaded
-        ? Math.min(most, Math.max(LEAST_PLACES, (int) (departuresASecond * seconds)))
-        : most;
+  private int limit(int least, int most, double seconds) {
+    return overloaded ? Math.min(most, Math.max(least, (int) (departuresASecond * seconds))) : most;
   }
 }

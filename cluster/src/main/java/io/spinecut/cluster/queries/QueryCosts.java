@@ -5,6 +5,9 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 
 /** Predicts a query's task time from recent ones: those with its text, or else on its document. */
 final class QueryCosts {
+  /** What a query without tasks counts as, for its request and its entry in the catalog. */
+  static final long LEAST_NANOS = 1_000_000;
+
   private static final int MOST_KNOWN = 4_096;
   private static final double LEARNING_RATE = 0.3;
 
@@ -29,7 +32,9 @@ final class QueryCosts {
     known.asMap().merge(kind, nanos, (old, latest) -> old + LEARNING_RATE * (latest - old));
   }
 
-  double nanos(Kind kind, double otherwise) {
-    return known.asMap().getOrDefault(kind, known.asMap().getOrDefault(kind.anyText(), otherwise));
+  /** One on an unknown document is taken to be cheap, since only running it can tell. */
+  double nanos(Kind kind) {
+    double onItsDocument = known.asMap().getOrDefault(kind.anyText(), (double) LEAST_NANOS);
+    return known.asMap().getOrDefault(kind, onItsDocument);
   }
 }

@@ -221,7 +221,7 @@ public final class QueryService implements AutoCloseable {
       return new Unrecorded(catalog, versions, abandoned)
           .answer(user, ticket, evaluator, drivers, query, page);
     } finally {
-      admission.leave(ticket, 0);
+      admission.leave(ticket, Work.NONE);
     }
   }
 
@@ -409,7 +409,7 @@ public final class QueryService implements AutoCloseable {
     public void close() {
       if (!taken) {
         stop(evaluation);
-        admission.leave(ticket, evaluation == null ? 0 : evaluation.taskNanos());
+        admission.leave(ticket, evaluation == null ? Work.NONE : evaluation.work());
       }
     }
   }

@@ -218,6 +218,11 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
     });
   }
 
+  /** The share of its calls that left others waiting on their worker when they ended. */
+  public double busyShare() {
+    return job.callEnds.busyShare();
+  }
+
   /** The supersteps so far, the running one included. */
   public List<SuperstepStats> timeline() {
     return dispatcher.call(scheduler -> {

@@ -14,9 +14,16 @@ public final class Job {
 
   volatile String user = "";
 
+  final CallEnds callEnds;
+
   private @Nullable WorkerState[] lastWorkers = {};
 
   public Job(String queryId, Locations locations, long startNanos) {
+    this(queryId, locations, startNanos, new CallEnds());
+  }
+
+  private Job(String queryId, Locations locations, long startNanos, CallEnds callEnds) {
+    this.callEnds = callEnds;
     this.queryId = queryId;
     this.locations = locations;
     this.startNanos = startNanos;
@@ -24,7 +31,7 @@ public final class Job {
 
   /** The same query, with the same place in line. */
   Job on(Locations elsewhere) {
-    Job job = new Job(queryId, elsewhere, startNanos);
+    Job job = new Job(queryId, elsewhere, startNanos, callEnds);
     job.setbackNanos = setbackNanos;
     job.user = user;
     return job;

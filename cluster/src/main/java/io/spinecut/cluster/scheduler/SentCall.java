@@ -141,6 +141,10 @@ final class SentCall {
       }
     }
     dispatcher.arrived.accept(bytes);
+    if (batch.getLast()) {
+      // Its delivery may end the query.
+      call.job().callEnds.add(batch.getBusy());
+    }
     deliver(batch);
     if (batch.getLast()) {
       endAfterParcels();

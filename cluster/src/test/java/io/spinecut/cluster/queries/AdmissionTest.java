@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.cluster.queries.Admission.Ticket;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.memory.Room;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
   private static final long SECOND = 1_000_000_000;
+  private static final QueryCosts.Kind COSTLY = new QueryCosts.Kind("large", 1);
 
   private long nanos;
   private Admission admission = new Admission(4, 5, 1_000, () -> nanos);
@@ -39,7 +43,7 @@ class AdmissionTest {
     admission.enter("ada", 0);
     Ticket bob = admission.enter("bob", 0);
     assertThat(bob.turn).isNotDone();
-    admission.leave(batch.getFirst(), 0);
+    admission.leave(batch.getFirst(), Work.NONE);
     assertThat(bob.turn).isCompleted();
     assertThat(batch.get(3).turn).isNotDone();
   }
@@ -57,8 +61,8 @@ class AdmissionTest {
   void leavingTwiceOrWhileWaitingFreesOnePlace() {
     List<Ticket> tickets = enter("ada", 6);
     for (Ticket ticket : tickets.reversed()) {
-      admission.leave(ticket, 0);
-      admission.leave(ticket, 0);
+      admission.leave(ticket, Work.NONE);
+      admission.leave(ticket, Work.NONE);
     }
     assertThat(admission.running()).isZero();
     assertThat(admission.waiting()).isZero();
@@ -72,7 +76,7 @@ class AdmissionTest {
     admission.enter("bob", 400);
     assertThatThrownBy(() -> admission.enter("eve", 200)).hasMessageContaining("large");
     assertThat(admission.enter("ada", 10).turn).isCompleted();
-    admission.leave(first, 0);
+    admission.leave(first, Work.NONE);
     assertThat(admission.enter("batch", 400).turn).isCompleted();
   }
 
@@ -92,7 +96,7 @@ class AdmissionTest {
     Deque<Ticket> batch = new ArrayDeque<>(enter("batch", 500));
     for (int step = 0; step < 1_000; step++) {
       nanos += step < 100 ? 5 * SECOND : SECOND / 100;
-      admission.leave(batch.removeFirst(), SECOND);
+      admission.leave(batch.removeFirst(), new Work(SECOND, 1));
       batch.add(admission.enter("batch", 0));
     }
     assertThat(admission.running()).isEqualTo(48);
@@ -120,7 +124,7 @@ class AdmissionTest {
         assertThat(admission.running() + admission.waiting()).as("a second's work").isLessThan(50);
         Ticket quiet = admission.enter("quiet", 0);
         assertThat(quiet.turn).isCompleted();
-        admission.leave(quiet, 0);
+        admission.leave(quiet, Work.NONE);
       }
     }
     while (admission.running() > 0) {
@@ -154,7 +158,7 @@ class AdmissionTest {
   void underOverloadAQueryThatIsKnownToBeCheapIsNotRefusedForCostlyOnes() {
     admission = new Admission(64, 1_024, 1_000, () -> nanos);
     var cheap = new QueryCosts.Kind("small", 1);
-    admission.leave(admission.enter("ada", 0, cheap), 0);
+    admission.leave(admission.enter("ada", 0, cheap), Work.NONE);
     Random random = new Random(1);
     List<Ticket> open = new ArrayList<>();
     List<Ticket> own = new ArrayList<>();
@@ -173,17 +177,96 @@ class AdmissionTest {
       }
       List<Ticket> evicted = open.stream().filter(each -> each.eviction.isDone()).toList();
       open.removeAll(evicted);
-      evicted.forEach(ticket -> admission.leave(ticket, 0));
+      evicted.forEach(ticket -> admission.leave(ticket, Work.NONE));
       if (step % 100 == 99) {
         endOldest(open, SECOND / 5);
       }
       for (Ticket ticket : own.stream().filter(each -> each.turn.isDone()).toList()) {
         answered += ticket.turn.isCompletedExceptionally() ? 0 : 1;
         own.remove(ticket);
-        admission.leave(ticket, 0);
+        admission.leave(ticket, Work.NONE);
       }
     }
     assertThat(answered).isEqualTo(32);
+  }
+
+  /** One worker takes 20 ms for a query, which is on its way there for {@code travelMillis}. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 80})
+  void underOverloadTheWorkersStayBusyWithLittleWaitingThere(int travelMillis) {
+    admission = new Admission(64, 1_024, 1_000, () -> nanos);
+    record Sent(Ticket ticket, long arrival) {}
+    Deque<Sent> sent = new ArrayDeque<>();
+    var waitingThere = new LongSummaryStatistics();
+    for (int step = 0, worked = 0; step < 10_000; step++) {
+      nanos += SECOND / 500;
+      tryToEnter("u" + step % 50, COSTLY)
+          .ifPresent(ticket -> {
+            var _ =
+                ticket.turn.thenRun(
+                    () -> sent.add(new Sent(ticket, nanos + travelMillis * 1_000_000L)));
+          });
+      long there = sent.stream().filter(each -> each.arrival <= nanos).count();
+      if (there > 0 && ++worked % 10 == 0) {
+        admission.leave(sent.removeFirst().ticket, new Work(SECOND / 50, there > 1 ? 1 : 0));
+        if (step >= 5_000) {
+          waitingThere.accept(there - 1);
+        }
+      }
+    }
+    assertThat(waitingThere.getCount()).as("of 500 that could end").isGreaterThan(450);
+    assertThat(waitingThere.getAverage()).isLessThan(2);
+  }
+
+  @Test
+  void longQueriesDoNotKeepEveryCostlyPlace() {
+    beginOverload();
+    int running = admission.running();
+    crowd(5);
+    assertThat(admission.running()).isGreaterThan(running);
+  }
+
+  @Test
+  void aNewcomerIsJudgedByHisOwnQueriesAndNotByTheCrowds() {
+    beginOverload();
+    var unread = IntStream.range(0, 16).mapToObj(at -> admission.expect("new" + at, 0)).toList();
+    for (int retry = 0; retry < 20; retry++) {
+      assertThatThrownBy(() -> admission.expect("ada", 0)).hasMessageContaining("waiting");
+    }
+    unread.forEach(Room.Place::close);
+
+    for (int query = 0; query < 5; query++) {
+      admission.expect("ada", 0).close();
+      Ticket own = admission.enter("ada", 0, new QueryCosts.Kind("small", query));
+      assertThat(own.turn).isCompleted();
+      admission.leave(own, Work.NONE);
+    }
+  }
+
+  /** It leaves the line full, of users who have had nothing. */
+  private void beginOverload() {
+    admission = new Admission(64, 1_024, 1_000, () -> nanos);
+    admission.leave(admission.enter("first", 0, COSTLY), new Work(SECOND, 0));
+    var rush = IntStream.range(0, 96).mapToObj(at -> admission.expect("u" + at, 0)).toList();
+    crowd(1);
+    rush.forEach(Room.Place::close);
+    crowd(1);
+  }
+
+  private void crowd(int seconds) {
+    for (int step = 0; step < 100 * seconds; step++) {
+      nanos += SECOND / 100;
+      var _ = tryToEnter("u" + step % 100, COSTLY);
+    }
+  }
+
+  private Optional<Ticket> tryToEnter(String user, QueryCosts.Kind kind) {
+    try {
+      return Optional.of(admission.enter(user, 0, kind));
+    } catch (SpinecutException refused) {
+      assertThat(refused.code()).isEqualTo("TOO_MANY_QUERIES");
+      return Optional.empty();
+    }
   }
 
   private void endOldest(List<Ticket> open) {
@@ -194,6 +277,6 @@ class AdmissionTest {
     open.removeIf(ticket -> ticket.turn.isCompletedExceptionally());
     Ticket oldest = open.stream().filter(ticket -> ticket.turn.isDone()).findFirst().orElseThrow();
     open.remove(oldest);
-    admission.leave(oldest, taskNanos);
+    admission.leave(oldest, new Work(taskNanos, 1));
   }
 }
