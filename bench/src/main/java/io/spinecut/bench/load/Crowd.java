@@ -25,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import javax.net.ssl.HttpsURLConnection;
 
 /**
@@ -50,19 +51,23 @@ final class Crowd implements AutoCloseable {
     }
   }
 
+  record Question(String document, CheckedQuery query) {
+    static Question of(Specimen specimen, QueryClass form) {
+      return new Question(specimen.name(), specimen.workload().query(form, 0));
+    }
+  }
+
   private final ClientSettings settings;
   private final List<String> tokens;
-  private final Specimen specimen;
-  private final List<CheckedQuery> queries;
+  private final Supplier<Question> questions;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Queue<Sent> sent = new ConcurrentLinkedQueue<>();
   private final AtomicReference<String> wrong = new AtomicReference<>("");
 
-  Crowd(ClientSettings settings, List<String> tokens, Specimen specimen, List<QueryClass> mix) {
+  Crowd(ClientSettings settings, List<String> tokens, Supplier<Question> questions) {
     this.settings = settings;
     this.tokens = tokens;
-    this.specimen = specimen;
-    queries = mix.stream().map(each -> specimen.workload().query(each, 0)).toList();
+    this.questions = questions;
   }
 
   /** Starts so many clients, each of which asks again as soon as it has a reply. */
@@ -115,14 +120,15 @@ final class Crowd implements AutoCloseable {
   private void ask(long due) {
     Ending ending;
     try {
-      ending = send(any(queries));
+      ending = send(questions.get());
     } catch (IOException e) {
       ending = Ending.FAILED;
     }
     sent.add(new Sent(due, System.nanoTime(), ending));
   }
 
-  private Ending send(CheckedQuery query) throws IOException {
+  private Ending send(Question question) throws IOException {
+    CheckedQuery query = question.query;
     int rank = (int) Math.pow(tokens.size() + 1, ThreadLocalRandom.current().nextDouble());
     String path = "/v1/queries/" + Ids.next() + "?reuse=false&wait=" + PATIENCE_MILLIS;
     URI url = any(settings.urls()).resolve(path);
@@ -136,7 +142,7 @@ final class Crowd implements AutoCloseable {
     request.setRequestProperty("Authorization", "Bearer " + tokens.get(rank - 1));
     request.setDoOutput(true);
     var body =
-        Map.of("document", specimen.name(), "query", query.text(), "limit", CheckedQuery.ROWS);
+        Map.of("document", question.document, "query", query.text(), "limit", CheckedQuery.ROWS);
     request.getOutputStream().write(JsonObject.write(body).getBytes(StandardCharsets.UTF_8));
     int status = request.getResponseCode();
     byte[] reply;
@@ -154,7 +160,7 @@ final class Crowd implements AutoCloseable {
     return Ending.ANSWERED;
   }
 
-  private static <T> T any(List<T> items) {
+  static <T> T any(List<T> items) {
     return items.get(ThreadLocalRandom.current().nextInt(items.size()));
   }
 

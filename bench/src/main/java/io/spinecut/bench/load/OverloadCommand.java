@@ -2,6 +2,7 @@ package io.spinecut.bench.load;
 
 import io.spinecut.bench.engine.Waits;
 import io.spinecut.bench.load.Crowd.Ending;
+import io.spinecut.bench.load.Crowd.Question;
 import io.spinecut.cli.command.BaseCommand;
 import io.spinecut.cli.option.ByteSize;
 import io.spinecut.cli.output.Terminal;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,7 +34,8 @@ public final class OverloadCommand extends BaseCommand {
 
   private static final long SMALL_BYTES = 100_000;
   private static final int QUIET_PER_SECOND = 2;
-  private static final List<Integer> CLIENTS = List.of(64, 8, 24, 64);
+  private static final int WARMING_CLIENTS = 3;
+  private static final List<Integer> CLIENTS = List.of(8, 24, 64);
   private static final Duration AFTERWARDS = Duration.ofSeconds(15);
 
   @Option(
@@ -50,6 +53,18 @@ public final class OverloadCommand extends BaseCommand {
 
   @Option(names = "--seconds", paramLabel = "N", description = "Of overload. Default: 30.")
   private int seconds = 30;
+
+  @Option(
+      names = "--cheap",
+      paramLabel = "PERCENT",
+      description = "Of the crowd's queries are as cheap as the quiet user's. Default: 0.")
+  private int cheap;
+
+  @Option(
+      names = "--warm",
+      paramLabel = "SECONDS",
+      description = "Of light load first, which leaves the compilers a core. Default: 60.")
+  private int warm = 60;
 
   @Mixin TestbedOptions cluster;
 
@@ -72,19 +87,24 @@ public final class OverloadCommand extends BaseCommand {
       List<String> tokens =
           IntStream.range(0, users).mapToObj(user -> testbed.newReader("crowd-" + user)).toList();
       List<String> quiet = List.of(testbed.newReader("bench-quiet"));
+      List<Question> costly =
+          MIX.stream().map(each -> Question.of(stored.getFirst(), each)).toList();
+      Question small = Question.of(stored.getLast(), QueryClass.Q2);
+      Supplier<Question> mixed =
+          () -> ThreadLocalRandom.current().nextInt(100) < cheap ? small : Crowd.any(costly);
       measure(
-          () -> new Crowd(testbed.settings(), tokens, stored.getFirst(), MIX),
-          () -> new Crowd(testbed.settings(), quiet, stored.getLast(), List.of(QueryClass.Q2)));
+          () -> new Crowd(testbed.settings(), tokens, mixed),
+          () -> new Crowd(testbed.settings(), quiet, () -> small));
     }
   }
 
   private void measure(Supplier<Crowd> crowds, Supplier<Crowd> quietUsers) throws IOException {
     Duration length = Duration.ofSeconds(seconds);
     Duration third = Duration.ofSeconds(Math.ceilDiv(seconds, 3));
-    double peak = 0;
-    for (int clients : CLIENTS) {
-      peak = Math.max(peak, answersASecond(crowds.get(), clients, third));
+    try (Crowd warming = crowds.get()) {
+      warming.askInTurns(WARMING_CLIENTS, Duration.ofSeconds(warm));
     }
+    double peak = peak(crowds, third);
     double idle = idleMillis(quietUsers.get(), third);
     Crowd crowd = crowds.get();
     Crowd quiet = quietUsers.get();
@@ -104,7 +124,7 @@ public final class OverloadCommand extends BaseCommand {
     double answered = crowd.perSecond(Ending.ANSWERED, start, end);
     print("sent: %.1f/s", times * peak);
     // Code is still being compiled, so the peak may have risen.
-    peak = Math.max(peak, answersASecond(crowds.get(), CLIENTS.getLast(), third));
+    peak = Math.max(peak, peak(crowds, third));
     print(
         "refused: %.1f/s, in %s ms at the median and %s ms at p99; neither: %d",
         crowd.perSecond(Ending.REFUSED, start, end),
@@ -119,6 +139,14 @@ public final class OverloadCommand extends BaseCommand {
         Waits.format(beside.percentile(90)));
     print("normal again after: %.1f s", recoverySeconds(crowd, quiet, idle, end));
     print("under overload: %.1f answers/s, %.0f%% of the peak", answered, 100 * answered / peak);
+  }
+
+  private double peak(Supplier<Crowd> crowds, Duration each) throws IOException {
+    double peak = 0;
+    for (int clients : CLIENTS) {
+      peak = Math.max(peak, answersASecond(crowds.get(), clients, each));
+    }
+    return peak;
   }
 
   private double answersASecond(Crowd crowd, int clients, Duration length) throws IOException {
