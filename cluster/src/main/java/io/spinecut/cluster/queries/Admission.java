@@ -310,18 +310,23 @@ final class Admission {
         .forEach(ticket -> news.add(() -> ticket.eviction.completeExceptionally(full("queries"))));
   }
 
-  /** The quiet users are those who ask for least, and together for a quarter of what gets done. */
+  /**
+   * The quiet users are those who ask for least, and together for a quarter of what gets done.
+   * Since that may be nothing, so is anyone who asks for a quarter of what the median user does.
+   */
   private double mostAskedByQuiet() {
+    double[] ascending = users.values().stream().mapToDouble(this::askedBy).sorted().toArray();
+    double median = ascending.length == 0 ? 0 : ascending[(ascending.length - 1) / 2];
     double left = all.had(now) / 4;
     double most = 0;
-    for (double asked : users.values().stream().mapToDouble(this::askedBy).sorted().toArray()) {
+    for (double asked : ascending) {
       if (asked > left) {
         break;
       }
       left -= asked;
       most = asked;
     }
-    return Math.max(left, most);
+    return Math.max(median / 4, Math.max(left, most));
   }
 
   /** With his next query. */

@@ -243,6 +243,13 @@ class AdmissionTest {
     }
   }
 
+  @Test
+  void aQuietUserPassesEvenWhileNothingEnds() {
+    beginOverload();
+    crowd(10);
+    assertThat(admission.enter("ada", 0, COSTLY).turn).isCompleted();
+  }
+
   /** It leaves the line full, of users who have had nothing. */
   private void beginOverload() {
     admission = new Admission(64, 1_024, 1_000, () -> nanos);
