@@ -23,3 +23,5 @@ the events' distinct count at 258, and `github/daily-users` at 255.
 - Choosing the top ten is under 7% of `common-track-titles`, so a faster ranking would gain little.
 - `largest-servers` computes and numbers its first key twice: for the groups (19%), and for the pairs of its distinct count (17%). Taking the groups from the pairs would save the first. That wasn't built.
 - Changing the case of ASCII letters is 10% of `distinct-names`, and its partitions' tasks are 57%.
+
+[Columns in the exchange](rows-as-columns.md) and [late columns](late-columns.md) followed from this.
