@@ -155,11 +155,12 @@ The trials' two joins across documents also agree, on stand-ins made from that d
 
 ## What is left, in order
 
+[What a join sends](what-a-join-sends.md) has the fourth round.
+
 1. A stored hash for long, distinct strings, so that a probe spells nothing.
 2. A small side is looked up only if it is second and in another document. Otherwise the large side's matching rows are shuffled, even when the other has ten.
-3. The sample could be left out where counts in the skeleton already tell the smaller side. A hot key that it misses isn't cut.
-4. Semi-joins share `SmallSide` with joins, but still end in `Grouping.contains` and `Asking`.
+3. The sample could be left out where counts in the skeleton already tell the smaller side.
+4. Semi-joins share `SmallSide` with joins, but still end in `Grouping.contains`. Without a filter they use `Asking`, as large look-ups do.
 5. `min` and `max` of a difference, a `group by` that only counts, and keys of several values list their pairs, and needn't.
 6. Refused: `return ($a/x, $b/y)`; `$b[1]` of a look-up after `group by`; `every` over a path from the root; equalities joined by `or`; a second side in descending order.
-7. On 240 workers, the busy hour's joins took 1.7 times as long as on 30, before the second round. Each sent 75 to 94 MB through the coordinator, and every worker fetched megabytes.
-   Filters now shrink as the cluster grows, which has yet to be timed there.
+7. The coordinator still makes every filter, and gathers every table that it sends.

@@ -259,7 +259,10 @@ public final class Query {
     } catch (Driver.FewShown _) {
       return run(layout, page, executor, driver.supersteps(), general, Tactic.RANKING_FIRST);
     } catch (SpinecutException e) {
-      if (!e.code().equals(KeySlices.MISSED)) {
+      // A hot key's rows may fill a holder's heap before their partition sees them.
+      boolean mayBeMissed =
+          Heap.isTooLarge(e) && prepared.plan.listsPairs() && sets != sets.withCarefulPairs();
+      if (!mayBeMissed && !e.code().equals(KeySlices.MISSED)) {
         throw e;
       }
       return withCarefulPairs().run(layout, page, executor, driver.supersteps(), general, tactic);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A sink of groups, which may stay on the workers and be merged there, a partition at a time. */
 public abstract class Partitioned extends Sink<GroupTable> implements TableKind {
   private @Nullable Operator<long[]> only;
+  private boolean prefersToStay;
 
   protected Partitioned(String name, List<?> parameters, List<? extends Operator<?>> inputs) {
     super(name, parameters, inputs);
@@ -36,6 +37,16 @@ public abstract class Partitioned extends Sink<GroupTable> implements TableKind 
    */
   public int bucketKeys(GroupTable table) {
     return table.keyCount();
+  }
+
+  /** Says, before a plan is made, that it is only going to meet another table by partition. */
+  public final void preferToStay() {
+    prefersToStay = true;
+  }
+
+  @Override
+  public final boolean prefersToStay() {
+    return prefersToStay;
   }
 
   @Override

@@ -22,6 +22,8 @@ public final class FirstParts {
   /** Asking about more costs about as much as reading the tile. */
   private static final int MOST = 500;
 
+  private static final int MOST_ENDS = 8;
+
   private GroupTable values = new GroupTable(1, new int[0]);
 
   /** Then the values are only some, among them the least and the greatest. */
@@ -48,7 +50,7 @@ public final class FirstParts {
   }
 
   private void keepFew() {
-    if (values.size() > MOST) {
+    if (values.size() > (areMany ? MOST_ENDS : MOST)) {
       GroupTable all = values;
       values = new GroupTable(1, new int[0]);
       areMany = true;

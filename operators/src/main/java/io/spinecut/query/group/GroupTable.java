@@ -139,11 +139,6 @@ public class GroupTable {
         : new Found(this, find(count, reader));
   }
 
-  /** Whether to {@link #lookUp} keys is to ask other workers. */
-  public boolean isElsewhere() {
-    return standIn;
-  }
-
   /** The number that each value of a list has for one key, or {@link #ABSENT}. */
   int[] findValues(int key, KeyList values) {
     return keys[key].number(values, false);

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Tells of most keys that one side of a join doesn't have them: a Bloom filter, with all of a key's
@@ -24,6 +25,9 @@ public final class KeyFilter {
 
   /** A hash that is among so many recent ones is not listed again. */
   private static final int RECENT = 256;
+
+  /** Repeats are estimated from one hash in so many. */
+  private static final int SAMPLED = 64;
 
   private static final int START_BYTES = 2 * Long.BYTES;
 
@@ -80,7 +84,7 @@ public final class KeyFilter {
     }
   }
 
-  /** A string that is too short to be a key gets any hash. */
+  /** Of the strings that are too short only the empty one is a key, and all get its hash. */
   private static void hashStarts(byte[] text, int[] starts, int[] lengths, int count, long[] into) {
     for (int at = 0; at < count; at++) {
       into[at] = lengths[at] < START_BYTES ? 0 : start(text, starts[at]);
@@ -96,8 +100,7 @@ public final class KeyFilter {
       @Override
       public void add(Slice text) {
         int row = rows[next++];
-        mask[row >>> 6] &=
-            ~((text.length() < START_BYTES ? 1 : lacks(ofStarts, start(text))) << row);
+        mask[row >>> 6] &= ~(lacks(ofStarts, text.length() < START_BYTES ? 0 : start(text)) << row);
       }
 
       // A loop for each step lets the cache misses overlap.
@@ -222,8 +225,9 @@ public final class KeyFilter {
       for (int at = 0; at < starts.length && !hasShortKeys; at++) {
         values.text(at, text);
         hasShortKeys =
-            values.type(at) != Answer.Type.STRING || text.length() < START_BYTES + Long.BYTES;
-        starts[at] = hasShortKeys ? 0 : start(text);
+            values.type(at) != Answer.Type.STRING
+                || (text.length() > 0 && text.length() < START_BYTES + Long.BYTES);
+        starts[at] = hasShortKeys || text.length() == 0 ? 0 : start(text);
       }
       return starts;
     }
@@ -260,7 +264,31 @@ public final class KeyFilter {
       size += more.length;
     }
 
+    /** About how many different hashes there are. */
+    private int distinct() {
+      long[] sample =
+          Arrays.stream(hashes, 0, size).filter(it -> it % SAMPLED == 0).sorted().toArray();
+      long repeats =
+          IntStream.range(1, sample.length).filter(at -> sample[at] == sample[at - 1]).count();
+      return sample.length < SAMPLED || repeats == 0
+          ? size
+          : (int) Math.min(size, SAMPLED * (sample.length - repeats + SAMPLED));
+    }
+
+    private void dropRepeats() {
+      Arrays.sort(hashes, 0, size);
+      int kept = 1;
+      for (int at = 1; at < size; at++) {
+        hashes[kept] = hashes[at];
+        kept += hashes[at] != hashes[kept - 1] ? 1 : 0;
+      }
+      size = kept;
+    }
+
     public void write(DataOutput out) throws IOException {
+      if (3L * distinct() < 2L * size) {
+        dropRepeats();
+      }
       out.writeBoolean(tooMany);
       out.writeBoolean(hasShortKeys);
       PackedLongs.write(hashes, size, out);
@@ -279,15 +307,16 @@ public final class KeyFilter {
       if (tooMany) {
         return passingAll();
       }
-      long[] ofKeys = filter(0, bitsAKey);
-      long[] ofStarts = hasShortKeys ? new long[0] : filter(Integer.SIZE, bitsAKey);
+      int words = distinct() * bitsAKey / Long.SIZE + 1;
+      long[] ofKeys = filter(0, words);
+      long[] ofStarts = hasShortKeys ? new long[0] : filter(Integer.SIZE, words);
       // Starts that many keys share set fewer bits.
       boolean tellApart = size > 0 && 10 * setBits(ofStarts) >= 9 * setBits(ofKeys);
       return new KeyFilter(ofKeys, tellApart ? ofStarts : new long[0], firsts);
     }
 
-    private long[] filter(int shift, int bitsAKey) {
-      long[] words = new long[size * bitsAKey / Long.SIZE + 1];
+    private long[] filter(int shift, int length) {
+      long[] words = new long[length];
       for (int at = 0; at < size; at++) {
         int hash = (int) (hashes[at] >>> shift);
         words[word(hash, words.length)] |= bits(hash);

@@ -4,6 +4,7 @@ import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,6 +167,14 @@ public final class Matches {
       placed[next[keyOfRight[right]]++] = right;
     }
     return placed;
+  }
+
+  /** Adds to a table without totals the keys of one that another lacks. */
+  public static void addUnmatched(GroupTable own, GroupTable other, GroupTable into) {
+    int[] found = other.find(own.size(), own.allKeys());
+    int[] lacking =
+        IntStream.range(0, own.size()).filter(it -> found[it] == GroupTable.ABSENT).toArray();
+    var _ = into.add(lacking.length, own.keysOf(lacking));
   }
 
   /** Null unless the key has only short whole numbers, as positions are. */

@@ -132,6 +132,14 @@ public interface Frame {
   }
 
   /**
+   * In a sink of constants: keeps another's table from being sent to the workers if it takes over
+   * so many bytes. Returns whether it is kept from them, for this reason or another.
+   */
+  default boolean withholdIfOver(Sink<?> table, long bytes) {
+    return false;
+  }
+
+  /**
    * Each row's group, or null if the rows are all of a table's groups in the order of their keys.
    */
   default int @Nullable [] chosenGroups() {

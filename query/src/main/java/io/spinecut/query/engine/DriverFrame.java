@@ -22,7 +22,7 @@ final class DriverFrame extends TilelessFrame {
   private final IntFunction<Object> results;
   private final LongSupplier firstGroup;
   private int @Nullable [] chosenGroups;
-  private int workers = 1;
+  private @Nullable Exchange exchange;
 
   DriverFrame(
       Graph graph,
@@ -40,10 +40,11 @@ final class DriverFrame extends TilelessFrame {
     return new DriverFrame(graph, results, new Scratch(), 1, () -> 0);
   }
 
-  /** What a sink of one row makes of other sinks' results, for so many workers. */
-  static Object collectConstant(Graph graph, int id, IntFunction<Object> results, int workers) {
+  /** What a sink of one row makes of other sinks' results. */
+  static Object collectConstant(
+      Graph graph, int id, IntFunction<Object> results, Exchange exchange) {
     DriverFrame frame = ofConstants(graph, results);
-    frame.workers = workers;
+    frame.exchange = exchange;
     return graph.sink(id).collect(graph.sink(id).start(), frame);
   }
 
@@ -148,7 +149,12 @@ final class DriverFrame extends TilelessFrame {
 
   @Override
   public int workers() {
-    return workers;
+    return exchange == null ? 1 : exchange.workers();
+  }
+
+  @Override
+  public boolean withholdIfOver(Sink<?> table, long bytes) {
+    return exchange != null && exchange.withholdIfOver(graph.id(table), bytes);
   }
 
   @Override

@@ -107,6 +107,7 @@ final class Exchange implements AutoCloseable {
 
   private final Map<Integer, List<Spread>> answers = new HashMap<>();
   private final Map<Integer, Integer> partitionsBySource = new HashMap<>();
+  private final Map<Integer, Long> sendLimits = new HashMap<>();
   private final Losses losses = new Losses();
   private Duration patience = FIRST_PATIENCE;
   private int sendings;
@@ -148,7 +149,15 @@ final class Exchange implements AutoCloseable {
         spreads.get(sink) instanceof Spread spread
             ? spread.footprint()
             : ((GroupTable) returned(sink)).footprint();
-    return footprint > executor.settings().broadcastBytes();
+    return footprint
+        > Math.min(
+            executor.settings().broadcastBytes(), sendLimits.getOrDefault(sink, Long.MAX_VALUE));
+  }
+
+  /** Lowers the size from which a finished sink {@link #isTooLargeToSend}, and returns that. */
+  boolean withholdIfOver(int sink, long bytes) {
+    sendLimits.merge(sink, bytes, Math::min);
+    return isTooLargeToSend(sink);
   }
 
   /** How workers are to hold some sinks' results for the others, or null if they aren't. */

@@ -11,6 +11,7 @@ import io.spinecut.query.operator.scalar.Logic;
 import io.spinecut.query.operator.scan.Scans;
 import io.spinecut.query.operator.scan.Totals;
 import io.spinecut.query.operator.sink.FirstRows;
+import io.spinecut.query.operator.sink.KeySlices;
 import io.spinecut.query.operator.sink.Listing;
 import io.spinecut.query.operator.sink.Rankings;
 import io.spinecut.query.operator.sink.Shortlist;
@@ -37,6 +38,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled query and a page of its answer, as sinks and the passes that fill them. Immutable. */
@@ -279,6 +281,11 @@ public final class Plan {
   /** Whether an error may be none in a plan that gathers by key. */
   public boolean isHopeful() {
     return output.hopeful();
+  }
+
+  /** Whether some join lists its pairs. */
+  public boolean listsPairs() {
+    return IntStream.range(0, graph.size()).anyMatch(id -> graph.operator(id) instanceof KeySlices);
   }
 
   @Nullable EarlyPage early() {

@@ -133,7 +133,7 @@ final class Results {
       throw new IllegalStateException(graph.operator(id).name() + " is read before its pass");
     }
     if (GroupSources.sourceOf(graph, id) < 0) {
-      exchange.finish(id, DriverFrame.collectConstant(graph, id, this::get, exchange.workers()));
+      exchange.finish(id, DriverFrame.collectConstant(graph, id, this::get, exchange));
       return;
     }
     GroupSources.Needs needs = requireNonNull(sources().of(id));

@@ -85,6 +85,37 @@ class ManyWorkersTest {
     assertThat(workers.passes).isEqualTo(come ? 3 : 2);
   }
 
+  /** Neither set can be sent, and half of the references to the second fail. */
+  @ParameterizedTest
+  @CsvSource({"256, 30", "30, 256"})
+  void aFilterAndItsImpostorsStandInForALargeSet(int askers, int members) {
+    String query = "count(/r/x[@k < %d][%s(@ref = /r/x[@k < %d]/@id)])";
+    int[] asking = IntStream.range(0, ROWS).filter(at -> at % FEW < askers).toArray();
+    int found =
+        (int) IntStream.of(asking).filter(at -> 2 * at < ROWS && 2 * at % FEW < members).count();
+    ManyWorkers workers = workers(8);
+    List<Long> fetched = new ArrayList<>();
+    workers.beforeSuperstep = _ -> fetched.add(workers.fetches.sum());
+    assertThat(answer(query.formatted(askers, "", members), workers)).isEqualTo(found);
+    assertThat(workers.fetches.sum())
+        .as("the last pass fetches no answers")
+        .isPositive()
+        .isEqualTo(fetched.getLast());
+
+    for (int step = 2; step < workers.supersteps; step++) {
+      int fatal = step;
+      ManyWorkers mortal = workers(8);
+      mortal.beforeSuperstep =
+          sent -> {
+            if (sent == fatal) {
+              mortal.kill(mortal.lastUsed);
+            }
+          };
+      assertThat(answer(query.formatted(askers, "not", members), mortal))
+          .isEqualTo(asking.length - found);
+    }
+  }
+
   @Test
   void whereEachWorkerGathersItsOwnRangesARowIsSentOnce() {
     ManyWorkers workers = workers(16);
@@ -141,6 +172,20 @@ class ManyWorkersTest {
     assertThat(workers.supersteps).isEqualTo(4);
     assertThat(workers.bytesFromDriver.sum()).isLessThan(12 * table + 10_000L * count);
     assertThat(Collections.max(workers.bytesByHolder.values())).isLessThan(12 * table);
+  }
+
+  /** The set takes 5 MB. Each worker has to take in all of it, or else sift its own rows. */
+  @ParameterizedTest
+  @CsvSource({"2, 3", "500, 4"})
+  void aSetIsSentOnlyToFewWorkers(int count, int passes) {
+    var settings = new ExchangeSettings(100, 1 << 20, 1 << 20, 8 << 20, ROWS, 1 << 30);
+    ManyWorkers workers = new ManyWorkers(count, DOCUMENT.chunks(), settings, dir);
+    String key = "concat(@id, if (@k < 7) then '" + "-".repeat(440) + "' else '')";
+    assertThat(answer("count(/r/x[%s = /r/x[@k < 7]/%s])".formatted(key, key), workers))
+        .isEqualTo(7 * Math.ceilDiv(ROWS, FEW));
+    assertThat(workers.passes).isEqualTo(passes);
+    assertThat(workers.bytesFromDriver.sum() + workers.fetchedBytes.sum())
+        .isLessThan(20 * 5_000_000);
   }
 
   /**

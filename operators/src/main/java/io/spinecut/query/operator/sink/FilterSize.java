@@ -27,6 +27,9 @@ final class FilterSize extends Sink<Integer> {
   // Nanoseconds. journal/joins.md has the sources.
   private static final double EXCHANGE_A_ROW = 1_500;
   private static final double GATHER_A_KEY = 20;
+  private static final double TAKE_A_TABLES_BYTE = 20;
+  private static final double FIND_IMPOSTORS = 60_000_000;
+  private static final double SIFT_A_ROW = 300;
 
   /**
    * @param passing the share of other keys that pass
@@ -38,12 +41,19 @@ final class FilterSize extends Sink<Integer> {
 
   private final Operator<Numbers> own;
   private final Operator<Numbers> others;
+  private final boolean eitherWay;
 
-  /** From the rows that the sample has of the filter's side, and of the other. */
-  FilterSize(Operator<Numbers> own, Operator<Numbers> others) {
-    super("bits a key", List.of(), List.of(own, others));
+  /**
+   * From the rows that the sample has of the filter's side, and of the other.
+   *
+   * @param eitherWay whether the filter's side is going to shrink to the other's size if it is
+   *     larger
+   */
+  FilterSize(Operator<Numbers> own, Operator<Numbers> others, boolean eitherWay) {
+    super("bits a key", eitherWay ? List.of("either way") : List.of(), List.of(own, others));
     this.own = own;
     this.others = others;
+    this.eitherWay = eitherWay;
   }
 
   static int bits(long few, long many, int workers) {
@@ -70,6 +80,16 @@ final class FilterSize extends Sink<Integer> {
     return best;
   }
 
+  Operator<Numbers> others() {
+    return others;
+  }
+
+  /** The largest set that every worker had better take in, than sift its share of the others. */
+  long bytesWorthSending(Frame frame) {
+    double share = SmallSide.SPACING * frame.get(others).get(0).doubleValue() / frame.workers();
+    return (long) ((FIND_IMPOSTORS + SIFT_A_ROW * share) / TAKE_A_TABLES_BYTE);
+  }
+
   @Override
   public boolean isSmall() {
     return true;
@@ -82,10 +102,10 @@ final class FilterSize extends Sink<Integer> {
 
   @Override
   public Integer collect(Integer none, Frame frame) {
-    return bits(
-        SmallSide.SPACING * frame.get(own).get(0).longValueExact(),
-        SmallSide.SPACING * frame.get(others).get(0).longValueExact(),
-        frame.workers());
+    long few = SmallSide.SPACING * frame.get(own).get(0).longValueExact();
+    long many = SmallSide.SPACING * frame.get(others).get(0).longValueExact();
+    long fewer = eitherWay ? Math.min(few, many) : few;
+    return bits(fewer, few + many - fewer, frame.workers());
   }
 
   @Override

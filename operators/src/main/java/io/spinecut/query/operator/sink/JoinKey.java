@@ -4,6 +4,7 @@ import io.spinecut.query.column.Cells;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.group.HotKeys;
 import io.spinecut.query.group.KeyList;
+import io.spinecut.query.group.ReadKeys;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.FieldReader;
 import io.spinecut.query.physical.Field;
@@ -96,6 +97,13 @@ public sealed interface JoinKey {
               return new int[own.count];
             });
       }
+      return cut(
+          frame,
+          cuts,
+          new Entries(own.count, own.rows, new ReadKeys(whole.width(), own.count, own.keys)));
+    }
+
+    private Entries cut(Frame frame, KeySlices.Cuts cuts, Entries own) {
       long[] hashes = HotKeys.hashes(whole.width(), own.count, own.keys);
       // A task that runs again has to deal its rows in the same way.
       long[] lots =

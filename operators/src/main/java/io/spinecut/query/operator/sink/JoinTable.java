@@ -45,7 +45,7 @@ public final class JoinTable extends Partitioned {
   private JoinKey key;
   private List<Field> identity;
   private final boolean isTotalled;
-  private boolean isPaired;
+
   private final List<Grouping.Aggregate> totals = new ArrayList<>();
   private final List<Field> texts = new ArrayList<>();
   private final List<Object> slots = new ArrayList<>();
@@ -273,10 +273,6 @@ public final class JoinTable extends Partitioned {
     return isTotalled;
   }
 
-  void notePaired() {
-    isPaired = true;
-  }
-
   /** Only a document's rows can be dealt into slices without it. */
   private void dropIdentity() {
     if (key instanceof JoinKey.Sliced sliced && mask.scope() == Scope.DOCUMENT) {
@@ -288,11 +284,6 @@ public final class JoinTable extends Partitioned {
   @Override
   public boolean hasRows() {
     return !isTotalled;
-  }
-
-  @Override
-  public boolean prefersToStay() {
-    return isPaired;
   }
 
   @Override

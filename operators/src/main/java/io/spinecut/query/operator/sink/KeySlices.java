@@ -32,6 +32,9 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
   /** About a partition's worth. */
   private static final int SLICE_ROWS = 16_000;
 
+  /** Keys are counted once a partition has been crowded, so the rows may be wide. */
+  private static final int COUNTED_SLICE_ROWS = 4_000;
+
   // A partition is crowded if it takes so much heap, and has so many times its share of the rows.
   private static final long CROWDED_BYTES = 24 << 20;
   private static final long CROWDED_SHARES = 4;
@@ -64,7 +67,7 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
   }
 
   private static Finder finder(Operator<long[]> rows, JoinKey key, boolean countsAll) {
-    return countsAll ? new CountedKeys(rows, key, 2 * SLICE_ROWS) : Sample.of(rows, key);
+    return countsAll ? new CountedKeys(rows, key, 2 * COUNTED_SLICE_ROWS) : Sample.of(rows, key);
   }
 
   private KeySlices(Finder left, Finder right) {
@@ -76,7 +79,7 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
   /** Stops a side's partition that was to have about so many rows, before it fills the heap. */
   void requireRoom(GroupTable partition, int expected) {
     if (left instanceof Sample
-        && partition.size() > Math.max(2 * SLICE_ROWS, CROWDED_SHARES * expected)
+        && partition.size() > Math.max(2 * COUNTED_SLICE_ROWS, CROWDED_SHARES * expected)
         && partition.footprint() > CROWDED_BYTES) {
       throw SpinecutException.invalid(MISSED, "too many of a join's rows share a key");
     }
@@ -99,16 +102,16 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
     Set<Long> keys = new HashSet<>(lefts.keySet());
     keys.addAll(rights.keySet());
     Map<Long, Cut> cuts = new HashMap<>();
+    int rows = left instanceof Sample ? SLICE_ROWS : COUNTED_SLICE_ROWS;
     double pairs = 0;
     for (long key : keys) {
       long own = lefts.getOrDefault(key, 0L);
       long others = rights.getOrDefault(key, 0L);
       pairs += (double) own * (double) others;
       long most = Math.max(left.spacing * own, right.spacing * others);
-      if (most >= 2 * SLICE_ROWS) {
+      if (most >= 2L * rows) {
         cuts.put(
-            key,
-            new Cut(most == left.spacing * own, Math.clamp(most / SLICE_ROWS, 1, Buckets.COUNT)));
+            key, new Cut(most == left.spacing * own, Math.clamp(most / rows, 1, Buckets.COUNT)));
       }
     }
     return new Cuts(cuts, (long) pairs);

@@ -76,8 +76,8 @@ public final class Pairs extends Operator<Pairs.Block> implements ByPartition, R
     this.left = left;
     this.right = right;
     this.count = count;
-    left.notePaired();
-    right.notePaired();
+    left.preferToStay();
+    right.preferToStay();
   }
 
   /** Whether an operator over pairs would need them to come in the same order every time. */

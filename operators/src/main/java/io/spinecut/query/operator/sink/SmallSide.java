@@ -18,11 +18,13 @@ import io.spinecut.query.physical.Sink;
 import io.spinecut.query.physical.Support;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.TextRange;
+import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,22 +41,27 @@ public final class SmallSide {
 
   private final Finished filter;
 
-  /**
-   * The rows of one side, with their keys, if they are fewer than the others.
-   *
-   * @param hashed whenever they are fewer, the rows whose keys have to pass. They may be known only
-   *     in a later pass
-   */
+  /** The rows of one side, with their keys, if they are fewer than the others. */
   public SmallSide(
       Operator<long[]> rows, Operator<long[]> hashed, List<Field> keys, Operator<long[]> others) {
-    FilterSize size = new FilterSize(Totals.count(sample(rows)), Totals.count(sample(others)));
-    Operator<long[]> isSmall =
-        Operator.cheap(
-            Operator.Scope.CONSTANT,
-            "positive",
-            List.of(),
-            List.of(size),
-            frame -> frame.get(size) > 0 ? frame.scratch().all() : frame.scratch().none());
+    this(
+        hashed,
+        keys,
+        new FilterSize(Totals.count(sample(rows)), Totals.count(sample(others)), false));
+  }
+
+  /** The same whichever side has fewer, where the others have narrowed those that are hashed. */
+  public static SmallSide onceNarrowed(
+      Operator<long[]> rows, Operator<long[]> hashed, List<Field> keys, Operator<long[]> others) {
+    return new SmallSide(
+        hashed,
+        keys,
+        new FilterSize(Totals.count(sample(rows)), Totals.count(sample(others)), true));
+  }
+
+  /** The rows that are hashed, and so pass, may be known only in a later pass */
+  private SmallSide(Operator<long[]> hashed, List<Field> keys, FilterSize size) {
+    Operator<long[]> isSmall = constant("positive", List.of(size), frame -> frame.get(size) > 0);
     filter = new Finished(size, new Hashes(Logic.and(isSmall, hashed), keys));
   }
 
@@ -94,6 +101,13 @@ public final class SmallSide {
     int before = scratch.count(rows);
     retainByStarts(frame, keys.getFirst().cases().getFirst(), rows);
     if (ENOUGH_BY_STARTS * scratch.count(rows) > before) {
+      retainByKeys(frame, keys, rows);
+    }
+  }
+
+  private void retainByKeys(Frame frame, List<Field> keys, long[] rows) {
+    Scratch scratch = frame.scratch();
+    if (!scratch.isEmpty(rows)) {
       RowKeys own = new RowKeys(frame, keys, scratch.copy(scratch.and(rows, frame.real())));
       frame.get(filter).retain(keys.size(), own.count(), own, own.rows(), rows);
     }
@@ -121,28 +135,62 @@ public final class SmallSide {
         });
   }
 
-  /** The rows whose key is one of this side's, which a table has. */
-  public Operator<long[]> occursIn(Grouping table, Field key) {
+  /**
+   * On the asking rows, whether their key is one of this side's, which a table has. If that is dear
+   * to send, the keys that pass the filter meet it in an exchange. The few that it lacks are sent
+   * in its place, and make the filter exact.
+   */
+  public Operator<long[]> occursIn(Grouping table, Operator<long[]> asking, Field key) {
     Field.Case column = key.cases().getFirst();
-    Operator<long[]> exactly = table.contains(List.of(key));
+    List<Field> keys = List.of(key);
+    Operator<long[]> isFar =
+        Totals.any(
+            constant(
+                "is withheld",
+                List.of(table, filter, filter.size.others()),
+                frame -> withholds(frame, table)));
+    // No index is asked here, since it might rule out rows that a later pass looks at.
+    Operator<long[]> passing = mayMatch(Logic.and(isFar, asking), keys);
+    Operator<long[]> isImpostor =
+        Grouping.contains(new Impostors(new Grouping(passing, keys, List.of()), table), keys);
+    Operator<long[]> exactly = table.contains(keys);
     return Filter.of(
         "is a key",
-        FieldReader.forms(List.of(key)),
-        FieldReader.inputs(List.of(key), exactly, table, filter),
+        FieldReader.forms(keys),
+        FieldReader.inputs(keys, exactly, isImpostor, isFar, filter),
         Support.ANYWHERE,
         frame -> isRuledOut(frame, column),
         (frame, rows) -> {
-          KeyFilter known = frame.get(filter);
-          if (!known.passesAll() && !retainIfFew(frame, column, rows)) {
-            // A table that is here answers as quickly as the filter of whole keys.
-            if (frame.get(table).isElsewhere()) {
-              retain(frame, List.of(key), rows);
-            } else {
-              retainByStarts(frame, column, rows);
-            }
+          if (!frame.get(filter).passesAll() && !retainIfFew(frame, column, rows)) {
+            retainByStarts(frame, column, rows);
           }
-          frame.retain(exactly, rows);
+          if (frame.scratch().isEmpty(frame.get(isFar))) {
+            frame.retain(exactly, rows);
+          } else {
+            retainByKeys(frame, keys, rows);
+            Bits.andNot(rows, frame.among(rows, isImpostor), rows, frame.scratch().rows());
+          }
         });
+  }
+
+  private boolean withholds(Frame frame, Grouping table) {
+    if (!frame.get(filter).passesAll()
+        && frame.withholdIfOver(table, filter.size.bytesWorthSending(frame))) {
+      return true;
+    }
+    // This gathers one that can be sent, so that no round looks for impostors.
+    var _ = frame.get(table);
+    return false;
+  }
+
+  private static Operator<long[]> constant(
+      String name, List<Operator<?>> inputs, Predicate<Frame> holds) {
+    return Operator.cheap(
+        Operator.Scope.CONSTANT,
+        name,
+        List.of(),
+        inputs,
+        frame -> holds.test(frame) ? frame.scratch().all() : frame.scratch().none());
   }
 
   private boolean retainIfFew(Frame frame, Field.Case first, long[] rows) {

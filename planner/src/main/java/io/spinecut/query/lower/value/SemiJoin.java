@@ -32,9 +32,9 @@ final class SemiJoin {
     Operator<long[]> asked =
         askers.mayMatch(Logic.and(all, askers.mayOccur(keys.getFirst())), keys);
     // The set's own filter is made in the same pass as its table.
-    SmallSide own = new SmallSide(all, asked, keys, asking);
+    SmallSide own = SmallSide.onceNarrowed(all, asked, keys, asking);
     return comparable.and(
-        Mask.of(own.occursIn(new Grouping(asked, keys, List.of()), sought.getFirst())));
+        Mask.of(own.occursIn(new Grouping(asked, keys, List.of()), asking, sought.getFirst())));
   }
 
   private static boolean haveOneForm(Field one, Field other) {
