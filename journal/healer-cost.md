@@ -46,6 +46,9 @@ A worker that is back is called alive a moment before it can list its disk, and 
 
 The price is that two absences overlap more often, and the groups that they share are down to one copy for 5 s and the time to copy them. [On real machines](constant-failure.md) that case set the p99.
 
+That wait was first the same for any worker. Two outside fault scripts, which kill a worker that has a few MB and allow 100 s for the repair, then stopped at that step. They had a point: five minutes at two copies bought nothing there.
+So a worker with under 1 GiB, which is ten seconds of one sending core, is awaited for 20 s as before. `RebootTest` keeps its assertions, with that limit lowered so that its sample counts as large. The effect on waits under constant failure wasn't measured.
+
 A new worker got one group a pass, at 50 MiB/s. It now gets up to 64, and the rate is what the senders' cores can spare: 100 MiB/s each, shared among the receivers. One new worker among many may take 800 MiB/s,
 and 210 that join 30 one-core workers get 7 MiB/s each, where they used to ask for 350 of each sender.
 

@@ -45,6 +45,7 @@ final class StorageRig implements AutoCloseable {
           Duration.ofMillis(500),
           Duration.ofMinutes(1),
           0,
+          0,
           Duration.ofHours(1),
           0,
           0,

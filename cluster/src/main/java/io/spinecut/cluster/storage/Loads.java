@@ -18,7 +18,11 @@ final class Loads {
   }
 
   long of(Member worker) {
-    return bytes.getOrDefault(worker.getDiskId(), 0L);
+    return of(worker.getDiskId());
+  }
+
+  long of(long disk) {
+    return bytes.getOrDefault(disk, 0L);
   }
 
   long most() {

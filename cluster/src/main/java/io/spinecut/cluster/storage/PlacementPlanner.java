@@ -293,6 +293,7 @@ final class PlacementPlanner {
      */
     private boolean isWorthAwaiting(GroupState state, long disk) {
       return setbacks.mayBeRebooting(disk)
+          && setbacks.isDearToCopy(overall.of(disk))
           && state.group().getDisksList().contains(disk)
           && !state.group().getDamagedList().contains(disk)
           && state.copies() >= Conventions.COPIES - 1

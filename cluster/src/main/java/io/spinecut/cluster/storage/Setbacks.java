@@ -27,6 +27,7 @@ final class Setbacks {
 
   private final Concurrency clock;
   private final long rebootNanos;
+  private final long leastAwaitedBytes;
   private final long delayNanos;
   private final Map<Target, Long> failingSinceNanos = new ConcurrentHashMap<>();
   private final Map<Long, Doubt> doubts = new ConcurrentHashMap<>();
@@ -38,6 +39,7 @@ final class Setbacks {
   Setbacks(Peers peers) {
     clock = peers.concurrency();
     rebootNanos = peers.settings().repairDelay().toNanos();
+    leastAwaitedBytes = peers.settings().leastAwaitedBytes();
     delayNanos = Math.min(rebootNanos, LONGEST_DELAY_NANOS);
   }
 
@@ -71,6 +73,11 @@ final class Setbacks {
   boolean mayBeRebooting(long disk) {
     long now = clock.nanoTime();
     return now - absentSinceNanos.getOrDefault(disk, now) < rebootNanos;
+  }
+
+  /** Whether copying so much is worse than waiting for a reboot. */
+  boolean isDearToCopy(long bytes) {
+    return bytes >= leastAwaitedBytes;
   }
 
   /** Files that are down to one copy wait a quarter as long. */

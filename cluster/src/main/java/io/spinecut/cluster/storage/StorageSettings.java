@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param healInterval the time between two passes of the healer, when nothing has changed
  * @param repairDelay how long a dead worker has to come back before its copies are made anew, while
  *     two others remain
+ * @param leastAwaitedBytes one that holds less is soon copied, and gets no time for a reboot
  * @param repairBytesPerSecond what each core of a worker may send in repair and rebalancing
  * @param scrubInterval the least time between two readings of every file
  * @param scrubBytesPerSecond how fast a worker reads them
@@ -24,6 +25,7 @@ public record StorageSettings(
     Duration callTimeout,
     Duration healInterval,
     Duration repairDelay,
+    long leastAwaitedBytes,
     long repairBytesPerSecond,
     Duration scrubInterval,
     long scrubBytesPerSecond,
@@ -34,12 +36,16 @@ public record StorageSettings(
     boolean converts,
     long convertBytesPerSecond) {
 
+  private static final String PREFIX = "spinecut.storage.";
+
   /** The defaults, except where a system property gives another value. */
   public static StorageSettings fromSystemProperties() {
     return new StorageSettings(
         Duration.ofMillis(number("callTimeoutMillis", 10_000)),
         Duration.ofMillis(number("healIntervalMillis", 5_000)),
         Duration.ofMillis(number("repairDelayMillis", 300_000)),
+        // A delay that an operator has chosen holds for every worker.
+        System.getProperty(PREFIX + "repairDelayMillis") == null ? 1L << 30 : 0,
         number("repairBytesPerSecond", 100 << 20),
         Duration.ofMillis(number("scrubIntervalMillis", 30_000)),
         number("scrubBytesPerSecond", 20 << 20),
@@ -58,6 +64,6 @@ public record StorageSettings(
   }
 
   private static long number(String name, long fallback) {
-    return Tunings.number("spinecut.storage." + name, fallback);
+    return Tunings.number(PREFIX + name, fallback);
   }
 }

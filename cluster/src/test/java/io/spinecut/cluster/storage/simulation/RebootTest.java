@@ -15,24 +15,39 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** How long a healer with the default settings waits for a machine, and how it fills a new one. */
+/** How long a healer with the default times waits for a machine, and how it fills a new one. */
 final class RebootTest {
   private static final Sample SAMPLE = Sample.of(Shape.CATERPILLAR, Notation.XML, 240 << 10);
 
   private final Stage stage = new Stage();
   private final SimulatedCluster cluster = stage.cluster;
   private final List<SimulatedCluster.Worker> workers = cluster.workers;
-  private final Healer healer;
+  private Healer healer = healer(awaitingAnyWorker(StorageSettings.fromSystemProperties()));
 
-  RebootTest() {
+  /** The sample stands for a load that is dear to copy. */
+  private static StorageSettings awaitingAnyWorker(StorageSettings usual) {
+    return new StorageSettings(
+        usual.callTimeout(),
+        usual.healInterval(),
+        usual.repairDelay(),
+        /* leastAwaitedBytes= */ 1,
+        usual.repairBytesPerSecond(),
+        usual.scrubInterval(),
+        usual.scrubBytesPerSecond(),
+        usual.reserveBytes(),
+        usual.uploadLease(),
+        usual.checkpointInterval(),
+        usual.maxSliceBytes(),
+        usual.converts(),
+        usual.convertBytesPerSecond());
+  }
+
+  private Healer healer(StorageSettings settings) {
     Peers usual = stage.coordinator.peers();
-    var defaults = StorageSettings.fromSystemProperties();
-    healer =
-        new Healer(
-            "c0",
-            new Peers(
-                usual.catalog(), usual.view(), usual.network(), usual.concurrency(), defaults),
-            new Manifests(usual.view(), usual.network(), usual.concurrency()));
+    return new Healer(
+        "c0",
+        new Peers(usual.catalog(), usual.view(), usual.network(), usual.concurrency(), settings),
+        new Manifests(usual.view(), usual.network(), usual.concurrency()));
   }
 
   @BeforeEach
@@ -55,6 +70,18 @@ final class RebootTest {
     assertThat(cluster.counts).doesNotContainKey("changePlacement");
     assertThat(stage.health().underReplicated()).isPositive();
     healFor(80);
+    assertThat(stage.health().underReplicated()).isZero();
+  }
+
+  @Test
+  void aWorkerWithLittleOnItIsAwaitedOnlyForARestart() {
+    var defaults = StorageSettings.fromSystemProperties();
+    assertThat(defaults.leastAwaitedBytes()).isEqualTo(1L << 30);
+    healer = healer(defaults);
+    powerOff(0);
+    healFor(10);
+    assertThat(cluster.counts).doesNotContainKey("changePlacement");
+    healFor(20);
     assertThat(stage.health().underReplicated()).isZero();
   }
 

@@ -56,6 +56,7 @@ public final class SimulatedCluster implements AutoCloseable {
           TIMEOUT,
           Duration.ofMillis(100),
           Duration.ofMillis(200),
+          0,
           1 << 20,
           Duration.ofHours(1),
           0,
