@@ -252,8 +252,11 @@ public final class Uploads {
         upload.refuse(new SpinecutException(refusal.kind(), refusal.code(), message));
       }
       Optional<Upload> now = catalog.upload(upload.id());
-      if (now.filter(Upload::getOutrun).isPresent()) {
-        throw now.flatMap(OpenUpload::refusal).orElseThrow();
+      // A rival's other errors may be about another source, but the condition is the key's.
+      Optional<SpinecutException> outrun =
+          now.flatMap(OpenUpload::refusal).filter(Uploads::isOutrun);
+      if (outrun.isPresent() && !(e instanceof SpinecutException own && isOutrun(own))) {
+        throw outrun.get();
       }
       if (now.filter(Upload::hasVersion).isEmpty()) {
         throw e;
@@ -710,7 +713,11 @@ public final class Uploads {
 
   /** Whether the failure shows that the upload can never commit. */
   private static boolean isFinal(SpinecutException failure) {
-    return failure.kind() == Kind.INVALID || failure.code().equals("VERSION_MISMATCH");
+    return failure.kind() == Kind.INVALID || isOutrun(failure);
+  }
+
+  private static boolean isOutrun(SpinecutException failure) {
+    return failure.code().equals("VERSION_MISMATCH");
   }
 
   private Upload find(String user, String id) {

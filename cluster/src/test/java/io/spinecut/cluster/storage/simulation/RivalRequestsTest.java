@@ -171,6 +171,30 @@ final class RivalRequestsTest {
     assertFinal("UPLOAD_CLOSED", () -> coordinator.run(() -> put(body)));
   }
 
+  @Test
+  void bothTriesOfABodyWhoseConditionFailsAreToldSo() {
+    var request = new Uploads.Request("ada", "d", "guarded", OptionalLong.of(0), Format.XML, 0);
+    LongFunction<Scheduler.Job<Version>> stallingFor =
+        seconds ->
+            coordinator.process.fork(() ->
+                put(
+                    request,
+                    new ByteArrayInputStream(FIRST.source()) {
+                      @Override
+                      public synchronized int read(byte[] into, int at, int length) {
+                        coordinator.process.sleep(Duration.ofSeconds(pos < count ? 0 : seconds));
+                        return super.read(into, at, length);
+                      }
+                    }));
+    var earlier = stallingFor.apply(10);
+    cluster.sleep(Duration.ofSeconds(1));
+    var later = stallingFor.apply(3);
+    cluster.sleep(Duration.ofSeconds(1));
+    put("<r/>");
+    assertFinal("VERSION_MISMATCH", later::join);
+    assertFinal("VERSION_MISMATCH", earlier::join);
+  }
+
   private Version put(ByteArrayInputStream body) {
     try {
       return coordinator.uploads().put(REQUEST, null, body);
