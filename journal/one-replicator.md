@@ -32,7 +32,7 @@ Only the last was built. The others were weighed on paper.
 | `PlacementPlanner`, `Receivers.recruit` | choose who gets a missing copy | groups, and files that no placement names |
 | `Repairs`, `Fills` | order, pace and run the copying | the same |
 
-`Race` waits through `Concurrency`, so the code that stores a result's copies now runs in the seeded simulation.
+`Race` waits through `Concurrency`, so the code that chooses and races a result's workers now runs in the seeded simulation.
 
 Two differences are kept on purpose.
 
@@ -44,7 +44,7 @@ Two differences are kept on purpose.
 The census now lists the folders of each conversion that the catalog shows as begun, and a conversion asks it where its chunks have gone. They count as no risk and hold up no drain, since the old files are still there.
 Its manifest is left out, because a later attempt tells a rival's by its fewer copies. We didn't have the conversion confirm its own groups now and then: that would be a third healer, and would stop with its coordinator.
 
-`ConversionTest.theGroupsThatAreDoneOutliveTheirWorkers` replaces all five workers in turn, by losses and by drains, under a conversion that has stopped halfway.
+`ConversionTest.theGroupsThatAreDoneOutliveTheirWorkers` replaces all five workers in turn, by losses and by drains, under a conversion that has stopped halfway. It fails without this.
 
 ## What is left
 
@@ -55,4 +55,4 @@ Its manifest is left out, because a later attempt tells a rival's by its fewer c
 ## The checker never compacted
 
 The fault checker had an appender that paused so that its document would be compacted. We added a check that it was, and that failed: in 445 s on three cores, the nodes' logs showed no attempt at that document, and two compactions of another.
-Its appends go to random places, and nothing makes them meet the rules for a compaction. So a further client now makes one due, by appending within half of a document's chunks and keeping only the last version, and the check is on that.
+Its appends go to random places, and nothing makes them meet the rules for a compaction. So a further client now makes one due, by appending within half of a document's chunks and keeping only the last version, and the check is on that. The next run, with the same seed and faults, saw three, and waited for none at its end.
