@@ -3,6 +3,8 @@
 **The problem.** [load/02](bugs/load-02-overload-collapsed.md) and [load/03](bugs/load-03-id-lists-stalled-everyone.md). The aim, at ten times the load that a cluster can carry: 90% of its peak answers a second, the rest refused at once,
 a quiet user within 3 times his idle wait, and back to normal in 10 s. [The manual](../docs/internals/scheduling.md#overload) states the rules.
 
+The latest changes and figures are in [How many queries run under overload](places-under-overload.md).
+
 ## Step by step
 
 The load of load/02: 250 users by Zipf's law send 1,500 queries a second and retry, 15% of them groupings, to nine nodes that have just started. One run each, on four cores of a busy host, of which the load took one. Each row adds to the last.

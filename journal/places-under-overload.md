@@ -48,3 +48,33 @@ Now unread refusals are only counted, and priced by the queries of his that are 
 On four cores, the same cluster's peak rose from 12 answers a second to 24, 56 and 103 over five minutes of load. So the earlier "63% of the peak just after" probably compared colder code with warmer. The benchmark now has a minute of light load first.
 
 In load/02, on six cores and nodes that have just started, the coordinators' compilers took 76 of 300 core-seconds, their virtual threads 52, Raft 42, the sockets' threads 31 and gRPC 24. Refusals are within those 31, so cheaper ones could gain a tenth at most. We left them.
+
+## Figures
+
+`bench overload --size 300MB --seconds 15`, with the nodes on eight cores and the load on two others. It is **one** run of each build, side by side on a quiet host, before the rule of the median below.
+
+| | Aim | Before | Now | `--cheap 85`, before | Now |
+|---|---|---|---|---|---|
+| answers a second, and as a share of the peak | 90% | 96, 102% | 95, 104% | 627, 131% | 700, 164% |
+| a refusal, at the median and at p99, in ms | at once | 1.3, 1,197 | 1.2, **961** | 5.5, 1,575 | 3.8, **542** |
+| the quiet user: idle, median, p90, in ms | median within 3 times | 20, 43, 374 | 8, **26**, 113 | 7, 257, 1,751 | 8, **230**, 454 |
+| back to normal | 10 s | 1 s | 0.5 s | 1 s | 0.5 s |
+
+Every request had a reply. Shares pass 100% partly because cheap queries are preferred. The idle wait of 20 ms was 7 a minute later.
+
+The crowd of load/02, on six cores that it shared with nodes that had just started, got every reply from both builds. The quiet user's median was 3.8 s before and 2.2 s now in the first ten seconds, and at most 0.2 s in the last twenty.
+He was refused 71 and 88 times, so the new pricing did nothing for him there. With reuse off, the script didn't end in 170 s on either.
+
+## When nothing ends
+
+`check overload` failed on four cores that other test clusters shared, with the host's load over 200. One query ended in the first 45 s, so a quarter of what gets done was nothing, and the quiet user was refused 20 times in a row.
+Now he is also quiet if he asks for under a quarter of what the median user does.
+
+**The check failed again with that,** as starved: five of his six requests had no reply, the catalog was unavailable for a while, and the crowd once went 5 s without an answer. The build from before all these changes failed there too, but in only one of its two phases.
+These are single runs under unequal load, so they don't show that the changes are harmless. It has not been run on quiet cores since.
+
+## Left
+
+- **A crowd of cheap queries.** Its places and the quiet ones together hold 0.3 s of work, and much of that crowd is quiet by task time. Adapting those places to a cheap query's wait, as `CostlyPlaces` does to the workers, has not been measured.
+- **A starved coordinator.** A query that fails before its tasks run teaches admission that it is cheap, and so does a refusal on an unknown document. That is probably why the quiet places were all taken in the second failed check. And a request's `wait` doesn't bound its wait for the catalog.
+- None of this has run on separate machines, or under TLS.
