@@ -32,3 +32,7 @@ The last two have the shorter ids too. **It is a trade:** the members' filter ru
 - **`$e[1]/x` gains nothing.** The grouping itself and some checks need each group's first member, so that table can't be narrowed. Starting again in the second pass took 1.49 of the time, and in the first 1.05 and 1.12.
   A query now never starts again once a full pass has ended.
 - Where most groups tie, all were sorted by key to find the page's. A sample now gives a bound. We expected a sixth less for unique keys, and measured 0.97 (0.92 to 1.05), and 1.01 for a page in the order of keys.
+
+## With real processes
+
+On four workers with heaps of 256 MB, the first three pages were those of the whole stored tables. The pass that was cut short took 2 to 8% of the task time, and the pass for the winners about a fifth.
