@@ -16,6 +16,7 @@ final class Lexer {
           + "\\x{10000}-\\x{EFFFF}";
   private static final String PART =
       "[" + START + "][" + START + "0-9.\\xB7\\u0300-\\u036F\\u203F\\u2040-]*+";
+  static final String QUALIFIED_NAME = PART + "(?::" + PART + ")?";
   private static final Pattern NAME =
       Pattern.compile("\\*:" + PART + "|" + PART + "(?::\\*|:" + PART + ")?");
   private static final Pattern NUMBER =
@@ -25,11 +26,15 @@ final class Lexer {
 
   private final Source source;
   private final String text;
+  private final List<Token> tokens = new ArrayList<>();
+  private final Markup markup;
   private int next;
 
   private Lexer(Source source) {
     this.source = source;
     this.text = source.text();
+    this.markup = new Markup(source, tokens, this::enclosed);
+
     // An editor's byte order mark would be the first letter of a name.
     this.next = text.startsWith("\uFEFF") ? 1 : 0;
   }
@@ -37,12 +42,33 @@ final class Lexer {
   /** The last token is the END. */
   static List<Token> tokens(Source source) {
     Lexer lexer = new Lexer(source);
-    List<Token> tokens = new ArrayList<>();
     while (lexer.skipBlanks()) {
-      tokens.add(lexer.token());
+      lexer.advance();
     }
-    tokens.add(new Token(Kind.END, "", source.text().stripTrailing().length()));
-    return tokens;
+    lexer.tokens.add(new Token(Kind.END, "", source.text().stripTrailing().length()));
+    return lexer.tokens;
+  }
+
+  private void advance() {
+    if (markup.startsAt(next)) {
+      next = markup.element(next);
+    } else {
+      tokens.add(token());
+    }
+  }
+
+  /** Takes the tokens from an opening brace to its partner, and gives their end. */
+  private int enclosed(int start) {
+    next = start;
+    int open = 0;
+    do {
+      if (!skipBlanks()) {
+        throw error(start, "this brace is never closed");
+      }
+      advance();
+      open += tokens.getLast().is("{") ? 1 : tokens.getLast().is("}") ? -1 : 0;
+    } while (open > 0);
+    return next;
   }
 
   private boolean skipBlanks() {

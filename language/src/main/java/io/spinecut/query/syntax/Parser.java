@@ -60,12 +60,14 @@ public final class Parser {
   private final Source source;
   private final Tokens tokens;
   private final Externals externals;
+  private final Constructors constructors;
   private int nesting;
 
   private Parser(Source source, Parameters parameters) {
     this.externals = new Externals(source, parameters);
     this.source = source;
     this.tokens = new Tokens(source);
+    this.constructors = new Constructors(source, tokens, this::expression);
   }
 
   /**
@@ -122,7 +124,8 @@ public final class Parser {
     }
     functions.forEach(function -> checkDepth(function.body(), 0));
     checkDepth(body, 0);
-    return new Program(List.copyOf(functions), body);
+    constructors.requirePlaced(body);
+    return RandomCalls.bind(source, new Program(List.copyOf(functions), body));
   }
 
   private void checkDepth(Expr expr, int depth) {
@@ -477,7 +480,7 @@ public final class Parser {
         Expr below = new Expr.Step(position, Axis.DESCENDANT_OR_SELF, NodeTest.ANY, List.of());
         path = new Expr.Path(position, path, below);
       }
-      path = new Expr.Path(position, path, step());
+      path = AnalyzedStrings.fuse(new Expr.Path(position, path, step()));
     }
     return path;
   }
@@ -557,6 +560,9 @@ public final class Parser {
   }
 
   private Expr symbolic(int position) {
+    if (tokens.at(Markup.ELEMENT)) {
+      return constructors.element();
+    }
     if (tokens.at("$")) {
       return externals.reference(position, tokens.variable());
     }

@@ -56,10 +56,7 @@ final class Slips {
     if (at >= 4 && tokens.get(at - 4).is("group") && tokens.get(at - 2).is("$") && found.is("/")) {
       return Optional.of("name the key, as in group by $key := $p/year");
     }
-    if (found.is("<") && (at == 0 || before.is("return"))) {
-      return Optional.of(
-          "an answer is a table, so for an element write a row, as in [$p/title, $p/year]");
-    }
+
     if (found.kind() == Token.Kind.SYMBOL) {
       return Optional.ofNullable(PAIRS.get(before.text() + found.text()));
     }

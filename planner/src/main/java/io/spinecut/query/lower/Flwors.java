@@ -15,7 +15,9 @@ import io.spinecut.query.lower.value.KeyLookup;
 import io.spinecut.query.lower.value.Keys;
 import io.spinecut.query.lower.value.Lists;
 import io.spinecut.query.lower.value.Mapping;
+import io.spinecut.query.lower.value.OuterSequence;
 import io.spinecut.query.lower.value.OwnOrder;
+import io.spinecut.query.lower.value.Owned;
 import io.spinecut.query.lower.value.PairedNodes;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.SortKey;
@@ -55,6 +57,9 @@ final class Flwors {
   /** Whether the clauses in hand give tuples to sort or group. */
   private boolean collecting;
 
+  /** Null unless it sorts or groups for each of the rows around it. */
+  private @Nullable Owned owned;
+
   Flwors(Translator translator, Expr.Flwor flwor) {
     this.flwor = flwor;
     this.used = Exprs.usedVariables(flwor);
@@ -64,7 +69,23 @@ final class Flwors {
   Value translate(Context outer, Expr.Flwor flwor) {
     Value own = outer.focus().isSingle() ? null : sortOwn(outer, flwor.clauses(), flwor.result());
     Value listed = own == null ? sortListed(outer, flwor) : own;
-    return listed == null ? PairedNodes.asTable(outer, overDocument(outer, flwor)) : listed;
+    return listed != null
+        ? listed
+        : outer
+            .compilation()
+            .orElse(
+                () -> PairedNodes.asTable(outer, overDocument(outer, flwor)),
+                () -> new Flwors(translator, flwor).forEachOwner(outer));
+  }
+
+  /** Null unless it sorts or groups what depends on the rows in hand. */
+  private @Nullable Value forEachOwner(Context outer) {
+    if (outer.focus().isSingle()
+        || loops(flwor.clauses()).stream().allMatch(Clause.For.class::isInstance)) {
+      return null;
+    }
+    owned = Owned.start(outer);
+    return overDocument(outer, flwor);
   }
 
   /** Null unless the clauses end by sorting what one {@code for} takes from a list of literals. */
@@ -212,7 +233,7 @@ final class Flwors {
     for (int i = 0; i < clauses.size(); i++) {
       Clause clause = clauses.get(i);
       if (clause instanceof Clause.OrderBy || clause instanceof Clause.GroupBy) {
-        Context before = start == 0 ? outer.detach() : context;
+        Context before = start == 0 && owned == null ? outer.detach() : context;
         List<Clause> pending = clauses.subList(start, i);
         context =
             outer
@@ -226,6 +247,9 @@ final class Flwors {
             context,
             clauses.subList(start, clauses.size()),
             inner -> translator.translate(inner, flwor.result()));
+    if (owned != null) {
+      return owned.each(order, rest);
+    }
     return start == 0 || context.focus().isSingle()
         ? rest.where(start == 0 ? Mask.ALL : context.wanted())
         : new Value.Table(context, order, rest);
@@ -256,6 +280,12 @@ final class Flwors {
 
   private Value loop(
       Context context, Clause.For each, List<Clause> rest, Function<Context, Value> result) {
+    Mapping.Mapper body =
+        (inner, item, place) -> nest(bind(inner, each, item, place), rest, result);
+    if (outerSequence(context, each, rest) instanceof OuterSequence outer
+        && outer.map(context, body) instanceof Value pairs) {
+      return pairs;
+    }
     int checks = context.compilation().checkCount();
     Value source = source(context, each);
     if (mayJoin(context, source)
@@ -264,11 +294,31 @@ final class Flwors {
       var _ = context.compilation().withdrawChecks(checks);
       return nest(context, join.left(), left -> join(left, join, result));
     }
-    Mapping.Mapper body =
-        (inner, item, place) -> nest(bind(inner, each, item, place), rest, result);
     return collecting
         ? PairedNodes.bind(context, source, body)
         : each(context, source, usedAfter(rest), body);
+  }
+
+  /** Null unless a loop pairs the rows in hand with the items of the node or group around them. */
+  private @Nullable OuterSequence outerSequence(
+      Context context, Clause.For each, List<Clause> rest) {
+    Context owner = context.ownerOf(each.source());
+    if (owner.focus().isSingle() || context.isOnRowsOf(owner)) {
+      return null;
+    }
+    boolean usesBoth =
+        collecting
+            || !owner.isInDocument()
+            || usedAfter(rest).stream()
+                .anyMatch(name -> context.variables().get(name) != owner.variables().get(name));
+    int checks = context.compilation().checkCount();
+    boolean pairs =
+        usesBoth
+            && OuterSequence.takesPairs(context, owner, translator.translate(owner, each.source()));
+    var _ = context.compilation().withdrawChecks(checks);
+    return pairs
+        ? OuterSequence.of(context, owner, rows -> translator.translate(rows, each.source()))
+        : null;
   }
 
   /**
@@ -421,8 +471,9 @@ final class Flwors {
   }
 
   private Context reorder(Context tuples, Clause clause) {
+    owned = owned == null ? null : owned.on(tuples);
     if (clause instanceof Clause.GroupBy(_, List<String> names)) {
-      return group(tuples.onRows(), names);
+      return group(tuples.onRows(), names, usedPast(clause));
     }
     order = SortKey.then(keys(tuples, (Clause.OrderBy) clause), order);
     return tuples;
@@ -437,27 +488,39 @@ final class Flwors {
     return keys;
   }
 
-  private Context group(Context tuples, List<String> names) {
+  /** The variables that the clauses after one and the result use. */
+  private Set<String> usedPast(Clause clause) {
+    List<Clause> later =
+        flwor.clauses().subList(flwor.clauses().indexOf(clause) + 1, flwor.clauses().size());
+    var rest = new Expr.Flwor(flwor.position(), later, flwor.result());
+    Set<String> names = JoinClauses.uses(rest);
+    names.addAll(Exprs.usedVariables(rest));
+    return names;
+  }
+
+  private Context group(Context tuples, List<String> names, Set<String> needed) {
     // A key that may be of several types is one key for each.
     Map<String, List<Atom>> typed = new LinkedHashMap<>();
     names.forEach(name ->
         typed.put(
             name, Keys.toGroupBy(tuples, Singles.singleOfEachType(tuples, tuples.variable(name)))));
-    List<Atom> keys = typed.values().stream().flatMap(List::stream).toList();
+    List<Atom> keys = new ArrayList<>(owned == null ? List.of() : owned.keys());
+    int first = keys.size();
+    typed.values().forEach(keys::addAll);
     if (!bound.containsAll(names)) {
       throw Refusal.unsupported("'group by' takes variables of its own FLWOR: write $key := ...");
     }
     Groups groups = new Groups(tuples, keys);
     List<SortKey> memberOrder = SortKey.then(order, tuples.naturalOrder());
-    Context grouped = tuples.enter(groups);
+    owned = owned == null ? null : owned.grouped(groups);
+    Context grouped = owned == null ? tuples.enter(groups) : withOwnersVariables(owned, needed);
     Map<String, Value> values = new HashMap<>();
-    int first = 0;
     for (var key : typed.entrySet()) {
       List<Value> own = List.copyOf(groups.keys().subList(first, first + key.getValue().size()));
       values.put(key.getKey(), own.size() == 1 ? own.getFirst() : new Value.Items(own, true));
       first += own.size();
     }
-    for (String name : bound) {
+    for (String name : bound.stream().filter(needed::contains).toList()) {
       grouped =
           grouped.with(
               name,
@@ -474,5 +537,21 @@ final class Flwors {
     }
     order = List.of();
     return grouped;
+  }
+
+  /** The context of an owner's groups, with those of its variables that are still to be used. */
+  private Context withOwnersVariables(Owned groups, Set<String> needed) {
+    Set<String> names = new HashSet<>(needed);
+    names.retainAll(groups.owner().variablesOfRows());
+    names.removeAll(bound);
+    Context rows = groups.rows();
+    Route back = groups.toOwner();
+    for (String name : names.stream().sorted().toList()) {
+      rows =
+          name.equals(Context.ITEM)
+              ? rows.withItem(groups.owner().contextItem().via(back), Mapping.UNKNOWN_PLACE)
+              : rows.withOfRows(name, groups.owner().variable(name).via(back));
+    }
+    return rows;
   }
 }

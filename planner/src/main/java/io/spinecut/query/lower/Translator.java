@@ -4,6 +4,7 @@ import io.spinecut.query.analyze.CallGraph;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.FunctionDeclaration;
 import io.spinecut.query.logical.LiteralSet;
 import io.spinecut.query.logical.Program;
@@ -44,6 +45,7 @@ final class Translator implements Translation {
   private final Program program;
   private final CallGraph calls;
   private final Paths paths = new Paths(this);
+  private final Indexing indexing = new Indexing(this);
   final ArrayChecks arrays;
 
   Translator(Program program) {
@@ -62,8 +64,14 @@ final class Translator implements Translation {
   /** The same for a use that may not tell all about a sequence. */
   private Value translate(Context context, Expr expr, Use use) {
     return expr instanceof Expr.Path path
-        ? context.compilation().at(path.position(), () -> bounded(paths.path(context, path, use)))
+        ? context.compilation().at(path.position(), () -> bounded(path(context, path, use)))
         : translate(context, expr);
+  }
+
+  private Value path(Context context, Expr.Path path, Use use) {
+    return context
+        .compilation()
+        .orElse(() -> paths.path(context, path, use), () -> indexing.child(context, path));
   }
 
   /** Variables can double a value at each step, and everything that takes one walks all of it. */
@@ -145,15 +153,21 @@ final class Translator implements Translation {
       case Expr.Root root -> context.root(root.within());
       case Expr.Documents(_, var name) -> new Value.Nodes(context.compilation().roots(name), null);
       case Expr.Step step -> paths.step(context, step);
-      case Expr.Path path -> paths.path(context, path, Use.IN_ORDER);
+      case Expr.Path path -> path(context, path, Use.IN_ORDER);
       case Expr.SimpleMap(_, Expr left, Expr right) ->
           map(context, translate(context, left), right);
       case Expr.Filter filter -> filter(context, filter, new Predicates(this, context, false));
       case Expr.Sequence sequence -> new Items(translateAll(context, sequence.items()), false);
       case Expr.ArrayConstructor(_, List<Expr> members, List<String> headings) ->
           new Value.Row(translateAll(context, members), headings, Results.paths(members), Mask.ALL);
-      case Expr.Range(_, Expr from, Expr to) ->
-          NumberFunctions.range(translate(context, from), translate(context, to));
+      case Expr.Range range ->
+          context
+              .compilation()
+              .orElse(
+                  () ->
+                      NumberFunctions.range(
+                          translate(context, range.from()), translate(context, range.to())),
+                  () -> indexing.range(context, range));
       case Expr.Call call -> call(context, call);
       case Expr.Arithmetic(_, Expr.Operator operator, Expr left, Expr right) ->
           NumberFunctions.arithmetic(
@@ -192,6 +206,17 @@ final class Translator implements Translation {
   }
 
   private Value filter(Context context, Expr.Filter filter, Predicates series) {
+    return context
+        .compilation()
+        .orElse(
+            () -> filterInHand(context, filter, series),
+            () ->
+                Exprs.variables(filter.predicate()).isEmpty()
+                    ? null
+                    : indexing.item(context, filter.base(), filter.predicate()));
+  }
+
+  private Value filterInHand(Context context, Expr.Filter filter, Predicates series) {
     Value items =
         filter.base() instanceof Expr.Filter base
             ? context
@@ -319,8 +344,7 @@ final class Translator implements Translation {
       if (Library.measuresChange(call) && context.grouping() != null) {
         return measureOfChange(context, call);
       }
-      return body.call(
-          context,
+      List<Value> given =
           switch (call.name()) {
             case "exists", "empty" ->
                 List.of(
@@ -333,7 +357,12 @@ final class Translator implements Translation {
             case "count", "sum", "avg", "median", "quantile" ->
                 arguments(context, call, Use.HOW_OFTEN);
             default -> translateAll(context, call.arguments());
-          });
+          };
+      Value result = body.call(context, given);
+      if (call.name().equals("count")) {
+        indexing.noteCount(context, given.getFirst(), result);
+      }
+      return result;
     }
     List<Value> arguments = translateAll(context, function.converted(call.arguments()));
     if (calls.isRecursive(function)) {

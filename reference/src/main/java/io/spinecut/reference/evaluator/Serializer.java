@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.List;
 
 /** {@code serialize}, by recursion and with none of the product's writers. */
 final class Serializer {
@@ -28,17 +29,10 @@ final class Serializer {
     return switch (node.kind) {
       case ELEMENT ->
           node.jsonType == JsonType.NONE ? element(node) : json(node, Integer.MAX_VALUE);
-      case TEXT -> escaped(node.content).replace(">", "&gt;");
+      case TEXT -> inContent(node.content);
       case COMMENT -> "<!--" + node.content + "-->";
       case PROCESSING_INSTRUCTION -> "<?" + node.name + " " + node.content + "?>";
-      case ATTRIBUTE ->
-          " %s=\"%s\""
-              .formatted(
-                  node.name,
-                  escaped(node.content)
-                      .replace("\"", "&quot;")
-                      .replace("\t", "&#9;")
-                      .replace("\n", "&#10;"));
+      case ATTRIBUTE -> " %s=\"%s\"".formatted(node.name, inAttribute(node.content));
       default -> children(node);
     };
   }
@@ -51,6 +45,33 @@ final class Serializer {
     String start =
         "<" + node.name + node.attributes.stream().map(Serializer::text).collect(joining());
     return start + (node.children.isEmpty() ? "/>" : ">" + children(node) + "</" + node.name + ">");
+  }
+
+  /** The content of a new element. */
+  static String content(List<Object> items) {
+    if (items.stream().noneMatch(TreeNode.class::isInstance)) {
+      return inContent(spaced(items));
+    }
+    List<TreeNode> nodes = items.stream().map(Values::node).toList();
+    if (!nodes.stream()
+        .allMatch(it ->
+            it.kind == NodeKind.TEXT
+                || (it.kind == NodeKind.ELEMENT && it.jsonType == JsonType.NONE))) {
+      throw Values.typeError("a new element takes XML elements and text");
+    }
+    return nodes.stream().map(Serializer::text).collect(joining());
+  }
+
+  static String spaced(List<Object> items) {
+    return Values.atomize(items).stream().map(Values::string).collect(joining(" "));
+  }
+
+  private static String inContent(String text) {
+    return escaped(text).replace(">", "&gt;");
+  }
+
+  static String inAttribute(String text) {
+    return escaped(text).replace("\"", "&quot;").replace("\t", "&#9;").replace("\n", "&#10;");
   }
 
   private static String escaped(String text) {

@@ -2,6 +2,7 @@ package io.spinecut.reference.evaluator;
 
 import io.spinecut.query.logical.Axis;
 import io.spinecut.tree.JsonType;
+import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
 import java.util.Optional;
@@ -18,6 +19,11 @@ record Untyped(String text, JsonType type, TreeNode node) {
           default -> node;
         };
     return new Untyped(node.stringValue(), holder.jsonType, node);
+  }
+
+  /** The value of a node that is in no document. */
+  static Untyped ofText(String text) {
+    return new Untyped(text, JsonType.NONE, new TreeNode(NodeKind.TEXT, "", JsonType.NONE, null));
   }
 
   /** Null, or text that is only white space: missing beside a number, a date or a Boolean. */

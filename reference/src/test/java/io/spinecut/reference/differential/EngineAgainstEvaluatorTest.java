@@ -52,6 +52,11 @@ class EngineAgainstEvaluatorTest {
   }
 
   @Test
+  void innerLoopsAgree() {
+    check("inner loops", 200, 0.03, Cases::ofInnerLoops);
+  }
+
+  @Test
   void composedQueriesAgree() {
     // Composing at random often goes past what is accepted.
     check("composed queries", 2_000, 0.16, Cases::ofComposed);

@@ -255,6 +255,7 @@ record Trial(TreeNode tree, List<Cut> cuts, long maxWork) {
                   new Answer.Atom(
                       Answer.Type.NUMBER,
                       new BigDecimal(node.text()).stripTrailingZeros().toPlainString());
+              case "null" -> new Answer.Atom(Answer.Type.EMPTY, "");
               case "boolean" -> new Answer.Atom(Answer.Type.BOOLEAN, node.text());
               default -> new Answer.Atom(Answer.Type.STRING, node.text());
             });

@@ -1,10 +1,13 @@
 package io.spinecut.query.operator.text;
 
+import io.spinecut.query.column.Narrow;
+import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Parts;
 import io.spinecut.query.regex.Regex;
@@ -14,6 +17,7 @@ import io.spinecut.tree.StringSink;
 import io.spinecut.tree.TextRange;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -92,13 +96,91 @@ public final class WordParts implements Parts.Values<Datum> {
         "words by " + separator,
         List.of(mask, text),
         frame -> {
-          Scratch scratch = frame.scratch();
-          long[] rows = frame.among(frame.real(), mask);
-          Texts texts =
-              scratch.isEmpty(rows) ? Texts.constant(scratch, new byte[0]) : frame.get(text);
-          WordParts words = new WordParts(scratch, rows, texts, separator.searcher());
+          WordParts words = split(frame, mask, text, separator);
           return new Parts.Split<>(frame, words.firsts, words);
         });
+  }
+
+  private static WordParts split(
+      Frame frame, Operator<long[]> mask, Operator<Texts> text, Regex separator) {
+    Scratch scratch = frame.scratch();
+    long[] rows = frame.among(frame.real(), mask);
+    Texts texts = scratch.isEmpty(rows) ? Texts.constant(scratch, new byte[0]) : frame.get(text);
+    return new WordParts(scratch, rows, texts, separator.searcher());
+  }
+
+  /** The parts that have found a word, and those words, with "" for the others. */
+  public record Found(Operator<long[]> present, Operator<Texts> texts) {}
+
+  /** On any parts, the word of their owner's text at a position. Each text is split once. */
+  public static Found at(
+      Parts<?> parts,
+      Operator<long[]> mask,
+      Operator<Texts> text,
+      Regex separator,
+      Operator<Numbers> position) {
+    Operator<WordParts> words =
+        Operator.local(
+            "owner's words by " + separator,
+            List.of(),
+            List.of(parts, mask, text),
+            frame -> split(frame.get(parts).owners(), mask, text, separator));
+    Operator<int[]> indexes =
+        Operator.local(
+            "word at",
+            List.of(),
+            List.of(parts, words, position),
+            frame -> frame.get(words).find(frame.scratch(), frame.get(parts), frame.get(position)));
+    return new Found(
+        Operator.local(
+            "has word",
+            List.of(),
+            List.of(indexes),
+            frame -> {
+              int[] found = frame.get(indexes);
+              long[] rows = frame.scratch().copy(frame.real());
+              frame.scratch().retain(rows, part -> found[part] >= 0);
+              return rows;
+            }),
+        Operator.local(
+            "found word",
+            List.of(),
+            List.of(words, indexes),
+            frame -> {
+              int[] found = frame.get(indexes);
+              WordParts all = frame.get(words);
+              return Texts.of(
+                  frame.scratch(), (part, into) -> all.readOrNothing(found[part], into), false);
+            }));
+  }
+
+  /** For each part the index of a word, or -1. */
+  private int[] find(Scratch scratch, Parts.Split<?> parts, Numbers positions) {
+    int[] found = scratch.ints();
+    Arrays.fill(found, 0, scratch.rows(), -1);
+    long[] whole =
+        positions instanceof Narrow narrow
+                && narrow.scale() == 0
+                && !scratch.isEmpty(narrow.valid())
+            ? narrow.values()
+            : null;
+    for (int part = 0; part < parts.size(); part++) {
+      if (Bits.get(positions.valid(), part)) {
+        long at = whole != null ? whole[part] : wholeOrZero(positions.get(part));
+        int owner = parts.owner(part);
+        found[part] =
+            at >= 1 && at <= firsts[owner + 1] - firsts[owner] ? firsts[owner] + (int) at - 1 : -1;
+      }
+    }
+    return found;
+  }
+
+  private static long wholeOrZero(BigDecimal number) {
+    return BigDecimal.valueOf(number.longValue()).compareTo(number) == 0 ? number.longValue() : 0;
+  }
+
+  private void readOrNothing(int word, Slice into) {
+    into.set(text, word < 0 ? 0 : bounds[2 * word], word < 0 ? 0 : bounds[2 * word + 1]);
   }
 
   /** The strings of such parts. */

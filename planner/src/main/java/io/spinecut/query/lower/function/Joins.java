@@ -121,7 +121,8 @@ final class Joins {
           case Value own
               when isOfSmallMembers(own) && context.compilation().choosesToGatherByKey() ->
               byKey().ofGroups(context, own, backward);
-          case Each each -> inOrder(context, each, List.of(SortKey.DOCUMENT_ORDER), backward);
+          case Each each ->
+              inOrder(context, each, context.enter(each.over()).naturalOrder(), backward);
           case Members members -> ofMembers(context, members, backward);
           case Arranged(Each each, Arranged.Kind kind, List<SortKey> keys)
               when kind == Arranged.Kind.SORTED ->

@@ -15,6 +15,8 @@ import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Words;
+import io.spinecut.query.syntax.AnalyzedStrings;
+import io.spinecut.query.syntax.RandomCalls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +44,8 @@ public final class Library {
       Map.of(
           "sort",
           "to sort by a key, use 'for ... order by'",
-          "random",
-          "an answer never changes, so sample by a key, as in [hash(id) mod 100 = 0]",
+          "analyze-string",
+          "it gives no tree, so go straight on with /*:match, //*:group or //*:group[@nr = 1]",
           "doc",
           "a query runs on one document, which is '/'",
           "id",
@@ -73,6 +75,9 @@ public final class Library {
     SequenceFunctions.register(library);
     NodeFunctions.register(library);
     library.add("has-position", 2, 2, Positioned::test);
+    library.add(RandomCalls.FUNCTION, 2, Integer.MAX_VALUE, RandomNumbers::draw);
+    library.add(AnalyzedStrings.FUNCTION, 3, 4, Regexes::captures);
+    XmlContent.register(library);
     NumberFunctions.register(library);
     MathFunctions.register(library);
     StringFunctions.register(library);

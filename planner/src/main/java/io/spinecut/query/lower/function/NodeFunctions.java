@@ -50,6 +50,7 @@ final class NodeFunctions {
     library.addOfItem(
         "document-uri", (context, value) -> documentName(context, value, Labels.DOCUMENT));
     library.addOfItem("root", NodeFunctions::root);
+    library.addOfItem("path", NodePaths::path);
     library.add("outermost", (context, value) -> without(context, value, Reach.ANCESTOR));
     library.add("innermost", (context, value) -> without(context, value, Reach.DESCENDANT));
   }
@@ -85,7 +86,7 @@ final class NodeFunctions {
     return Truth.of(Mask.of(Labels.CHILDREN).scan(Axis.CHILD));
   }
 
-  private static Atom serialize(Context context, Nodes self) {
+  static Atom serialize(Context context, Nodes self) {
     Mask containers = self.attribute() == null ? Mask.of(Labels.CONTAINERS) : Mask.NONE;
     context.check(
         containers.not(), "TYPE_ERROR", "serialize takes an element: use string() on other nodes");

@@ -234,7 +234,7 @@ public final class NumberFunctions {
         false);
   }
 
-  static int wholeLiteral(Value value, String user) {
+  public static int wholeLiteral(Value value, String user) {
     if (value instanceof Numeric(Amounts amounts, _, _)
         && amounts.literal() instanceof BigDecimal literal
         && amounts.valid().isAll()

@@ -5,12 +5,14 @@ import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.lower.value.Atoms;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.DerivedTexts;
+import io.spinecut.query.lower.value.PartRows;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Words;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.physical.Constant;
+import io.spinecut.query.regex.Captures;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.query.regex.Replacement;
 import io.spinecut.tree.Slice;
@@ -64,13 +66,13 @@ final class Regexes {
     return Text.of(replaced);
   }
 
-  /** The separator for {@code tokenize}, given its pattern and any flags. */
-  private static Regex separator(List<Text> arguments) {
+  /** Given a pattern and any flags. */
+  private static Regex nonEmpty(String function, List<Text> arguments) {
     Regex regex =
         Patterns.compile(
             arguments.getFirst(), arguments.size() > 1 ? Patterns.literal(arguments.get(1)) : "");
     if (regex.mayBeEmpty()) {
-      throw Regex.bad("tokenize needs a pattern that doesn't match the empty string");
+      throw Regex.bad(function + " needs a pattern that doesn't match the empty string");
     }
     return regex;
   }
@@ -80,6 +82,20 @@ final class Regexes {
         arguments.stream().map(value -> Atoms.text(Singles.single(context, value))).toList();
     return texts.size() == 1
         ? new Words(Textual.of(DerivedTexts.normalized(context, texts.getFirst())), SPACE)
-        : new Words(Textual.of(texts.getFirst()), separator(texts.subList(1, texts.size())));
+        : new Words(
+            Textual.of(texts.getFirst()), nonEmpty("tokenize", texts.subList(1, texts.size())));
+  }
+
+  /** The values of the matches or groups that {@code analyze-string} finds. */
+  static Value captures(Context context, List<Value> arguments) {
+    List<Text> texts =
+        arguments.stream()
+            .skip(1)
+            .map(value -> Atoms.text(Singles.single(context, value)))
+            .toList();
+    Regex regex = nonEmpty("analyze-string", texts.subList(1, texts.size()));
+    var captures =
+        new Captures(regex, NumberFunctions.wholeLiteral(arguments.getFirst(), "a group"));
+    return PartRows.ofText(context, captures.toString(), texts.getFirst(), captures::in);
   }
 }

@@ -2,6 +2,7 @@ package io.spinecut.query.lower.value;
 
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.logical.Labels;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
@@ -27,6 +28,11 @@ public final class Atoms {
   public static final Atom ABSENT = new Textual(Text.of(""), Mask.NONE, true);
 
   private Atoms() {}
+
+  /** The nodes that have no JSON type. */
+  public static Mask xmlNodes(Compilation compilation) {
+    return JsonTypes.ofRows(Labels.NODES, compilation.profile()).is(JsonType.NONE);
+  }
 
   /** The untyped value of the node on the row in hand. */
   public static Textual valueOf(Context context, Nodes self) {

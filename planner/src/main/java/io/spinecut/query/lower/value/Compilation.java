@@ -28,9 +28,12 @@ import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.StringForms;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +75,7 @@ public final class Compilation {
   private boolean hasHoped;
   private boolean hasLookedUp;
   private int tables;
+  private final Map<Object, Integer> sharedTables = new HashMap<>();
   private int position;
   private int expressions;
   private int depth;
@@ -241,6 +245,25 @@ public final class Compilation {
   /** A number for a join's table that no other has. */
   public int nextTable() {
     return tables++;
+  }
+
+  /** The same for all tables of one kind that take on no columns, so that equal ones run once. */
+  int sharedTable(Object kind) {
+    return sharedTables.computeIfAbsent(kind, _ -> nextTable());
+  }
+
+  /** The usual translation, or if that is refused a dearer one, unless that gives null. */
+  public Value orElse(Supplier<Value> usual, Supplier<@Nullable Value> dearer) {
+    int before = checks.size();
+    try {
+      return usual.get();
+    } catch (Refusal | SpinecutException refusal) {
+      checks.subList(before, checks.size()).clear();
+      if (expressions <= MAX_EXPRESSIONS && dearer.get() instanceof Value value) {
+        return value;
+      }
+      throw refusal;
+    }
   }
 
   /** Whether any sequence has been gathered by key. */

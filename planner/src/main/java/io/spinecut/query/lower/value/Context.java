@@ -212,6 +212,9 @@ public record Context(
   }
 
   private Context at(Focus place, Mask liveRows, Mask wantedRows, @Nullable Groups groups) {
+    if (!place.equals(focus)) {
+      place.enteredFrom(this);
+    }
     return new Context(compilation, place, liveRows, wantedRows, groups, item, variables);
   }
 
@@ -312,8 +315,35 @@ public record Context(
         names.stream().allMatch(name -> variables.get(name) == groups.variables.get(name));
     boolean whole =
         names.stream()
-            .anyMatch(name -> variables.get(name) instanceof Binding(Value.Members _, _, _));
+            .anyMatch(
+                name -> variables.get(name) instanceof Binding known && isOfMembers(known.value));
     return same && whole ? groups : null;
+  }
+
+  private static boolean isOfMembers(Value value) {
+    return value instanceof Value.Arranged arranged
+        ? isOfMembers(arranged.items())
+        : value instanceof Value.Members;
+  }
+
+  /** The outermost context, of this and those around it, in which an expression means the same. */
+  public Context ownerOf(Expr expr) {
+    List<String> names = Exprs.variables(expr);
+    boolean usesItem =
+        Exprs.usesContextItem(expr)
+            || Exprs.contains(expr, it -> it instanceof Expr.Root root && root.within() != null);
+    Context owner = this;
+    while (owner.focus.around() instanceof Context outer
+        && (!usesItem || outer.item == item)
+        && names.stream().allMatch(name -> variables.get(name) == outer.variables.get(name))) {
+      owner = outer;
+    }
+    return owner;
+  }
+
+  /** Whether the rows in hand are some of those of a context around this one. */
+  public boolean isOnRowsOf(Context outer) {
+    return focus.isOnRowsOf(outer.focus);
   }
 
   public Value contextItem() {

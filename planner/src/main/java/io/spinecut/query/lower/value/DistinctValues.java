@@ -70,10 +70,14 @@ public final class DistinctValues {
 
   /** The distinct values of each row's own sequence, on rows of their own. */
   static Value eachDistinct(Context context, Value atoms) {
+    if (atoms instanceof Members members) {
+      Dates.requireOneZoneEach(context, atoms);
+      return GroupMembers.distinct(context, members);
+    }
     if (!(atoms instanceof Words
         || (atoms instanceof Each each && context.focus().leadsBack(each.over().route())))) {
       throw Refusal.unsupported(
-          "the distinct values of a group, or of a path that several nodes share, can be counted,"
+          "the distinct values of a path that several nodes share can be counted,"
               + " compared and joined. To go through them, add them to the keys of a 'group by'");
     }
     Dates.requireOneZoneEach(context, atoms);

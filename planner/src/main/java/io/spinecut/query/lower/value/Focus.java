@@ -32,6 +32,12 @@ public final class Focus {
   /** Whether they are some of the outer ones. */
   private boolean stays;
 
+  /** Whether they are the parts of the outer ones. */
+  private boolean splits;
+
+  /** The context from which these rows were entered. */
+  private @Nullable Context around;
+
   /** The context of the groups, if these rows are their members. */
   private final @Nullable Context groups;
 
@@ -89,8 +95,34 @@ public final class Focus {
 
   /** The parts of this focus's rows. */
   Focus enter(PartRows parts) {
-    return new Focus(
-        this, value -> value.via(parts.toOwner()), new Rows(false, false, parts, null), null);
+    Focus inner =
+        new Focus(
+            this, value -> value.via(parts.toOwner()), new Rows(false, false, parts, null), null);
+    inner.splits = true;
+    return inner;
+  }
+
+  /** Null unless the rows are the parts of those of the context around them. */
+  @Nullable Context ownersOfParts() {
+    return splits ? around : null;
+  }
+
+  void enteredFrom(Context context) {
+    around = context;
+  }
+
+  @Nullable Context around() {
+    return around;
+  }
+
+  /** Of this focus and those around it, the one that was entered from another, if any. */
+  @Nullable Focus firstInside(Focus other) {
+    return outer == null ? null : outer.equals(other) ? this : outer.firstInside(other);
+  }
+
+  /** Whether the rows are the members of the outer ones. */
+  boolean isOfMembers() {
+    return groups != null;
   }
 
   /** A focus of rows that have nothing to do with this one's. */
@@ -122,7 +154,7 @@ public final class Focus {
         this,
         _ -> {
           throw Refusal.join(
-              "grouping, and sorting with several 'for', work on the whole document and can't depend"
+              "this works on the whole document, and can't depend"
                   + " on the node or group in hand. Move the 'for' to the outside, and 'group by' both"
                   + " keys at once. A second 'group by' can then drop one of them");
         },

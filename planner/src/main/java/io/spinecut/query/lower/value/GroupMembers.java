@@ -125,6 +125,54 @@ public final class GroupMembers {
         range.isSingle());
   }
 
+  /** The position in its group of the item on each of some rows, which lie inside the members'. */
+  static Amounts place(Members members, Context all, Context inner, boolean fromLast) {
+    List<Atom> keys = members.grouping().memberKeys();
+    Value body = members.byNode();
+    if (members.overlapping()) {
+      return Mapping.UNKNOWN_PLACE.apply(fromLast);
+    }
+    if (Singles.isAtMostOne(body) && (members.single() || members.followsMembers())) {
+      return inner.adopt(
+          Ordinal.of(all.where(Sequences.exists(all, body)), keys, members.order(), fromLast), all);
+    }
+    if (body instanceof Each(Nodes over, Value item)
+        && Singles.isAtMostOne(item)
+        && all.focus().leadsBack(over.route())
+        && inner.focus().firstInside(all.focus()) instanceof Focus nodes) {
+      Context rows = all.enter(over);
+      Amounts position =
+          Ordinal.of(
+              rows.where(Sequences.exists(rows, item)),
+              adopted(rows, keys, all),
+              orderOfNodes(members, all, rows),
+              fromLast);
+      return ((Atom.Numeric) inner.adopt(Atom.Numeric.of(position), nodes)).amounts();
+    }
+    return Mapping.UNKNOWN_PLACE.apply(fromLast);
+  }
+
+  /** Each group's distinct values, ascending: each on the first of its rows that has it. */
+  static Value distinct(Context context, Members atoms) {
+    Members firsts =
+        (Members)
+            Mapping.map(
+                context,
+                atoms,
+                (rows, item, _) -> {
+                  Atom value = ((Atom) item).here();
+                  List<Atom> keys = OuterSequence.keyed(context, rows, value).atoms();
+                  return value.where(inRange(rows, keys, rows.naturalOrder(), PositionRange.FIRST));
+                });
+    return OwnOrder.sort(
+        context,
+        firsts.withoutOverlap(firsts.body()),
+        (_, item, _, keys) -> {
+          keys.add(SortKey.ascending((Atom) item));
+          return item;
+        });
+  }
+
   /** The order in each group of the nodes that the body starts with, on their own rows. */
   static List<SortKey> orderOfNodes(Members members, Context all, Context nodes) {
     return members.followsMembers()

@@ -17,6 +17,7 @@ import io.spinecut.query.operator.sink.Lookup;
 import io.spinecut.query.physical.Operator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,21 @@ public final class KeyLookup implements Crossing {
     this.to = to;
     this.table = to.totalled();
     this.found = table.lookUp(from.rows().wanted().operator(), from.fields());
+  }
+
+  /**
+   * For targets of which no two have one key. Like any join, it first {@linkplain Compilation#hopes
+   * hopes}.
+   */
+  static KeyLookup toOne(KeyedRows from, KeyedRows to) {
+    var _ = from.rows().compilation().choosesToHope();
+    return new KeyLookup(from, to, true);
+  }
+
+  /** The same matches, with a row for each pair. */
+  PairedNodes pairs() {
+    var _ = from.rows().compilation().choosesToHope();
+    return Objects.requireNonNull(PairedNodes.of(from.rows(), new Value.Nodes(route(), null)));
   }
 
   KeyedRows from() {

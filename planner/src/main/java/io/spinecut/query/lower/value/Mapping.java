@@ -85,8 +85,14 @@ public final class Mapping {
                 alone && Singles.isAtMostOne(table.body()),
                 fromLast -> Tables.place(context, table, fromLast).minus(Amounts.ONE)));
       }
-      case Members members ->
-          members.with(map(members.enter(context), members.body(), mapper, false));
+      case Members members -> {
+        Context all = members.enter(context);
+        Mapper placed =
+            (rows, item, _) ->
+                mapper.map(
+                    rows, item, fromLast -> GroupMembers.place(members, all, rows, fromLast));
+        yield members.with(map(all, members.body(), alone ? placed : mapper, false));
+      }
       case Arranged reversed when reversed.kind() == Arranged.Kind.REVERSED -> {
         // What each item gives is turned round twice, and so keeps its own order.
         Mapper mirrored =

@@ -9,14 +9,18 @@ import io.spinecut.query.lower.path.Link;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Atom.Numeric;
+import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.Datum;
+import io.spinecut.query.operator.scan.AsBytes;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.scan.PartColumns;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Parts;
+import io.spinecut.tree.Slice;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Rows for items that are no nodes' own: the words of a string, say, or the nodes that several rows
@@ -38,6 +42,26 @@ public record PartRows(Parts<Datum> parts, Mask owners) implements Carrier {
               + " with string-join, or take one item by position");
     }
     return new PartRows(parts, context.wanted());
+  }
+
+  /** The untyped values that a pure function, which the name tells apart, finds in a text. */
+  public static Value ofText(
+      Context context, String name, Text text, Function<Slice, List<String>> finder) {
+    if (!context.isInDocument() && text.isConstant()) {
+      Value.Nodes root = new Value.Nodes(context.compilation().root(), null);
+      return new Value.Each(root, ofText(context.enter(root), name, text, finder));
+    }
+    PartRows rows =
+        of(
+            context,
+            Carrying.map(
+                name,
+                AsBytes.bytes(context.wanted().operator(), text.whole(context)),
+                bytes ->
+                    finder.apply(new Slice().set(bytes, 0, bytes.length)).stream()
+                        .<Datum>map(part -> new Datum.Plain(Answer.Type.STRING, part))
+                        .toList()));
+    return new Value.Parted(rows, Mask.ALL, rows.value(new Atom.Textual(text, Mask.ALL, true)));
   }
 
   /** One part for each of some values that a wanted row has. */

@@ -19,6 +19,7 @@ import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.WordTest;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -84,6 +85,19 @@ public record Words(Textual source, Regex separator) implements Value {
             ? Mask.of(Strings.compare(text.whole(context), Relation.NOT_EQUAL, Strings.EMPTY))
             : count(context).atLeast(position.low());
     return new Textual(text.derived(part), present, false);
+  }
+
+  /** On the parts of the rows that have these words, the word at a position that each gives. */
+  Atom at(Context owners, Context parts, Amounts position) {
+    Text text = Atoms.text(source);
+    var found =
+        WordParts.at(
+            Objects.requireNonNull(parts.focus().parts()).parts(),
+            owners.wanted().operator(),
+            text.whole(owners),
+            separator,
+            position.operator());
+    return new Textual(text.derived(found.texts()), Mask.of(found.present()), false);
   }
 
   /** The rows where some part compares so with one of a list of single values. */

@@ -1,0 +1,98 @@
+package io.spinecut.query.lower.function;
+
+import io.spinecut.query.logical.Labels;
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom;
+import io.spinecut.query.lower.value.Atom.Textual;
+import io.spinecut.query.lower.value.Atoms;
+import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.DerivedTexts;
+import io.spinecut.query.lower.value.ItemTypes;
+import io.spinecut.query.lower.value.Mapping;
+import io.spinecut.query.lower.value.NodeSets;
+import io.spinecut.query.lower.value.Sequences;
+import io.spinecut.query.lower.value.Text;
+import io.spinecut.query.lower.value.Value;
+import io.spinecut.query.physical.Constant;
+import io.spinecut.query.syntax.Constructors;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Slice;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Writes the parts of a {@linkplain Constructors new element}. */
+final class XmlContent {
+  /** The length of {@code &quot;}. */
+  private static final int LONGEST_ESCAPE = 6;
+
+  private XmlContent() {}
+
+  static void register(Library library) {
+    library.add(Constructors.CONTENT, XmlContent::content);
+    library.add(
+        Constructors.ATTRIBUTE,
+        (context, value) -> escaped(context, joined(context, value, " "), true));
+  }
+
+  private static Value content(Context context, Value items) {
+    if (ItemTypes.isAtoms(items)) {
+      return escaped(context, joined(context, items, " "), false);
+    }
+    if (!ItemTypes.isNodes(items)) {
+      throw Refusal.unsupported(
+          "nodes and values need braces of their own: write {$a}{1} for {$a, 1}");
+    }
+    return joined(
+        context,
+        Mapping.map(context, items, (rows, item, _) -> node(rows, NodeSets.nodes(rows, item))),
+        "");
+  }
+
+  private static Value node(Context rows, Value.Nodes self) {
+    Mask texts =
+        self.attribute() == null ? Mask.of(Labels.of(NodeKind.TEXT)) : Mask.of(self.isOwnText());
+    Mask elements =
+        self.attribute() == null
+            ? Mask.of(Labels.ELEMENTS).and(Atoms.xmlNodes(rows.compilation()))
+            : Mask.NONE;
+    rows.check(
+        texts.or(elements).not(),
+        "TYPE_ERROR",
+        "a new element can hold XML elements, text and values: for this node's value, write data(...)");
+    Context ofTexts = rows.where(texts);
+    return Sequences.choose(
+        texts,
+        escaped(ofTexts, Atoms.valueOf(ofTexts, self), false),
+        NodeFunctions.serialize(rows.where(elements), self));
+  }
+
+  private static Atom joined(Context context, Value items, String separator) {
+    return (Atom) Joins.join(context, List.of(items, Textual.of(Text.of(separator))));
+  }
+
+  private static Atom escaped(Context context, Atom value, boolean inAttribute) {
+    UnaryOperator<String> escape = text -> escape(text, inAttribute);
+    String name = inAttribute ? "escape a value" : "escape text";
+    Text text = Atoms.text(value);
+    return Textual.of(
+        text.constant() instanceof Constant<String> known
+            ? Text.of(known.map(name, escape))
+            : DerivedTexts.mapRows(
+                context,
+                name,
+                text,
+                LONGEST_ESCAPE,
+                slice -> {
+                  Slice changed = Slice.of(escape.apply(slice.toString()));
+                  slice.set(changed.bytes(), changed.start(), changed.end());
+                }));
+  }
+
+  private static String escape(String text, boolean inAttribute) {
+    String common = text.replace("&", "&amp;").replace("<", "&lt;").replace("\r", "&#13;");
+    return inAttribute
+        ? common.replace("\"", "&quot;").replace("\t", "&#9;").replace("\n", "&#10;")
+        : common.replace(">", "&gt;");
+  }
+}
