@@ -14,6 +14,7 @@ import io.spinecut.client.QueryResult;
 import io.spinecut.client.SpinecutClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -45,6 +46,12 @@ final class QueryCommand extends ClientCommand {
   @Option(names = "--version", paramLabel = "N", description = "Default: the latest.")
   @Nullable Long version;
 
+  @Option(
+      names = "--as-of",
+      paramLabel = "TIME",
+      description = "The newest version that was saved by a time, or by the end of a day in UTC.")
+  @Nullable String asOf;
+
   @Mixin ParameterOptions parameters = new ParameterOptions();
 
   @Mixin RowOptions rows = new RowOptions();
@@ -70,6 +77,13 @@ final class QueryCommand extends ClientCommand {
 
   @Override
   protected void run() throws IOException {
+    if (asOf != null) {
+      if (version != null) {
+        throw new UsageException("give --version or --as-of, not both");
+      }
+      Instant time = AsOf.parse(asOf);
+      version = AsOf.version(new SpinecutClient(settings()), document, time);
+    }
     if (into != null) {
       store(into);
     } else if (ifVersion != null) {

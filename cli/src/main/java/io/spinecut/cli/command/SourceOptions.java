@@ -3,12 +3,15 @@ package io.spinecut.cli.command;
 import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.Source;
+import io.spinecut.formats.Format;
 import io.spinecut.formats.input.InputFormat;
 import io.spinecut.formats.input.Reading;
+import io.spinecut.formats.source.Compression;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +26,8 @@ final class SourceOptions {
   static final String HELP =
       "XML, JSON, JSON Lines, CSV or Parquet, compressed or not; - is standard input."
           + " Several make one document.";
+  private static final int SNIFFED_BYTES = 1 << 20;
+  private static final Pattern OBJECT_LINE = Pattern.compile("\\{[^\\n]*}\\s*\\n\\{");
   private static final Pattern ARCHIVE =
       Pattern.compile("(?i)\\.(zip|7z|tgz|tar(\\.(gz|bz2|xz|zst))?)$");
 
@@ -70,7 +75,28 @@ final class SourceOptions {
   Reading reading(List<Path> files) {
     List<String> names =
         files.stream().filter(file -> !file.equals(STANDARD_INPUT)).map(Path::toString).toList();
-    return new Reading(format != null ? format : InputFormat.ofFileNames(names), skipBadLines);
+    return new Reading(format != null ? format : formatOf(names), skipBadLines);
+  }
+
+  /** Dumps are often named like RC_2023-01.zst, so the first lines decide if the name doesn't. */
+  private static InputFormat formatOf(List<String> names) {
+    InputFormat named = InputFormat.ofFileNames(names);
+    if (named != InputFormat.XML
+        || names.isEmpty()
+        || Format.extension(names.getFirst()).equals("xml")
+        || !Files.isRegularFile(Path.of(names.getFirst()))) {
+      return named;
+    }
+    try (InputStream in = Compression.unpack(Files.newInputStream(Path.of(names.getFirst())))) {
+      return OBJECT_LINE
+              .matcher(new String(in.readNBytes(SNIFFED_BYTES), StandardCharsets.ISO_8859_1))
+              .lookingAt()
+          ? InputFormat.JSONL
+          : named;
+    } catch (IOException | SpinecutException _) {
+      // Reading it for good will say why.
+      return named;
+    }
   }
 
   byte @Nullable [] dtd() throws IOException {

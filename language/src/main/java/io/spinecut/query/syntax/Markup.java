@@ -29,6 +29,10 @@ final class Markup {
   private static final Map<String, String> ENTITIES =
       Map.of("lt", "<", "gt", ">", "amp", "&", "quot", "\"", "apos", "'");
 
+  /** After anything else, such as a lone slash, {@code <} compares. */
+  private static final Set<String> BEFORE =
+      Set.of("return", "then", "else", "in", "(", "[", "{", ",", ";", ":=", "!");
+
   private final Source source;
   private final String text;
   private final List<Token> tokens;
@@ -48,20 +52,24 @@ final class Markup {
   boolean startsAt(int position) {
     return text.startsWith("<", position)
         && START_TAG.matcher(text).region(position, text.length()).lookingAt()
-        && awaitsOperand();
+        && (tokens.isEmpty()
+            || (tokens.getLast().is("/")
+                ? !awaitsOperand(tokens.size() - 1)
+                : BEFORE.contains(tokens.getLast().text()) && awaitsOperand(tokens.size())));
   }
 
   /** Names and stars are operands and operators in turn. */
-  private boolean awaitsOperand() {
+  private boolean awaitsOperand(int taken) {
     boolean awaits = true;
-    for (Token token : tokens) {
+    for (Token token : tokens.subList(0, taken)) {
       awaits =
           switch (token.kind()) {
             case NAME ->
                 !awaits
                     && !token
                         .text()
-                        .matches("ascending|descending|empty|greatest|least|order|group|stable");
+                        .matches(
+                            "ascending|descending|empty|greatest|least|order|group|stable|cast");
             case SYMBOL ->
                 token.is("*")
                     ? !awaits

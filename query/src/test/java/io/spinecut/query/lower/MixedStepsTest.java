@@ -103,4 +103,14 @@ class MixedStepsTest {
     assertThat(Answers.of(query.formatted("title"), ChosenValuesTest.LONG))
         .isEqualTo("t; END; ?; t; END; ?");
   }
+
+  @Test
+  void soIsOneWithANumberAsItsDefault() {
+    String query = "for $p in //p[@k < 3] return data($p/../p/(%s, 0.5)[1])";
+    assertThat(Answers.of(query.formatted("../p[1]/@k"), ChosenValuesTest.LONG)).isEqualTo("1; 1");
+    assertThat(Answers.of(query.formatted("title"), ChosenValuesTest.LONG))
+        .isEqualTo("t; END; 0.5; t; END; 0.5");
+    assertThat(Answers.of(query.formatted("../@none"), ChosenValuesTest.LONG))
+        .isEqualTo("0.5; 0.5; 0.5; 0.5; 0.5; 0.5");
+  }
 }

@@ -23,7 +23,7 @@ import java.util.function.UnaryOperator;
 
 /** Writes the parts of a {@linkplain Constructors new element}. */
 final class XmlContent {
-  /** The length of {@code &quot;}. */
+  /** That of a quotation mark. */
   private static final int LONGEST_ESCAPE = 6;
 
   private XmlContent() {}

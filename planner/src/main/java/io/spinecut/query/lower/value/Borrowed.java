@@ -13,8 +13,10 @@ import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.tree.JsonType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Lists, on the row in hand, nodes that other rows may lead to as well, such as its parent or the
@@ -55,7 +57,9 @@ final class Borrowed {
     return parts(context, references(inner.wanted(), shown, nodes.route(), ItemSets.DISTINCT));
   }
 
-  /** Whether each of several choices is a string of each node of a field that rows share. */
+  /**
+   * Whether each of several choices is a string or number of each node of a field that rows share.
+   */
   static boolean canListAny(Context context, List<Value> choices) {
     return choices.stream()
         .allMatch(it ->
@@ -65,7 +69,23 @@ final class Borrowed {
                 && !each.over().route().hasJoin()
                 && !Singles.isAtMostOne(each)
                 && !context.focus().leadsBack(each.over().route())
-                && valueOf(context, each) instanceof Atom.Textual);
+                && valueOf(context, withJsonNumbers(context, each)) instanceof Atom.Textual);
+  }
+
+  /** The same values, with each number as a JSON number, which can share a column with strings. */
+  static Each withJsonNumbers(Context context, Value each) {
+    return (Each)
+        Mapping.map(
+            context,
+            each,
+            (_, item, _) ->
+                ((Atom) item).here() instanceof Atom.Numeric number && Atoms.isNumber(number)
+                    ? new Atom.Textual(
+                        Atoms.text(number),
+                        number.present(),
+                        true,
+                        JsonTypes.of(Set.of(JsonType.NUMBER), _ -> Mask.ALL))
+                    : item);
   }
 
   private static Atom valueOf(Context context, Each each) {

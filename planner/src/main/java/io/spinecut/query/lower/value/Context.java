@@ -282,6 +282,12 @@ public record Context(
 
   public Value variable(String name) {
     Binding binding = variables.get(name);
+    if (binding == null
+        && name.matches(".+-[0-9]+")
+        && variables.containsKey(name.substring(0, name.lastIndexOf('-')))) {
+      throw new Refusal(
+          "UNKNOWN_VARIABLE", "$" + name + " is one name: to subtract, put a space before the '-'");
+    }
     if (binding == null) {
       throw new Refusal(
           "UNKNOWN_VARIABLE",

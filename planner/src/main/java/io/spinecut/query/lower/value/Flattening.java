@@ -134,7 +134,9 @@ public final class Flattening {
           add(
               context,
               order,
-              Borrowed.values(context, choices.stream().map(Each.class::cast).toList()),
+              Borrowed.values(
+                  context,
+                  choices.stream().map(it -> Borrowed.withJsonNumbers(context, it)).toList()),
               backward);
       case Items(List<Value> items, _) -> {
         interleaves = true;

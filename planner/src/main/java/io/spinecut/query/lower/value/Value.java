@@ -265,7 +265,9 @@ public sealed interface Value
 
     @Override
     public Value via(Route route) {
-      throw Refusal.join("a group's variable can't be used in a predicate on the document");
+      throw Refusal.join(
+          "a group's variable can't be used in a predicate on the document, or after an inner 'group by'."
+              + " Name its aggregate first, as in let $n := count($p)");
     }
   }
 
