@@ -3,12 +3,10 @@
 
 usage: tasks.py TASKS.tsv FOLDER [COMMENTS]
 
-FOLDER must be new. It needs zstd, pandas, pyarrow, polars and duckdb, and port 7599 of this host.
+FOLDER must be new. It needs zstd, pandas, pyarrow, polars and duckdb.
 """
 
 import csv
-import functools
-import http.server
 import json
 import math
 import os
@@ -16,7 +14,6 @@ import pathlib
 import re
 import subprocess
 import sys
-import threading
 import time
 from typing import Any
 
@@ -46,7 +43,13 @@ SPELLED_OUT = {
 }
 
 # The first of these that a query matches gives its document.
-DOCUMENTS = {"replies": "threads", "//row": "se", "//version": "chain", "revision": "wiki", "": "rc"}
+DOCUMENTS = {
+    "replies": "threads",
+    "//row": "se",
+    "//version": "chain",
+    "revision": "wiki",
+    "": "rc",
+}
 
 
 def shell(command: str) -> str:
@@ -55,7 +58,7 @@ def shell(command: str) -> str:
 
 
 def run(*command: str) -> str:
-    return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+    return subprocess.run(command, check=True, capture_output=True, errors="replace").stdout
 
 
 def attempt(text: str) -> str:
@@ -80,18 +83,13 @@ def agrees(output: str, expected: list[list[Any]]) -> bool:
 
 
 def prepare(data: Data) -> None:
-    """Stores the documents that no task loads, and lets workers fetch from this folder."""
+    """Stores the documents that no task loads."""
     cluster = json.loads(pathlib.Path("c/cluster.json").read_text())
     os.environ.update(SPINECUT_URL=",".join(cluster["urls"]), SPINECUT_TOKEN=cluster["token"])
-    pathlib.Path("c/secrets/sources.properties").write_text("allow = http://127.0.0.1:7599/\n")
-    files = functools.partial(http.server.SimpleHTTPRequestHandler, directory="served")
-    server = http.server.ThreadingHTTPServer(("127.0.0.1", 7599), files)
-    threading.Thread(target=server.serve_forever, daemon=True).start()
     authors = {"a": [user["name"] for user in data.users[:5000]]}
     pathlib.Path("authors.json").write_text(json.dumps(authors))
     convert = "import pandas; pandas.read_json('RS.jsonl', lines=True).to_parquet('rs.parquet')"
     run(sys.executable, "-c", convert)
-    shell("mkdir served && cp RS.jsonl served")
     for source in ["rs RS.jsonl", "threads threads.jsonl", "se Posts.xml", "chain chain.xml"]:
         shell("spinecut ingest " + source)
     for month in range(1, 5):

@@ -105,7 +105,9 @@ class Data:
         parts = {"wiki1": pages[:3], "wiki2": pages[3:8], "wiki3": pages[8:-1], "today": pages[-1:]}
         for part, own in parts.items():
             (folder / f"{part}.xml").write_text(f"<mediawiki>{''.join(own)}</mediawiki>")
-        (folder / "Posts.xml").write_text(f"<posts>{''.join(map(self.question, range(999)))}</posts>")
+        (folder / "Posts.xml").write_text(
+            f"<posts>{''.join(map(self.question, range(999)))}</posts>"
+        )
         chain = "".join(
             f'<version id="v{n}" delta="{n % 7 - 2}"'
             + (f' tag="t{n}">' if n % 1000 == 1 else ">")
@@ -195,15 +197,19 @@ class Data:
     def answers_on_wiki(self) -> dict[str, list[list[Any]]]:
         edits = [(n, r) for n, page in enumerate(self.pages) for r in page]
         return {
-            "reverts, page of 5,000 revisions": [[len(edits) - len({(n, r["sha1"]) for n, r in edits})]],
+            "reverts, page of 5,000 revisions": [
+                [len(edits) - len({(n, r["sha1"]) for n, r in edits})]
+            ],
             "pages per editor": [
                 [editor, len(own), len({n for n, _ in own})]
                 for editor, own in grouped(edits, lambda edit: edit[1]["editor"]).items()
             ],
             "wiki links": [
-                [link] for page in self.pages for link in re.findall(r"\[\[(.*?)]]", page[-1]["text"])
+                [link]
+                for page in self.pages
+                for link in re.findall(r"\[\[(.*?)]]", page[-1]["text"])
             ],
             "word count with a 300 KB revision": [
-                [id, len(r["text"].split())] for id, (_, r) in enumerate(edits, 123_000)
+                [str(id), len(r["text"].split())] for id, (_, r) in enumerate(edits, 123_000)
             ],
         }

@@ -110,6 +110,8 @@ class MixedStepsTest {
     assertThat(Answers.of(query.formatted("../p[1]/@k"), ChosenValuesTest.LONG)).isEqualTo("1; 1");
     assertThat(Answers.of(query.formatted("title"), ChosenValuesTest.LONG))
         .isEqualTo("t; END; 0.5; t; END; 0.5");
+    assertThat(Answers.of(query.formatted("@k[. = 1]"), ChosenValuesTest.LONG))
+        .isEqualTo("1; 0.5; 0.5; 1; 0.5; 0.5");
     assertThat(Answers.of(query.formatted("../@none"), ChosenValuesTest.LONG))
         .isEqualTo("0.5; 0.5; 0.5; 0.5; 0.5; 0.5");
   }

@@ -197,7 +197,8 @@ class PlansTest {
           matches(., '(a)\\1') ~ back-reference
           count(//Task Info) ~ *[name() = 'a key']
           for $a in //a, $b in $a//b return [$a/@k, $b] ~ outermost(
-          for $a in //a group by $k := $a/@k return distinct-values($a/b) ~ keys of a 'group by'
+          for $a in //a return distinct-values($a/ancestor::b) ~ keys of a 'group by'
+          for $a at $i in //a return $i-1 ~ a space before the '-'
           """)
   void aHabitFromAnotherLanguageIsToldWhatToWrite(String query, String advice) {
     assertThatThrownBy(() -> Query.parse(query)).hasMessageContaining(advice);

@@ -178,7 +178,9 @@ public final class Flattening {
               nodes,
               Borrowed.reference(Mask.ALL, rows.values())));
     } else {
-      add(context, order, Borrowed.values(context, List.of(each)), backward);
+      Each values =
+          ItemTypes.mixesNumbersWithTexts(each) ? Borrowed.withJsonNumbers(context, each) : each;
+      add(context, order, Borrowed.values(context, List.of(values)), backward);
     }
   }
 
