@@ -33,7 +33,7 @@ SPELLED_OUT = {
     "query as of a date": "spinecut query wiki 'count(//page)' --as-of $(date -u +%F)",
     "one question on all documents": 'spinecut query "*" Q',
     "containers / Kubernetes": f"git -C {ROOT} ls-files | grep -i dockerfile",
-    "pandas, named columns": "client.frame('rc', 'for $c in /json/_ return [$c/id, $c/score]').score",
+    "pandas, named columns": "client.frame('rc', 'for $c in /json/_ return [$c/id, $c/score]').id",
     "pandas, whole records": "client.frame('rc', '/json/_[subreddit=\"de\"]').author",
     "polars": f"import polars; polars.from_arrow(client.arrow('rc', '{SHARES}'))",
     "DuckDB on a result": f"import duckdb; a = client.arrow('rc', '{SHARES}');"

@@ -46,6 +46,7 @@ public final class Constructors {
       while (!tokens.accept(Markup.END)) {
         parts.add(new Expr.Call(tokens.position(), ATTRIBUTE, List.of(part())));
       }
+      parts.add(new Expr.StringLiteral(at, "\""));
     }
     boolean isEmpty = tokens.at(Markup.END);
     parts.add(new Expr.StringLiteral(at, isEmpty ? "/" : ">"));

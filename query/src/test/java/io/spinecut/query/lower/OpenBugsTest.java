@@ -27,7 +27,7 @@ class OpenBugsTest {
   void aLateTestGuardsTheWholeValueOfAChild() {
     String query =
         "count(//p[%s and k = 998 and count(tokenize(p)) > 0])"
-            .formatted(LongConditionsTest.each(14, "not(x%d = t)", " and "));
+            .formatted(LongConditionsTest.each(30, "not(x%d = t)", " and "));
     assertThat(Answers.of(query, LongConditionsTest.THREAD)).isEqualTo("1");
   }
 }

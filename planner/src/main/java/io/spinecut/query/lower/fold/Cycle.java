@@ -279,7 +279,8 @@ final class Cycle {
   static Refusal notBelow() {
     return refusal(
         "a recursive call has to be about the node's children, or nodes a fixed number of child"
-            + " steps below it, as in $n/*/local:f(.) or $n/replies/_/local:f(.)");
+            + " steps below it, as in $n/*/local:f(.) or $n/replies/_/local:f(.)."
+            + " For rows that name their parent, first store the tree with 'spinecut nest'");
   }
 
   /** Gathers a value on the targets of a route that goes down by levels. */
