@@ -121,7 +121,7 @@ def main() -> None:
     data = Data(int(sys.argv[3]) if sys.argv[3:] else 800_000)
     data.write(pathlib.Path())
     try:
-        shell("spinecut up --dir c --workers 3 --port 7590")
+        shell("spinecut up --dir c --workers 3 --port 7590 --no-warmup")
         prepare(data)
         count(tasks, data.answers())
     finally:
