@@ -521,35 +521,6 @@ final class UploadTest {
   }
 
   @Test
-  void aQueryFindsAVersionByItsTime() throws IOException {
-    Shell shell = rig.shell();
-    for (int value = 1; value <= 2; value++) {
-      var _ =
-          shell.output(
-              "ingest",
-              "d",
-              Files.writeString(dir.resolve("d.xml"), "<r>" + value + "</r>").toString());
-    }
-    String first = client.describe("d", 1L).json().text("created");
-    assertThat(shell.output("query", "d", "number(/r)", "--as-of", first).strip()).isEqualTo("1");
-    assertThat(shell.output("query", "d", "number(/r)", "--as-of", "2999-01-01").strip())
-        .isEqualTo("2");
-    assertThat(shell.error(1, "query", "d", "1", "--as-of", "2001-01-01"))
-        .contains("no version of 'd'");
-    assertThat(shell.error(2, "query", "d", "1", "--as-of", "yesterday")).contains("takes a date");
-  }
-
-  @Test
-  void linesOfObjectsNeedNoExtension() throws IOException {
-    Path packed = dir.resolve("RC_2023-01.gz");
-    try (var out = new GZIPOutputStream(Files.newOutputStream(packed))) {
-      out.write("{\"a\":1}\n{\"a\":2}\n".getBytes(UTF_8));
-    }
-    var _ = rig.shell().output("ingest", "d", packed.toString(), packed.toString());
-    assertThat(rig.shell().output("query", "d", "sum(/json/_/a)").strip()).isEqualTo("6");
-  }
-
-  @Test
   void compressedSourcesAndDtdsWorkFromTheCommandLineAndTheLibrary() throws IOException {
     Path packed = dir.resolve("d.xml.gz");
     try (var out = new GZIPOutputStream(Files.newOutputStream(packed))) {

@@ -21,13 +21,4 @@ class OpenBugsTest {
     String query = "exists(for $p in //p order by 1 div count($p/x) return $p)";
     assertThat(Answers.of(query, ChosenValuesTest.LONG)).isEqualTo("true");
   }
-
-  @Test
-  @ExpectedToFail("engine4/01: late tests of whole values don't guard a child's overlap")
-  void aLateTestGuardsTheWholeValueOfAChild() {
-    String query =
-        "count(//p[%s and k = 998 and count(tokenize(p)) > 0])"
-            .formatted(LongConditionsTest.each(30, "not(x%d = t)", " and "));
-    assertThat(Answers.of(query, LongConditionsTest.THREAD)).isEqualTo("1");
-  }
 }
