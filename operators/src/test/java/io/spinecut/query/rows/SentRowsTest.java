@@ -3,6 +3,7 @@ package io.spinecut.query.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.query.rows.RandomRows.Row;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -30,6 +31,22 @@ class SentRowsTest {
       assertThat(arrived)
           .isEqualTo(blocks.stream().flatMap(it -> RandomRows.rows(it).stream()).toList());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longValuesComeThroughARunAndTheNetwork(boolean compresses) {
+    int[] lengths = {0, 9, 65_534, 65_535, 65_536, 200_000};
+    RowColumn text = RandomRows.text(random, 50, () -> lengths[random.nextInt(lengths.length)], 0);
+    RowBlock block = new RowBlock(50, random.longs(50, 0, Buckets.COUNT).toArray(), List.of(text));
+    List<MemorySegment> run = List.of(MemorySegment.ofArray(BucketRun.write(block)));
+    List<Row> arrived = new ArrayList<>();
+    for (int part = 0; part < 7; part++) {
+      Buckets buckets = Buckets.partition(part, 7);
+      byte[] sent = SentRows.of(compresses, to -> BucketRun.read(run, buckets, true, to));
+      new SentRows().read(sent, it -> arrived.addAll(RandomRows.rows(it)));
+    }
+    assertThat(arrived).containsExactlyInAnyOrderElementsOf(RandomRows.rows(block));
   }
 
   @Test
