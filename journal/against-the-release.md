@@ -118,7 +118,7 @@ Of the position queries, only the numbers of rows and the first and last ancesto
 
 ## Why flat records got slower
 
-We don't know. With `bench forms`, light queries' task time is within about a quarter of the release's, but their waits are 4 to 10 ms longer, and half or more of that was there at c9469320.
+We didn't know then; [a later page](asking-at-once.md) has the causes. With `bench forms`, light queries' task time is within about a quarter of the release's, but their waits are 4 to 10 ms longer, and half or more of that was there at c9469320.
 
 One guess, from reading the code only, is the warm-up, which f855cfcb lengthened from 60 s to 150. Neither benchmark waits for its end. Its threads may compete with the timed queries, and the first worker to finish gets every task that it has a copy for.
 To tell, time one cluster while it warms and afterwards, and compare each worker's tasks. That wouldn't explain the look-up, since `bench analysts` does wait.
