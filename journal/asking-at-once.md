@@ -43,7 +43,9 @@ A first try at 8 GB ran out of its 310 s, with ours a stage behind the release's
 | E4 | 37.4, 36.9, 39.8 | 41.6, 36.6, 40.7 | 138, 98.2, 113 |
 | E5 | 21.2, 18, 18.8 | 20.3, 18.1, 18.2 | 7.68, 4.76, 6.72 |
 
-Now ÷ the release, in the geometric mean, is 1.02, 1.05, 1.05. **We wanted to be below it, and are level.** C6 is still a quarter slower.
+Now ÷ the release, in the geometric mean, is 1.02, 1.05, 1.05. **We wanted to be below it, and missed that.** C6 is still a quarter slower.
+
+JSON events were not timed again. With `--events 4000000 --chdb`, six runs were still at the peers' stage after 300 s, and a seventh on a busy VM after a quarter of an hour.
 
 ## What is left: the compilers
 
@@ -79,6 +81,6 @@ Once all is compiled, C6 waits 10 ms: 5.5 outside its superstep, and 4 in one wh
 | E1, E5 | opening tiles and choosing their paths 36 to 38%, copying 10 to 17% |
 | events' J1 | opening tiles 18%, counting codes 14% |
 | set 6, a search of names in arrays | LZ4 40%: a packed list has no gram filter |
-| set 6, four other slow scans | no method above 11%. After three seconds of asking they cost a third to a half of what `bench analysts --runs 3` had shown |
+| set 6, four other slow scans | no method above 11%. After some seconds of asking they cost 0.3 to 0.7 of what `bench analysts --runs 3` had shown |
 
 None of these was made faster.
