@@ -45,7 +45,7 @@ A first try at 8 GB ran out of its 310 s, with ours a stage behind the release's
 
 Now ÷ the release, in the geometric mean, is 1.02, 1.05, 1.05. **We wanted to be below it, and missed that.** C6 is still a quarter slower.
 
-JSON events were not timed again. With `--events 4000000 --chdb`, six runs were still at the peers' stage after 300 s, and a seventh on a busy VM after a quarter of an hour.
+JSON events were not timed again. With `--events 4000000 --chdb`, six runs were still at the peers' stage after 300 s, and a seventh on a busy VM after a quarter of an hour. That one sat idle inside chDB 26.5.3, in a statement that loads a table. ClickHouse 26.7 had worked before.
 
 ## What is left: the compilers
 
