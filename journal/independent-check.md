@@ -1,75 +1,86 @@
 # An independent check of the promises
 
-A model that wrote none of the code checked these promises from outside, with its own clients and its own answers, in Python.
+A model that wrote none of the code checked [the promises](../docs/reference/promises.md) from outside, with its own clients and its own answers, in Python.
+They include the brief's: three copies before an ingest is acknowledged, two losses survived, one exact version, freshness, one answer for an ID, and only retryable errors.
 
 ## Method
 
-Each scenario starts with data that a5670f57 stored, on five voters and five or six workers, all separate processes.
+Five voters and six workers run as separate processes on six machines, which share four cores and one network namespace. Every request and reply is recorded with its times, and the record is judged afterwards.
 
-- **Load.** After an upgrade at rest, eleven HTTP clients run for 240 s, with faults on two machines at a time. The record is checked afterwards.
-- **Users.** The cluster is backed up, and upgraded while a client writes and queries. Then the launcher and the Python and Java clients run, while nodes are killed and paused and files are damaged.
+1. a5670f57 stores seven documents of up to 20,000 rows, a deep one among them, and one result. Clients query, export and ingest.
+2. All nodes are stopped and started on the new build, while the clients go on.
+3. Seventeen clients run through seven rounds of faults. Files are dropped from the page cache every few seconds, and conversion is slowed so that it lasts into the faults.
+4. Two machines are destroyed, and versions, answers and the old result are read back. Then everything is removed.
+
+| Seeds | Rounds |
+|---|---|
+| Odd | kill and pause; an empty disk and one from before the upgrade; a partition and damaged files; a flood and a kill; a drain beside a machine that can't be called; short pauses and kills; pauses while a machine warms up |
+| Even | a drain beside a machine that has lost half of its links; a pause and a machine that can't call; two damaged disks; two old disks; a flood and a kill; short pauses and kills; all nodes killed |
+
+Damaged files are deleted, cut, zeroed or have a bit flipped. Some coordinators exchange groups from 300 keys, and one also forwards them. Two workers spill. Repair begins after 6 s.
+The nodes have only the first tier of the JIT compiler, and the serial collector. S3 is SeaweedFS, and DuckDB writes and reads the Parquet.
 
 | Promise | Check |
 |---|---|
-| Durable; back to three copies | Files on two workers are deleted, cut, emptied, zeroed or lengthened, twice. After the repair two disks are destroyed, and the documents are queried |
-| Exact; fresh; once | Answers and exports equal the model's for the versions named: joins over documents, collections, reuse, repeated IDs, and files dropped from the page cache |
-| No second version; no lost update; appends add up | Racing and repeated appends, also under a node and with `If-Match`; `nest` and `--into` |
-| One table; only retryable errors | Sorted CSV, Arrow and Parquet results from CSV, JSON Lines and Parquet sources, through each client |
-| A lost worker's fetch is taken over | Two workers are killed during each of two ingests from S3 |
-| Tokens hold | Limited and expiring tokens, with reuse of an administrator's answers allowed |
-| Conversion ends; compaction keeps answers | `status`, the nodes' logs, and queries afterwards |
-| Recovers unattended; operations end | The cluster is whole after each fault; a drain and SIGTERM end |
-| Removed files are freed | The workers' folders after `rm` |
-| Restore is safe | A backup from before the upgrade: newer chunks keep three copies, tokens are revoked, and a later ID is refused |
+| Exact | About 50 kinds of query equal the model on the versions named: filters, deep paths, groups of many keys, ranked groups, medians, and joins over up to three documents. Three of five readers allow reuse |
+| Fresh | There was a moment, between the request and its reply, at which all the versions named could have been the latest. A removed version is not seen |
+| Once; deadlines hold | IDs are raced, repeated, cancelled, given another text, or given 20 ms and then sent again |
+| Durable; appends add up; conversion ends | Exports equal the model byte for byte, through conversion and compaction. Appends race, go under any node, and come from CSV, Parquet and S3. `nest` and `--into` are exported too |
+| No second version; one source; no lost update | Writes are sent twice at once, with `If-Match`, and again with other bytes. Every version number belongs to exactly one write |
+| One table; results last | Pages and ranges through any coordinator, CSV and Parquet through the launcher, and CSV through the Python client. A result is read after `rm` |
+| Only retryable errors | Any error that the request didn't earn is a retryable 429 or 503, and every request ends within 150 s |
+| Fair admission; no collapse | 120 connections flood a coordinator, as one user and then as 40. Each gets a reply. One user's flood gets no other refused |
+| Tokens hold | A token for some documents sees no others, even after an administrator has asked the same. Revoked and expired ones are refused everywhere |
+| No late change | A removal is sent again with its ticket, after a new version |
+| Back to three copies; recovers unattended; operations end | The cluster is whole within 180 s of each round. At the end each file has three equal copies on the disks |
+| Removed files and groups are freed | The workers' folders, and the metric of held groups, at the end |
 
-Not checked: one source, results last (beyond downloads under faults), no late change, only lost tasks run again, groups are freed, fair admission, no collapse, deadlines, no silent rollback, and suspended retentions.
+Seven faults were forged into one record: a wrong sum, a stale version in a join, a second answer, a second version, a shifted range, a wrong tree and a 429 without `Retry-After`. Each was caught.
 
-## On 61857593
+**Not checked:** only lost tasks run again; no silent rollback; restore; the speed on chains; full or hung disks, power cuts and clocks; Arrow and the Java client; and broadcasts that need 25 workers.
+The cores allow only a few answers a second, so a rare race could be missed.
 
-No answer was wrong, and nothing was lost. Both scenarios failed one check.
+## Runs
 
-- Load had 2,720 right answers. Conversion had not ended when the load did.
-- In Users, only `query -o parquet` through the launcher failed, which was known. `rm` took the disks from 43 MB to 3.4 MB.
+| Build | Seed | Right answers | Outcome |
+|---|---|---|---|
+| 420c9b3b | 1, with nine rounds | 1,582 | **Failed**: `UPLOAD_CLOSED`, below. Seven exports also differed, because the check's Parquet files had doubles where it meant integers |
+| 98b7b2fb | 2 | 818 | **Failed** by the check's own faults: those files again, and two invalid queries |
+| 948a0374 | 4 | 616 | Passed |
+| e7eb8657 | 5 | 1,005 | **Failed**: `UPLOAD_CLOSED` |
+| 2512c871 | 6 | 77 | **Failed**: six requests didn't end in 150 s, and the cluster wasn't whole in 180 s after the second round |
+| 59b3b815 | 6 | 920 | **Failed**: one `nest` didn't end in 150 s |
 
-The check on conversion wants 327 chunks converted by the end of the load, at 60 KB/s a core: 1/175 of the default. It had failed twice before, with 77 and 93 chunks left.
-This time every chunk was written under load. But one new chunk then had no readable copy, after two workers had been drained and emptied and two had had bits flipped.
-Probably the healer doesn't look after new files before the switch. The conversion wrote them again, and ended 12 s after the load.
-That is lost time, for which the promise has no bound, and no stall. There was no control run without faults.
+The run on 2512c871 was probably starved. Even a5670f57 took 94 s for the first step, not 40, and other programs were using the same cores, at a higher priority. The same seed got past that round once they had left.
+Three appends that the clients had given up then committed, so answers on those versions couldn't be judged. Three more runs were broken off for slowness, and not judged.
 
-## On 0e3961ba
+The `nest` on 59b3b815 had run for about 50 s when all nodes were killed. It [started again](../docs/reference/known-issues.md) some 30 s later, and was in its last stage at the limit. The promises put no bound on that.
 
-The same scripts, seeds and limits gave this. A fault's line has its nodes, the seconds until the cluster was whole, and what was left to convert.
+## Finds
 
-```
-upgraded {'versionsLeft': 5, 'chunksLeft': 328, 'olderNodes': []}
-term ['c2', 'w2', 'c5', 'w5'] 28 {'versionsLeft': 2, 'chunksLeft': 317, 'olderNodes': []}
-cut ['c5', 'w5', 'w6'] 12 {'versionsLeft': 2, 'chunksLeft': 289, 'olderNodes': []}
-drain ['c4', 'w4', 'w6'] 16 {'versionsLeft': 1, 'chunksLeft': 249, 'olderNodes': []}
-flip ['c3', 'w3', 'c5', 'w5'] 8 {'versionsLeft': 1, 'chunksLeft': 198, 'olderNodes': []}
-pause ['c3', 'w3', 'w6'] 2 {'versionsLeft': 1, 'chunksLeft': 189, 'olderNodes': []}
-deaf ['c3', 'w3', 'c5', 'w5'] 4 {'versionsLeft': 1, 'chunksLeft': 174, 'olderNodes': []}
-kill ['c4', 'w4', 'c2', 'w2'] 24 {'versionsLeft': 1, 'chunksLeft': 119, 'olderNodes': []}
-kill-all ['w6', 'c5', 'w5'] 27 {'versionsLeft': 1, 'chunksLeft': 179, 'olderNodes': []}
-wipe ['w6', 'c3', 'w3'] 43 {'versionsLeft': 1, 'chunksLeft': 55, 'olderNodes': []}
-waited 0
-read back
-ended
-BROKEN error STUCK ({'k': 'write', 'doc': 'j1', 'op': 'o503', 'n': 40, 'target': 'o308-708', 'append': True, 'match': None, 't0': 47341.2133927, 't1': 47547.261154109, 'st': 0, 'v': None, 'error': {'code': 'STUCK', 'message': ''}},)
-BROKEN error STUCK ({'k': 'write', 'doc': 'x1', 'op': 'o779', 'n': 1500, 'target': None, 'append': False, 'match': None, 't0': 47370.190406432, 't1': 47586.719303322, 'st': 0, 'v': None, 'error': {'code': 'STUCK', 'message': ''}},)
-BROKEN error SOURCE_UNAVAILABLE ({'k': 'write', 'doc': 'j0', 'op': 'o1119', 'n': 700, 'target': 'o419-5', 'append': True, 'match': None, 't0': 47405.335936345, 't1': 47606.559609776, 'st': 503, 'v': None, 'error': {'code': 'SOURCE_UNAVAILABLE', 'message': "s3://data/o1119/0.json can't be read: the server answered 500", 'retryable': True}},)
-BROKEN error STUCK ({'k': 'write', 'doc': 'j1', 'op': 'o1277', 'n': 700, 'target': 'last', 'append': True, 'match': '9', 't0': 47423.107290915, 't1': 47637.264466361, 'st': 0, 'v': None, 'error': {'code': 'STUCK', 'message': ''}},)
-3182 {'201 ': 130, '200 ': 1683, '0 ': 1112, '503 SHUTTING_DOWN': 1, '404 NO_SUCH_DOCUMENT': 48, '202 ': 25, '403 NAME_NOT_ALLOWED': 16, '401 TOKEN_EXPIRED': 22, '404 NO_SUCH_VERSION': 115, '503 MANIFEST_UNAVAILABLE': 2, '400 BAD_TARGET': 1, '~https': 11, '~s3': 4, '503 SOURCE_UNAVAILABLE': 4, '503 CATALOG_UNAVAILABLE': 8}
-files left 4
-answers checked 1964 with retries 5 hedges 172 BROKEN {'error STUCK': 3, 'error SOURCE_UNAVAILABLE': 1}
-257 BROKEN
-257 {('one version a write', True): 81, ('exact across the upgrade', True): 35, ('old version exact', True): 35, ('workers died within a fetch', True): 2, ('py table', True): 16, ('java table', True): 17, ('py export', True): 16, ('fetch exact', True): 2, ('client succeeds', False): 5, ('conversion ends under load', True): 1, ('exact on damaged disks', True): 6, ('cli table', True): 4, ('compaction happens', True): 1, ('compacted exact', True): 3, ('repaired copies alone are exact', True): 7, ('rm frees the disks', True): 1, ('restore revokes tokens', True): 1, ('no second answer', True): 1, ('a backup from before conversion restores', True): 1, ('numbers rise after a restore', True): 1, ('rm frees after a restore', True): 1, ('restore deletes nothing newer', True): 1} {'201 ': 38, '200 ': 147, '0 ': 29, '401 TOKEN_INVALID': 1, '410 ID_PREDATES_RESTORE': 1}
-257 BROKEN
-```
+| What | How it showed | State |
+|---|---|---|
+| A write with `If-Match` that is in flight twice, and loses its race, got `UPLOAD_CLOSED` in place of `VERSION_MISMATCH` | Twice under faults. With no faults, in 15 of 80 replies when sent twice, and in none of 20 when sent once | [Fixed](bugs/uploads-twin-of-a-failed-condition.md) |
+| Four wrong assumptions about the Parquet and S3 libraries, of which one changed data and one leaked threads | [From their source, and a mock](library-assumptions.md#parquet-csv-and-s3) | Fixed |
 
-Both scenarios **failed**, though no answer was wrong and nothing acknowledged was lost. Conversion ended under load in both.
+## Whether changed tests are as strict
 
-- `query -o parquet` through the launcher still exited with 70, five times of five.
-- Four writes got no success in 200 s. For at least one, the test's S3 server was answering 500.
-- Four files of temporary rows were left 75 s after the last `rm`. A dead coordinator's may stay for five minutes, and the run didn't wait for that.
+| Test | Verdict |
+|---|---|
+| `Trial` | Stricter. It no longer excuses an error in a join's later key, and compares the nodes at fault across documents |
+| `Limits` | Stricter. It excuses fewer `MISLEADING_PATH` errors |
+| `JoinsTest`, `ManyWorkersTest`, `ConversionTest`, `SchedulerTest` | Cases were only added |
+| The storage simulation's `Client` | Stricter. Only an append may now end because its version was removed |
+| The fault checker | It keeps every check, limit and seed. Its two new clients draw their seeds last |
+| `AdmissionTest`, `PracticeTest`, `RunStoreTest` | The same assertions, on new signatures |
+| `SentRowsTest`, `BucketRunTest` | Rewritten for columns, and **weaker** in one way: they had values of up to 200,000 bytes, and now have none over 90 |
+| `RebootTest` | Its first change would have passed if the default never awaited a reboot. It now pins that default too |
 
-The S3 server's log later showed that it couldn't read any of those four objects. The stuck writers left the later faults with few writes. The launcher is [fixed](bugs/cli-parquet-without-arrows-flags.md), but this check wasn't repeated after that.
+## The check before this one
+
+It had other scripts, and ran on 61857593 and 0e3961ba. No answer was wrong, and nothing acknowledged was lost. It also restored a backup from before the upgrade, and used the Java client. But both runs failed:
+
+- `query -o parquet` exited with 70 through the launcher. That is [fixed](bugs/cli-parquet-without-arrows-flags.md), and passed in the runs above.
+- On 61857593 a slowed conversion ended 12 s after the load, since a new chunk had lost its copies before the switch. The healer now looks after those.
+- On 0e3961ba four writes were stuck because the S3 server couldn't read their objects. Each object is now read back before it is used.
+- Four files of temporary rows were left 75 s after the last `rm`. A dead coordinator's may stay for five minutes. The runs above set that to 30 s, and none was left.

@@ -55,7 +55,7 @@ These libraries came after a5670f57. Each mismatch was shown on a running cluste
 | We assumed | In fact | So |
 |---|---|---|
 | A Parquet string was valid UTF-8 | Hardwood puts U+FFFD in place of other bytes | `café` in Latin-1 was stored changed, with no error. It is now refused |
-| A Parquet writer that is dropped is collected | It owns a thread for each core, which only `close` or `abort` ends | Each download that failed while its rows were read left those on the coordinator: 12 after three, on four cores |
+| A Parquet writer that is dropped is collected | It owns a thread for each core, which only `close` or `abort` ends | Each download that failed while its rows were read left those on the coordinator: 12 after three, on four cores. It is now aborted |
 | The SDK lists any key | It has keys escaped only on request, and XML can't hold a control character | One such key under a prefix gave every glob there `SOURCE_UNAVAILABLE`, for ever. We now ask for the escapes |
 | Every object has an ETag | The SDK gives null if the store sends none | That was an `INTERNAL` error, and is now a refusal |
 
