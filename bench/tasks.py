@@ -32,6 +32,7 @@ SPELLED_OUT = {
     ' where $c/link_id = concat("t3_", $s/id) group by $d := $s/domain return [$d, count($c)]',
     "query as of a date": "spinecut query wiki 'count(//page)' --as-of $(date -u +%F)",
     "one question on all documents": 'spinecut query "*" Q',
+    "who ran what": "grep subreddit c/data/*/audit/*.jsonl",
     "containers / Kubernetes": f"git -C {ROOT} ls-files | grep -i dockerfile",
     "pandas, named columns": "client.frame('rc', 'for $c in /json/_ return [$c/id, $c/score]').id",
     "pandas, whole records": "client.frame('rc', '/json/_[subreddit=\"de\"]').author",
