@@ -14,14 +14,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A document of a set in a busy hour. Whatever takes a pass over it, its answers and its blocks'
- * offsets, is kept in one file, so that no uploader and no later run repeats the pass.
+ * offsets, is kept in one file, so that no uploader and no later run repeats the pass. Files of
+ * that name in subfolders are read too, so that machines can share the passes.
  */
 public final class AskedDocument implements GeneratedDocument {
   private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -32,7 +36,7 @@ public final class AskedDocument implements GeneratedDocument {
   private final Document<?> document;
   private final boolean joins;
   private final @Nullable Path file;
-  private final ObjectNode known;
+  private final ObjectNode known = MAPPER.createObjectNode();
 
   private AskedDocument(Document<?> document, boolean joins, @Nullable Path folder)
       throws IOException {
@@ -40,10 +44,13 @@ public final class AskedDocument implements GeneratedDocument {
     this.joins = joins;
     file =
         folder == null ? null : Files.createDirectories(folder).resolve(document.label() + ".json");
-    known =
-        file != null && Files.exists(file)
-            ? MAPPER.readValue(file.toFile(), ObjectNode.class)
-            : MAPPER.createObjectNode();
+    if (folder != null) {
+      try (var files = Files.walk(folder)) {
+        for (Path share : files.filter(path -> path.endsWith(label() + ".json")).toList()) {
+          known.setAll(MAPPER.readValue(share.toFile(), ObjectNode.class));
+        }
+      }
+    }
   }
 
   /** The sets' documents, the most popular first. Sizes fall by ratio to a quarter of its size. */
@@ -68,17 +75,29 @@ public final class AskedDocument implements GeneratedDocument {
   /** Works out those answers that the file lacks. */
   public QuerySet queries() {
     var queries = new RankedQuestions();
-    for (int draw = 0; draw < DRAWS; draw++) {
-      for (Question question : document.questions(draw)) {
-        if (joins || !question.isJoin()) {
-          queries.add(
-              kind() + "/" + question.name(),
-              question.query(),
-              kept(question.query(), String.class, () -> firstRows(question)));
-        }
-      }
+    for (Question question : questions()) {
+      queries.add(kind() + "/" + question.name(), question.query(), answer(question));
     }
     return queries;
+  }
+
+  /** For each text of a question, the pass that keeps its answer. */
+  public List<Runnable> passes() {
+    Map<String, Runnable> passes = new LinkedHashMap<>();
+    questions().forEach(question -> passes.put(question.query(), () -> answer(question)));
+    return List.copyOf(passes.values());
+  }
+
+  private List<Question> questions() {
+    return IntStream.range(0, DRAWS)
+        .boxed()
+        .flatMap(draw -> document.questions(draw).stream())
+        .filter(question -> joins || !question.isJoin())
+        .toList();
+  }
+
+  private String answer(Question question) {
+    return kept(question.query(), String.class, () -> firstRows(question));
   }
 
   private static String firstRows(Question question) {

@@ -5,6 +5,8 @@ import io.spinecut.cli.command.BaseCommand;
 import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.Terminal;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,6 +29,12 @@ public final class BusyHourCommand extends BaseCommand {
           "Use no cluster: write the answers and offsets of --sets, or of their --document, to --answers.")
   boolean prepare;
 
+  @Option(names = "--shares", paramLabel = "N", description = "Split --prepare among N machines.")
+  int shares = 1;
+
+  @Option(names = "--share", paramLabel = "K", description = "This machine's, from 1 to --shares.")
+  int share = 1;
+
   public BusyHourCommand(Terminal terminal) {
     super(terminal);
   }
@@ -47,14 +55,21 @@ public final class BusyHourCommand extends BaseCommand {
     if (busyHour.sets.isEmpty() || busyHour.bytes == null || cluster.answers == null) {
       throw new UsageException("--prepare needs --sets, --size and --answers");
     }
-    for (AskedDocument document :
+    if (share < 1 || share > shares) {
+      throw new UsageException("--share is from 1 to --shares");
+    }
+    List<AskedDocument> documents =
         cluster.chosen(
             AskedDocument.of(
-                busyHour.sets, busyHour.bytes, cluster.seed, !busyHour.noJoins, cluster.answers))) {
-      terminal.println(
-          "%s: %d bytes, %d questions"
-              .formatted(
-                  document.label(), document.seekable().size(), document.queries().mix().size()));
+                busyHour.sets, busyHour.bytes, cluster.seed, !busyHour.noJoins, cluster.answers));
+    List<Runnable> passes = new ArrayList<>();
+    documents.forEach(document -> passes.add(document::seekable));
+    documents.forEach(document -> passes.addAll(document.passes()));
+    for (int i = 0; i < passes.size(); i++) {
+      if (i % shares == share - 1) {
+        passes.get(i).run();
+        terminal.println("pass %d of %d is done".formatted(i + 1, passes.size()));
+      }
     }
   }
 }
