@@ -70,6 +70,7 @@ class BenchTest {
         "matrix --forms C99",
         "matrix --schemas events",
         "shapes --parts 2",
+        "busy-hour --prepare --sets 1 --size 1MB --answers none --shares 2 --share 3",
         "chunks --shapes square",
         "ingest --shapes square",
         "designs pairing --items 100 --runs 0",

@@ -2,6 +2,12 @@ package io.spinecut.bench.analysts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.spinecut.bench.Bench;
+import io.spinecut.cli.output.Terminal;
+import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,5 +54,25 @@ class AnswersTest {
     AskedDocument later = AskedDocument.of(List.of(1), 20_000, 1, true, dir).getFirst();
     assertThat(later.queries().query(form, 0).expected()).startsWith("kept ");
     assertThat(later.seekable().size()).isEqualTo(7);
+  }
+
+  @Test
+  void sharesMakeEachPassOnceAndTogetherLeaveNone(@TempDir Path dir) throws IOException {
+    List<String> shared = new ArrayList<>();
+    for (int share = 1; share <= 3; share++) {
+      shared.addAll(prepare(dir.resolve("share-" + share), "--shares 3 --share " + share));
+    }
+    assertThat(shared).hasSizeGreaterThan(10).containsExactlyInAnyOrderElementsOf(prepare(dir, "--shares 1"));
+    try (var files = Files.list(dir)) {
+      assertThat(files).as("a further pass would have written a file").allMatch(Files::isDirectory);
+    }
+  }
+
+  private static List<String> prepare(Path answers, String share) {
+    var out = new ByteArrayOutputStream();
+    var terminal = new Terminal(InputStream.nullInputStream(), out, System.err, Map.of(), false);
+    String line = "busy-hour --prepare --sets 1 --document 1 --size 20KB --seed 1 %s --answers %s";
+    assertThat(Bench.run(terminal, line.formatted(share, answers).split(" "))).isZero();
+    return out.toString(UTF_8).lines().toList();
   }
 }
