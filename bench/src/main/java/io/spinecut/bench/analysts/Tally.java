@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A number for each key, for more keys than fit in memory. The keys are split by hash, and a part
- * that is full moves to a compressed temporary file. A key is an integer, or else is known by its text.
+ * that is full moves to a compressed temporary file. A key is an integer, or else is known by its
+ * text.
  */
 final class Tally {
   private static final int PARTS = 2048;
@@ -85,7 +86,11 @@ final class Tally {
       }
       try (var out =
           new DataOutputStream(
-              new BufferedOutputStream(new ZstdOutputStream(Files.newOutputStream(file, StandardOpenOption.APPEND), RecyclingBufferPool.INSTANCE, 1)))) {
+              new BufferedOutputStream(
+                  new ZstdOutputStream(
+                      Files.newOutputStream(file, StandardOpenOption.APPEND),
+                      RecyclingBufferPool.INSTANCE,
+                      1)))) {
         for (var entry : held.entrySet()) {
           out.writeBoolean(entry.getKey() instanceof Long);
           out.writeUTF(entry.getKey().toString());
@@ -103,7 +108,8 @@ final class Tally {
         try (var in =
             new DataInputStream(
                 new BufferedInputStream(
-                    new ZstdInputStream(Files.newInputStream(file, StandardOpenOption.DELETE_ON_CLOSE))))) {
+                    new ZstdInputStream(
+                        Files.newInputStream(file, StandardOpenOption.DELETE_ON_CLOSE))))) {
           for (; written > 0; written--) {
             Object key = in.readBoolean() ? Long.valueOf(in.readUTF()) : in.readUTF();
             all.merge(key, in.readLong(), combine);

@@ -27,7 +27,8 @@ record BusyHourReport(
   record Injected(Fault fault, String victim, double from, double to) {}
 
   void print(Terminal terminal) throws IOException {
-    List<Outcome> all = select(outcomes, o -> o.arrival().time() < options.seconds);
+    List<Outcome> all =
+        select(outcomes, o -> !options.burst || o.arrival().time() < options.seconds);
     List<Outcome> peak = select(all, o -> !isHeldOut(o));
     List<Outcome> headline = select(peak, o -> !isTextSearch(o));
     var table =

@@ -1,16 +1,16 @@
 package io.spinecut.bench.analysts;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import io.spinecut.bench.Bench;
 import io.spinecut.cli.output.Terminal;
 import java.io.ByteArrayOutputStream;
-import java.io.InputStream;
-import java.util.ArrayList;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +62,9 @@ class AnswersTest {
     for (int share = 1; share <= 3; share++) {
       shared.addAll(prepare(dir.resolve("share-" + share), "--shares 3 --share " + share));
     }
-    assertThat(shared).hasSizeGreaterThan(10).containsExactlyInAnyOrderElementsOf(prepare(dir, "--shares 1"));
+    assertThat(shared)
+        .hasSizeGreaterThan(10)
+        .containsExactlyInAnyOrderElementsOf(prepare(dir, "--shares 1"));
     try (var files = Files.list(dir)) {
       assertThat(files).as("a further pass would have written a file").allMatch(Files::isDirectory);
     }
@@ -71,8 +73,10 @@ class AnswersTest {
   private static List<String> prepare(Path answers, String share) {
     var out = new ByteArrayOutputStream();
     var terminal = new Terminal(InputStream.nullInputStream(), out, System.err, Map.of(), false);
-    String line = "busy-hour --prepare --sets 1 --document 1 --size 20KB --seed 1 %s --answers %s";
-    assertThat(Bench.run(terminal, line.formatted(share, answers).split(" "))).isZero();
+    String line =
+        "busy-hour --prepare --sets 1 --document 1 --size 20KB --seed 1 %s --answers %s"
+            .formatted(share, answers);
+    assertThat(Bench.run(terminal, line.split(" "))).isZero();
     return out.toString(UTF_8).lines().toList();
   }
 }

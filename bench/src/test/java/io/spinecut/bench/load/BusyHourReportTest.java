@@ -50,6 +50,13 @@ class BusyHourReportTest {
   }
 
   @Test
+  void withoutABurstAQueryCountsHoweverLateItCame() throws IOException {
+    Outcome late = outcome(2 * BusyHourOptions.DEFAULT_SECONDS, QueryClass.Q1, 900);
+    assertThat(report(List.of(), outcome(1, QueryClass.Q1, 10), late).getLast())
+        .isEqualTo("busy-hour p99: 900.0 ms");
+  }
+
+  @Test
   void textSearchesAreReportedApart() throws IOException {
     List<String> lines =
         report(List.of(), outcome(1, QueryClass.Q1, 10), outcome(2, QueryClass.CONTAINS, 900));
