@@ -8,6 +8,7 @@ import io.spinecut.cli.launch.NodeGroup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +86,24 @@ class DataModelTest {
               ingests.computeIfAbsent(name, _ -> shell().run("ingest", name, file.toString()));
           return ingest.status() == 0 ? shell().run("query", name, query) : ingest;
         });
+  }
+
+  @Test
+  void aQueryFindsAVersionByItsTime(@TempDir Path files) throws IOException {
+    // Nothing in this name says that it holds JSON Lines.
+    String file =
+        Files.writeString(files.resolve("RC_2023-01"), "{\"a\":1}\n{\"a\":2}\n").toString();
+    shell().output("ingest", "dated", file);
+    String between = Instant.now().toString();
+    shell().output("ingest", "dated", file, file);
+    String sum = "sum(/json/_/a)";
+    assertThat(shell().output("query", "dated", sum, "--as-of", between).strip()).isEqualTo("3");
+    assertThat(shell().output("query", "dated", sum, "--as-of", "2999-01-01").strip())
+        .isEqualTo("6");
+    assertThat(shell().error(1, "query", "dated", sum, "--as-of", "2001-01-01"))
+        .contains("no version of 'dated'");
+    assertThat(shell().error(2, "query", "dated", sum, "--as-of", "yesterday"))
+        .contains("takes a date");
   }
 
   private static void check(Path table, BiFunction<Path, String, Shell.Result> ask)
