@@ -22,7 +22,7 @@ The counts said more than the profile:
 | Rows carry no position unless the pairs' order is seen, and aren't merged | `join-issued-abroad`: 136 partitions and a hop became 72 and none. That includes the next |
 | A condition on both sides hopes that a named child is single | Not measured apart. It had carried each side's least and greatest value |
 | An empty key no longer turns off the filter on starts, and sliced keys are spelled once | Those were 21% and 7% of `join-former-issuers`. Its sides' pass went from 476 to 237 task ms, in one series each |
-| A set's filter and its impostors stand in for it | The last pass fetches nothing, which `ManyWorkersTest` counts. **Not timed where it replaces asking** |
+| A set's filter and its impostors stand in for it | The last pass fetches nothing, which `ManyWorkersTest` counts. Timed only with the rest, below |
 | Broadcasts go in stripes | Counted below, and not timed |
 | A filter is sized by its distinct keys, and tasks drop repeated hashes | Not measured |
 
@@ -47,6 +47,14 @@ So the third round's 382 ms for the reviews didn't recur. The final build was ru
 | `semi-join` | no figure; 756; 660 | **952; 800; 717**, with about 30% more CPU |
 
 **Both still miss the peers,** which took 108 and 139 ms in an earlier run on four cores.
+
+On a quiet host, e50a172d and 59b3b815 ran in turn, so with all the engine's other changes between them. Eight workers had 2 GB of `certificates`, and `broadcastBytes` was 560,000, which is to 2 GB as 8 MB is to 30.
+Medians of 31, all answers checked. The first build's third run passed our limit of 60 s and gave no figure.
+
+| | Wait, ms: before | After | Task ms a GB: before | After |
+|---|---|---|---|---|
+| `join-compromised-keys` | 246; 252 | 163; 170; 170 | 569; 558 | 342; 331; 329 |
+| `join-former-issuers` | 464; 440 | 271; 277; 266 | 1,007; 1,000 | 680; 708; 661 |
 
 ## Impostors
 
