@@ -71,7 +71,7 @@ He was refused 71 and 88 times, so the new pricing did nothing for him there. Wi
 Now he is also quiet if he asks for under a quarter of what the median user does.
 
 **The check failed again with that,** as starved: five of his six requests had no reply, the catalog was unavailable for a while, and the crowd once went 5 s without an answer. The build from before all these changes failed there too, but in only one of its two phases.
-These are single runs under unequal load, so they don't show that the changes are harmless. It has not been run on quiet cores since.
+These are single runs under unequal load, so they don't show that the changes are harmless. A third run, with the load near 100, failed in one phase. None was on quiet cores.
 
 ## Left
 
