@@ -50,6 +50,9 @@ The cores allow only a few answers a second, so a rare race could be missed.
 | e7eb8657 | 5 | 1,005 | **Failed**: `UPLOAD_CLOSED` |
 | 2512c871 | 6 | 77 | **Failed**: six requests didn't end in 150 s, and the cluster wasn't whole in 180 s after the second round |
 | 59b3b815 | 6 | 920 | **Failed**: one `nest` didn't end in 150 s |
+| 5a0d343b, the final engine | 1 | 1,209 | **Failed** by the check's own fault: it didn't expect three `PATH_TOO_DEEP`. Those paths had over 7,000 steps, and the documented limit is 4,096. All else held |
+
+No answer that could be judged was wrong, and nothing acknowledged was lost. The last run had 360 answers to joins, 73 with `path` or a group's neighbours, 97 writes, 15 compactions and four nests. The even rounds were not run on that build.
 
 The run on 2512c871 was probably starved. Even a5670f57 took 94 s for the first step, not 40, and other programs were using the same cores, at a higher priority. The same seed got past that round once they had left.
 Three appends that the clients had given up then committed, so answers on those versions couldn't be judged. Three more runs were broken off for slowness, and not judged.
@@ -60,8 +63,8 @@ The `nest` on 59b3b815 had run for about 50 s when all nodes were killed. It [st
 
 | What | How it showed | State |
 |---|---|---|
-| A write with `If-Match` that is in flight twice, and loses its race, got `UPLOAD_CLOSED` in place of `VERSION_MISMATCH` | Twice under faults. With no faults, in 15 of 80 replies when sent twice, and in none of 20 when sent once | [Fixed](bugs/uploads-twin-of-a-failed-condition.md) |
-| Four wrong assumptions about the Parquet and S3 libraries, of which one changed data and one leaked threads | [From their source, and a mock](library-assumptions.md#parquet-csv-and-s3) | Fixed |
+| A write with `If-Match` that is in flight twice, and loses its race, got `UPLOAD_CLOSED` in place of `VERSION_MISMATCH` | Twice under faults. With no faults, in 15 of 80 replies when sent twice, and in none of 20 when sent once | [Fixed](bugs/uploads-twin-of-a-failed-condition.md): none of 80 on 5a0d343b |
+| Four wrong assumptions about the Parquet and S3 libraries, of which one changed data and one leaked threads | [From their source, and a mock](library-assumptions.md#parquet-csv-and-s3) | Fixed, and tried again on 5a0d343b |
 
 ## Whether changed tests are as strict
 

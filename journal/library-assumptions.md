@@ -79,5 +79,5 @@ These libraries came after a5670f57. Each mismatch was shown on a running cluste
   answers no heartbeat meanwhile, so a very slow disk looks like a dead worker. Tasks have their own threads.
 - gRPC keeps a host's addresses for 30 s, on top of the JVM's cache. A name that moves to another machine is followed that much later.
 - Without `s3.endpoint`, the SDK obeys `AWS_ENDPOINT_URL` in a worker's environment. That is from its source, and wasn't tried.
-- Any 400 from a store is final, S3's `RequestTimeout` too. A key with a carriage return is refused.
+- Any 400 from a store is final, S3's `RequestTimeout` too. A matching key with a control character is refused.
 - A Parquet column of the type JSON is stored as a string.
