@@ -147,3 +147,5 @@ Not tried: fewer than 8 places on each coordinator, where five coordinators' 40 
 | load/03, the bystander's longest wait (limit: 10 s) | **shows its bug:** 27.3 s | holds: 6.4 s |
 
 Nothing was changed between the two. A coordinator that is starved enough still leaves requests without a reply.
+
+With 14 cores, and a host that was less starved, one run of `check overload` on 2f980198 passed: 959 answers, 37,878 refusals and no violation. It too had 4,243 requests without a reply.
