@@ -193,6 +193,11 @@ public final class CatalogView {
     return format >= Conventions.GUARDED_FORMAT;
   }
 
+  /** Whether it has reached format 6. */
+  public boolean isFormat6() {
+    return format >= 6;
+  }
+
   /** Whether it has reached this release's format. */
   public boolean isUpgraded() {
     return format >= CatalogState.FORMAT;

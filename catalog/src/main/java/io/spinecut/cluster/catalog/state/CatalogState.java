@@ -30,10 +30,10 @@ public final class CatalogState {
    * The newest format that this release reads. Format 2 adds the {@link History}, and answers that
    * come with their pin. Format 3 adds {@link Mandates}, and the other rules that ask {@link
    * Timeline#isGuarded}. Format 4 adds those that ask {@link Timeline#isBinding}, and format 5
-   * those that ask {@link Timeline#isTallied}. The rules of a format that has been published never
-   * change.
+   * those that ask {@link Timeline#isTallied}. Format 6 has {@link Timeline#isFormat6}. The rules
+   * of a format that has been published never change.
    */
-  public static final int FORMAT = 5;
+  public static final int FORMAT = 6;
 
   /** How long a request's result is kept for its repeats. Clients give up far sooner. */
   private static final long REQUEST_MILLIS = 3_600_000;

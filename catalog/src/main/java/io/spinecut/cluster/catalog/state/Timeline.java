@@ -93,6 +93,11 @@ final class Timeline {
     return format() >= TALLIED_FORMAT;
   }
 
+  /** The same for those of format 6. */
+  boolean isFormat6() {
+    return format() >= 6;
+  }
+
   void raiseFormat(int format) {
     if (format > CatalogState.FORMAT) {
       throw new IllegalStateException(
