@@ -123,7 +123,8 @@ public interface Catalog extends AutoCloseable {
   }
 
   /**
-   * The same for an append, which is refused unless its base is the latest ({@code BASE_CHANGED}).
+   * The same for an append, which is refused unless its base is the latest ({@code BASE_CHANGED}),
+   * and each segment that it shares has its copies too ({@code PLACEMENT_STALE}).
    */
   Version commit(
       String uploadId, int attempt, Placement placement, ByteString info, Sharing sharing);
@@ -133,9 +134,14 @@ public interface Catalog extends AutoCloseable {
    *
    * @param base that version's upload ID
    * @param segments the uploads whose chunks it goes on naming. They stay for as long as it does
+   * @param backupBytes how much of the document's files may be kept for backups alone
    */
-  record Sharing(String base, List<String> segments) {
+  record Sharing(String base, List<String> segments, long backupBytes) {
     public static final Sharing NONE = new Sharing("", List.of());
+
+    public Sharing(String base, List<String> segments) {
+      this(base, segments, 0);
+    }
   }
 
   /** The other uploads whose chunks this one's version names. */
@@ -168,6 +174,10 @@ public interface Catalog extends AutoCloseable {
    * Switches a version to its {@linkplain Conventions#converted converted} files, if it still has
    * this upload's; repeating it returns the same. The old files go once nothing holds them. Refuses
    * as {@link #commit} does a placement, and with {@code NO_SUCH_VERSION} or {@code OLDER_VOTERS}.
+   *
+   * <p>A placement that has the ID of one of the upload's {@linkplain Conventions#compactions
+   * compactions} switches to that. A version from before a restore may name fewer than three
+   * copies.
    *
    * @param shared the other uploads whose chunks the new manifest names
    */

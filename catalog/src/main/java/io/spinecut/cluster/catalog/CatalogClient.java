@@ -163,6 +163,7 @@ final class CatalogClient implements Catalog {
             .setPlacement(placement.toBuilder().setUploadId(uploadId))
             .setInfo(info)
             .setBase(sharing.base())
+            .setBackupBytes(sharing.backupBytes())
             .addAllShared(sharing.segments());
     return send(once().setCommit(commit)).getVersions(0);
   }

@@ -18,6 +18,7 @@ import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.security.Tokens;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
@@ -140,6 +141,9 @@ final class EveryCommand {
   }
 
   private void append(String document) {
+    if (random.nextInt(4) == 0) {
+      send("tick {} backs_up: true");
+    }
     String base = catalog.resolve(document, 0, Duration.ZERO).getUploadId();
     List<String> shared = someSharedBy(base);
     shared.add(base);
@@ -149,7 +153,7 @@ final class EveryCommand {
         upload.getAttempt(),
         placement().toBuilder().setAppended(true).build(),
         bytes(""),
-        new Catalog.Sharing(base, shared));
+        new Catalog.Sharing(base, shared, 1_000));
   }
 
   private void compact(String document) {
@@ -157,7 +161,7 @@ final class EveryCommand {
     catalog.noteConversion(id, 1);
     catalog.convert(
         id,
-        placement().toBuilder().setChunkFormat(4).build(),
+        placement().toBuilder().setChunkFormat(4).setUploadId(id + Conventions.CONVERTED).build(),
         bytes("compacted"),
         someSharedBy(id));
   }

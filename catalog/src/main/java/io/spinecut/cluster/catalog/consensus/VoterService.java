@@ -47,6 +47,7 @@ import org.apache.ratis.util.FileUtils;
 final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
     implements RpcServer.NonBlocking, AutoCloseable {
   private static final int RAFT_THREADS = 8;
+  private static final Command BACKUP = Replica.TICK.toBuilder().setBacksUp(true).build();
 
   private final Supplier<Replica> replicas;
   private final Seating seating;
@@ -242,7 +243,7 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
                 + ". A backup of it may lack what was acknowledged. Save another voter, or what"
                 + " is left of this one with --accept-loss.");
       }
-      if (!own && (replica.gate().isHearing() || replica.submit(Replica.TICK).join().isEmpty())) {
+      if (!own && (replica.gate().isHearing() || replica.submit(BACKUP).join().isEmpty())) {
         throw SpinecutException.unavailable("CATALOG_UNAVAILABLE", "The catalog's leader changed.");
       }
       var _ =

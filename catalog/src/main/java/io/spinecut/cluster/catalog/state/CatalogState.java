@@ -285,7 +285,11 @@ public final class CatalogState {
 
   private void execute(Command command, Result.Builder result) {
     switch (command.getActionCase()) {
-      case TICK -> {}
+      case TICK -> {
+        if (command.getBacksUp()) {
+          documents.noteBackup();
+        }
+      }
       case RAISE_FORMAT -> raiseFormat(command.getRaiseFormat());
       case ACCEPT_LOSS -> acceptLoss();
       case REGISTER -> result.addMembers(members.register(command.getRegister()));

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.catalog.state;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The numbers and names on which the catalog and its callers agree. */
 public final class Conventions {
@@ -24,6 +25,9 @@ public final class Conventions {
   public static final int CONVERTED_FORMAT = 4;
 
   private static final int RANDOM_ID_LENGTH = 32;
+
+  /** Each compaction of a version has a higher aim than the last, or frees what that one left. */
+  private static final int MOST_COMPACTIONS = 4;
 
   /** The document of the uploads that own the files of results. No user can give this name. */
   public static final String RESULTS = "(results)";
@@ -52,6 +56,13 @@ public final class Conventions {
     return chunkFormat < CONVERTED_FORMAT
         ? uploadId + FORMERLY_CONVERTED
         : first(uploadId) + CONVERTED;
+  }
+
+  /** The IDs of the compactions that an appended version can still have, the next one first. */
+  public static List<String> compactions(String uploadId) {
+    int longest = RANDOM_ID_LENGTH + MOST_COMPACTIONS * CONVERTED.length();
+    return Stream.iterate(uploadId + CONVERTED, id -> id.length() <= longest, id -> id + CONVERTED)
+        .toList();
   }
 
   /** The IDs that a conversion with this ID may have started from. */

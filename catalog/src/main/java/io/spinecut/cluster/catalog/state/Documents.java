@@ -43,6 +43,7 @@ final class Documents implements QueryVersions.Source {
   private final Placements placementRules;
   private final PlacementRecords placements;
   private final Segments segments;
+  private final BackedUpVersions backedUp;
   private final Table<Upload> uploads;
   private final Table<Document> documents;
 
@@ -71,6 +72,7 @@ final class Documents implements QueryVersions.Source {
     this.placements = placements;
     this.uploads = uploads;
     segments = new Segments(store, tallies, placements, uploads);
+    backedUp = new BackedUpVersions(store, timeline, segments, placements, uploads);
     documents = new Table<>(store, "document", Document.parser());
     versions = new Table<>(store, "version", StringValue.parser());
     withdrawn = new Table<>(store, "withdrawn", Empty.parser());
@@ -221,6 +223,15 @@ final class Documents implements QueryVersions.Source {
 
   void checkAppend(String name, Command.Commit commit) {
     segments.check(commit, document(name).getLatest());
+    if (timeline.isFormat6()) {
+      commit
+          .getSharedList()
+          .forEach(id -> placementRules.checkDurable(placementRules.existing(id)));
+    }
+  }
+
+  void noteBackup() {
+    backedUp.noteBackup();
   }
 
   /** Makes an upload the next version of its document. */
@@ -246,6 +257,11 @@ final class Documents implements QueryVersions.Source {
             .build();
     placements.put(commit.getPlacement());
     segments.add(upload.getId(), commit.getSharedList());
+    if (commit.getBase().isEmpty()) {
+      backedUp.releaseAll(upload.getDocument());
+    } else {
+      backedUp.keep(document.getLatest(), commit.getBackupBytes());
+    }
     uploads.put(
         upload.toBuilder().setState(Upload.State.COMMITTED).setVersion(version).build(),
         upload.getId());
@@ -255,8 +271,7 @@ final class Documents implements QueryVersions.Source {
   }
 
   Version convert(Command.Convert request) {
-    String id =
-        Conventions.converted(request.getUploadId(), request.getPlacement().getChunkFormat());
+    String id = convertedId(request);
     Optional<Upload> done = uploads.get(id);
     if (done.isPresent()) {
       return current(done.get().getVersion());
@@ -272,7 +287,7 @@ final class Documents implements QueryVersions.Source {
           placement.toBuilder().setConvertedChunks(request.getConvertedChunks()).build());
       return current(old.getVersion());
     }
-    placementRules.checkDurable(request.getPlacement());
+    checkCopies(old.getVersion(), request.getPlacement());
     segments.checkKept(request.getSharedList());
     Version version =
         old.getVersion().toBuilder().setUploadId(id).setInfo(request.getInfo()).build();
@@ -294,6 +309,25 @@ final class Documents implements QueryVersions.Source {
     return current(version);
   }
 
+  private void checkCopies(Version version, Placement converted) {
+    if (timeline.isFormat6() && version.getNumber() <= timeline.epoch()) {
+      placementRules.checkFound(converted);
+      return;
+    }
+    placementRules.checkDurable(converted);
+    if (timeline.isFormat6()) {
+      placementRules.checkNoneDrains(converted);
+    }
+  }
+
+  private String convertedId(Command.Convert request) {
+    Placement placement = request.getPlacement();
+    return timeline.isFormat6()
+            && Conventions.compactions(request.getUploadId()).contains(placement.getUploadId())
+        ? placement.getUploadId()
+        : Conventions.converted(request.getUploadId(), placement.getChunkFormat());
+  }
+
   /** Whether its version is listed, or others name its chunks and could name converted ones. */
   private boolean isInUse(Upload upload) {
     return switch (upload.getState()) {
@@ -310,7 +344,9 @@ final class Documents implements QueryVersions.Source {
   Optional<Version> withFiles(Version version) {
     String own = version.getUploadId();
     List<String> oldestFirst =
-        List.of(own, own + Conventions.FORMERLY_CONVERTED, Conventions.converted(own));
+        new ArrayList<>(
+            List.of(own, own + Conventions.FORMERLY_CONVERTED, Conventions.converted(own)));
+    oldestFirst.addAll(Conventions.compactions(own));
     return (timeline.isGuarded() ? oldestFirst.reversed() : oldestFirst)
         .stream().filter(this::hasFiles).findFirst().map(id -> version(StringValue.of(id)));
   }
@@ -345,6 +381,7 @@ final class Documents implements QueryVersions.Source {
   Version remove(String name, long number) {
     Version version = resolve(name, number);
     withdraw(version);
+    backedUp.release(name, number);
     Document document = document(name);
     trim(document.toBuilder().setVersionCount(document.getVersionCount() - 1));
     return version;
@@ -417,6 +454,8 @@ final class Documents implements QueryVersions.Source {
     document.clearLatest();
     if (document.getVersionCount() > 0) {
       document.setLatest(version(versions.last(document.getName()).orElseThrow()));
+    } else {
+      backedUp.releaseAll(document.getName());
     }
     save(document.build());
   }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 
 /**
  * The rules for placements: none is short of copies at first, and no change gives up a needed one.
@@ -29,6 +30,18 @@ final class Placements {
 
   /** Refuses a placement that would not survive two machine losses. */
   void checkDurable(Placement placement) {
+    checkCopies(placement, _ -> Conventions.COPIES);
+  }
+
+  /**
+   * The same for files that a restored catalog has found, and which may be all that is left of
+   * their version. A group may name fewer than three copies.
+   */
+  void checkFound(Placement placement) {
+    checkCopies(placement, group -> Math.clamp(group.getDisksCount(), 1, Conventions.COPIES));
+  }
+
+  private void checkCopies(Placement placement, ToIntFunction<Group> least) {
     int groups = placement.getGroupsCount();
     if (groups == 0
         || placement.getChunkGroupsList().stream()
@@ -38,11 +51,12 @@ final class Placements {
     LiveDisks live = new LiveDisks();
     for (int group = 0; group < groups; group++) {
       long machines = live.machines(placement.getGroups(group));
-      if (machines < Conventions.COPIES) {
+      int needed = least.applyAsInt(placement.getGroups(group));
+      if (machines < needed) {
         throw SpinecutException.unavailable(
             "PLACEMENT_STALE",
             "Placement group %s has live copies on %s machines, and needs %s."
-                .formatted(group, machines, Conventions.COPIES));
+                .formatted(group, machines, needed));
       }
     }
   }

@@ -74,24 +74,31 @@ final class Segments {
     }
   }
 
-  void add(String uploadId, List<String> named) {
+  /** Keeps uploads for an owner: the upload of a version, or a key of {@link BackedUpVersions}. */
+  void add(String owner, List<String> named) {
     if (!named.isEmpty()) {
-      shared.put(Command.UploadIds.newBuilder().addAllIds(named).build(), uploadId);
+      shared.put(Command.UploadIds.newBuilder().addAllIds(named).build(), owner);
       named.forEach(id -> tallies.add(Tallies.Of.SHARERS, id, 1));
     }
   }
 
   /** Lets go of a version that nothing holds. Returns about how many records that has changed. */
   int release(Upload upload) {
-    List<String> named = namedBy(upload.getId());
+    int changes = releaseNamedBy(upload.getId());
+    return changes + (isNamed(upload.getId()) ? keep(upload) : delete(upload));
+  }
+
+  /** Undoes {@link #add}. */
+  int releaseNamedBy(String owner) {
+    List<String> named = namedBy(owner);
     int changes = named.size();
     for (String id : named) {
       changes += unname(id);
     }
     if (!named.isEmpty()) {
-      shared.delete(upload.getId());
+      shared.delete(owner);
     }
-    return changes + (isNamed(upload.getId()) ? keep(upload) : delete(upload));
+    return changes;
   }
 
   private int unname(String id) {

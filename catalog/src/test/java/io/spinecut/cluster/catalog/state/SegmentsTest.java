@@ -12,6 +12,10 @@ import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.InProcessCatalog;
+import io.spinecut.cluster.catalog.Samples;
+import io.spinecut.cluster.catalog.proto.Group;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import java.util.ArrayList;
@@ -56,6 +60,36 @@ class SegmentsTest {
     catalog.removeVersion("doc", 1);
     assertThat(new CatalogView(catalog).versionsOf(first).map(Version::getNumber))
         .containsExactly(2L, 3L);
+  }
+
+  @Test
+  void anAppendIsRefusedWhileASegmentThatItSharesIsShortOfCopies() {
+    String first = ingest(catalog, "doc").getUploadId();
+    catalog.register(Samples.worker(4));
+    catalog.setMemberState("w1", 1, Member.State.DEAD);
+    String id = begin(catalog, "doc", "").getId();
+    var sharing = new Catalog.Sharing(first, List.of(first));
+
+    assertRefused(
+        "PLACEMENT_STALE", () -> catalog.commit(id, 1, on(2L, 3L, 4L), ByteString.EMPTY, sharing));
+
+    catalog.setMemberState("w1", 1, Member.State.ACTIVE);
+    assertThat(catalog.commit(id, 1, on(2L, 3L, 4L), ByteString.EMPTY, sharing).getNumber())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void withoutARestoreAVersionSwitchesOnlyToThreeCopiesThatStay() {
+    String first = ingest(catalog, "doc").getUploadId();
+
+    assertRefused("PLACEMENT_STALE", () -> catalog.convert(first, on(1L, 2L), ByteString.EMPTY));
+    catalog.setMemberState("w3", 3, Member.State.DRAINING);
+    assertRefused(
+        "PLACEMENT_STALE", () -> catalog.convert(first, on(1L, 2L, 3L), ByteString.EMPTY));
+  }
+
+  private static Placement on(Long... disks) {
+    return Placement.newBuilder().addGroups(Group.newBuilder().addAllDisks(List.of(disks))).build();
   }
 
   @ParameterizedTest
