@@ -123,14 +123,33 @@ final class Uploads {
     if (!request.getKey().isEmpty() && (matches(fresh) || bindsByFailing(wanted))) {
       keys.put(StringValue.of(wanted.getId()), key);
       if (!matches(fresh)) {
-        uploads.put(
-            fresh.toBuilder().setState(Upload.State.ABORTED).setOutrun(true).build(),
-            fresh.getId());
+        uploads.put(closed(fresh, Upload.State.ABORTED).setOutrun(true).build(), fresh.getId());
       }
     }
     checkMatch(fresh);
     open.put(StringValue.of(wanted.getId()), wanted.getDocument(), wanted.getId());
-    return renew(begun(fresh.toBuilder().setState(Upload.State.OPEN).setAttempt(1)));
+    Upload.Builder opened = fresh.toBuilder().setState(Upload.State.OPEN).setAttempt(1);
+    if (notesEndings(wanted)) {
+      opened.setFormerEndedRevision(former.map(this::endedRevision).orElse(0L));
+    }
+    return renew(begun(opened));
+  }
+
+  /** By these a coordinator tells a late copy of an ended request from a new run. */
+  private boolean notesEndings(Upload upload) {
+    return timeline.isFormat6() && !upload.getDocument().equals(Conventions.RESULTS);
+  }
+
+  /** An ending that wasn't noted may have been just now. */
+  private long endedRevision(Upload ended) {
+    return ended.getEndedRevision() > 0 ? ended.getEndedRevision() : timeline.nextRevision();
+  }
+
+  private Upload.Builder closed(Upload upload, Upload.State state) {
+    Upload.Builder closed = upload.toBuilder().setState(state);
+    return state == Upload.State.ABORTED && notesEndings(upload)
+        ? closed.setEndedRevision(timeline.nextRevision())
+        : closed;
   }
 
   /** A key whose condition is refused must not be taken up again without one. */
@@ -297,7 +316,7 @@ final class Uploads {
     List<Result.Part> saved = progress(upload.getId());
     saved.forEach(part -> parts.delete(upload.getId(), part.getName()));
     tallies.add(Tallies.Of.PROGRESS_BYTES, upload.getId(), -bytes(saved));
-    return uploads.put(upload.toBuilder().setState(state).build(), upload.getId());
+    return uploads.put(closed(upload, state).build(), upload.getId());
   }
 
   /** The lease is checked here too, because its timer may be queued behind others. */
@@ -323,10 +342,14 @@ final class Uploads {
   /** To be given its version again would tell the uploader that the source is stored. */
   private void checkNotWithdrawn(Version version) {
     if (timeline.isGuarded() && documents.isWithdrawn(version)) {
+      String advice =
+          timeline.isFormat6()
+              ? "Versions that were appended to it still have its content. If there are none, a new ID stores it again."
+              : "To store it again, use a new ID.";
       throw Refusals.conflict(
           "UPLOAD_CLOSED",
-          "This ID made version %s of '%s', which has been removed. To store it again, use a new ID."
-              .formatted(version.getNumber(), version.getDocument()));
+          "This ID made version %s of '%s', which has been removed. %s"
+              .formatted(version.getNumber(), version.getDocument(), advice));
     }
   }
 
