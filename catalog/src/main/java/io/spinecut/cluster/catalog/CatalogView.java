@@ -193,6 +193,11 @@ public final class CatalogView {
     return format >= Conventions.GUARDED_FORMAT;
   }
 
+  /** Whether it has reached format 5, which has appends and tokens with limits. */
+  public boolean isFormat5() {
+    return format >= 5;
+  }
+
   /** Whether it has reached format 6. */
   public boolean isFormat6() {
     return format >= 6;
