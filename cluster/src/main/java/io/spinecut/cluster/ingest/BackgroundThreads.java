@@ -34,6 +34,9 @@ public final class BackgroundThreads implements IngestWorker.Compute {
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().name("ingest-waker").daemon().factory());
 
+  /** Bound on these threads. One that they start has their niceness already. */
+  private static final ScopedValue<Boolean> IS_LOWERED = ScopedValue.newInstance();
+
   private final ThreadPoolExecutor pool;
   private final Runnable pause;
 
@@ -49,11 +52,15 @@ public final class BackgroundThreads implements IngestWorker.Compute {
             30,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            work ->
-                factory.newThread(() -> {
+            work -> {
+              boolean inherits = IS_LOWERED.isBound();
+              return factory.newThread(() -> {
+                if (!inherits) {
                   lowerPriority();
-                  work.run();
-                }));
+                }
+                ScopedValue.where(IS_LOWERED, true).run(work);
+              });
+            });
     pool.allowCoreThreadTimeOut(true);
   }
 

@@ -2,7 +2,6 @@ package io.spinecut.cluster.remote;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
-import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -23,17 +21,20 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.EncodingType;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
@@ -92,14 +93,7 @@ final class ObjectStore implements Server {
     Address address = Address.of(source.endsWith("/") ? source + "**" : source);
     Matcher wildcard = WILDCARD.matcher(address.key);
     if (!wildcard.find()) {
-      var head =
-          patience.persist(
-              source,
-              () ->
-                  call(
-                      source,
-                      () -> client.headObject(it -> it.bucket(address.bucket).key(address.key))));
-      return List.of(file(source, head.eTag(), head.contentLength()));
+      return List.of(find(source, patience));
     }
     var request =
         ListObjectsV2Request.builder()
@@ -109,8 +103,7 @@ final class ObjectStore implements Server {
     String[] glob = WILDCARD.splitWithDelimiters(address.key, 0);
     List<RemoteFile> files = new ArrayList<>();
     for (boolean more = true; more && files.size() <= most; ) {
-      var page =
-          patience.persist(source, () -> call(source, () -> client.listObjectsV2(request.build())));
+      var page = patience.persist(source, () -> page(source, request.build()));
       for (S3Object object : page.contents()) {
         if (!object.key().endsWith("/") && matches(glob, object.key())) {
           files.add(
@@ -118,13 +111,25 @@ final class ObjectStore implements Server {
         }
       }
       more = Boolean.TRUE.equals(page.isTruncated());
-      request.continuationToken(more ? Objects.requireNonNull(page.nextContinuationToken()) : null);
+      request.continuationToken(page.nextContinuationToken());
     }
     // Not every store lists in this order.
     files.sort(
         Comparator.comparing(
             RemoteFile::getUrlBytes, ByteString.unsignedLexicographicalComparator()));
     return List.copyOf(files);
+  }
+
+  /** The library takes a reply that is cut before its body for an empty last page. */
+  private ListObjectsV2Response page(String source, ListObjectsV2Request request)
+      throws IOException {
+    ListObjectsV2Response page = call(source, () -> client.listObjectsV2(request));
+    boolean isBlank = page.isTruncated() == null && page.name() == null && !page.hasContents();
+    if (isBlank
+        || (Boolean.TRUE.equals(page.isTruncated()) && page.nextContinuationToken() == null)) {
+      throw new Busy("the store's listing breaks off");
+    }
+    return page;
   }
 
   /** Keeps the set of places that the glob's parts so far can end at, so it never backtracks. */
@@ -157,10 +162,7 @@ final class ObjectStore implements Server {
 
   private static RemoteFile file(String url, @Nullable String tag, long bytes) {
     if (tag == null) {
-      throw SpinecutException.invalid(
-          "BAD_SOURCE",
-          RemoteFiles.name(url)
-              + " has no ETag to show a change by; download it, and ingest the file");
+      throw Reply.unfit(url, "has no ETag to show a change by");
     }
     return RemoteFile.newBuilder().setUrl(url).setTag(unquoted(tag)).setBytes(bytes).build();
   }
@@ -173,25 +175,32 @@ final class ObjectStore implements Server {
   public Reply open(String url, long offset) throws IOException {
     Address address = Address.of(url);
     String range = offset == 0 ? null : "bytes=" + offset + "-";
-    var body =
-        call(
-            url,
-            () -> client.getObject(it -> it.bucket(address.bucket).key(address.key).range(range)));
-    var head = body.response();
+    var request =
+        GetObjectRequest.builder()
+            .bucket(address.bucket)
+            .key(address.key)
+            .range(range)
+            // Some stores would otherwise unpack the object, and give it another length and tag.
+            .overrideConfiguration(it -> it.putHeader("Accept-Encoding", "gzip"))
+            .build();
+    var body = call(url, () -> client.getObject(request));
+    var head = body.response().sdkHttpResponse();
     return Reply.of(
-        url,
-        unquoted(Objects.requireNonNullElse(head.eTag(), "")),
-        Objects.requireNonNullElse(head.contentLength(), -1L),
-        head.contentRange(),
-        body);
+        url, head.statusCode(), name -> unquoted(head.firstMatchingHeader(name).orElse("")), body);
   }
 
   /** The store's own words are left out, since they may repeat a key or a token. */
   private static <T> T call(String url, Supplier<T> request) throws IOException {
     try {
       return request.get();
-    } catch (SdkServiceException e) {
-      throw Server.failure(url, e.statusCode());
+    } catch (AwsServiceException e) {
+      throw switch (Optional.ofNullable(e.awsErrorDetails())
+          .map(AwsErrorDetails::errorCode)
+          .orElse("")) {
+        case "RequestTimeout" -> new Busy("the request timed out");
+        case "ExpiredToken" -> new Busy("the workers' session token has expired");
+        default -> Server.failure(url, e.statusCode());
+      };
     } catch (SdkException | UncheckedIOException e) {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
     }

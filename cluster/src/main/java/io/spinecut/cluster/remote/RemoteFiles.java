@@ -68,11 +68,12 @@ public final class RemoteFiles {
   public boolean hasRanges(RemoteFile file) {
     String url = file.getUrl();
     return file.getBytes() > 1
+        && !file.getWeak()
         && patience(_ -> {})
             .persist(
                 url,
                 () -> {
-                  Server.Reply reply = server(url).open(url, file.getBytes() - 1);
+                  Reply reply = server(url).open(url, file.getBytes() - 1);
                   reply.body().close();
                   return reply.start() > 0;
                 });
@@ -84,7 +85,7 @@ public final class RemoteFiles {
    * @param fetched hears the length of each read, and 0 before each try; it may throw
    */
   public InputStream open(RemoteFile file, long offset, LongConsumer fetched) {
-    return new PinnedStream(server(file.getUrl()), file, offset, patience(fetched), fetched);
+    return new PinnedStream(() -> server(file.getUrl()), file, offset, patience(fetched), fetched);
   }
 
   private Patience patience(LongConsumer fetched) {

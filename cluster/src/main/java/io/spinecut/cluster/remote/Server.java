@@ -3,43 +3,10 @@ package io.spinecut.cluster.remote;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
-import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** One protocol. An {@link IOException} is worth another try, and any other failure is final. */
 interface Server {
-  /**
-   * A file as it is now, and its bytes.
-   *
-   * @param start where the body starts, which is 0 if the server gives no ranges
-   */
-  record Reply(RemoteFile file, long start, InputStream body) {
-    private static final Pattern RANGE =
-        Pattern.compile("bytes (\\d{1,18})-\\d+/(?:(\\d{1,18})|\\*)");
-
-    static Reply of(
-        String url, String tag, long length, @Nullable String contentRange, InputStream body)
-        throws IOException {
-      Matcher range = RANGE.matcher(String.valueOf(contentRange));
-      if (contentRange != null && !range.matches()) {
-        body.close();
-        throw new Busy("the server sent a malformed Content-Range");
-      }
-      var file = RemoteFile.newBuilder().setUrl(url).setTag(tag);
-      return range.matches()
-          ? new Reply(
-              file.setBytes(Long.parseLong(Objects.requireNonNullElse(range.group(2), "-1")))
-                  .build(),
-              Long.parseLong(range.group(1)),
-              body)
-          : new Reply(file.setBytes(length).build(), 0, body);
-    }
-  }
-
   /** A reply that may be different next time. Unlike a library's, its message has no URL. */
   final class Busy extends IOException {
     private static final long serialVersionUID = 1;
@@ -54,10 +21,25 @@ interface Server {
 
   Reply open(String url, long offset) throws IOException;
 
+  /**
+   * One file. It asks by GET, since a signed URL is good for one method only, and nothing shows
+   * that a reply to HEAD is whole.
+   */
+  default RemoteFile find(String url, Patience patience) {
+    return patience.persist(
+        url,
+        () -> {
+          Reply reply = open(url, 0);
+          reply.body().close();
+          return reply.file();
+        });
+  }
+
   /** What to throw for an HTTP status, unless this throws it. */
   static IOException failure(String url, int status) {
     String answer = "the server answered " + status;
-    if (status >= 500 || status == 408 || status == 429) {
+    // A status line that is cut short has fewer digits.
+    if (status < 200 || status >= 500 || status == 408 || status == 429) {
       return new Busy(answer);
     }
     if (status == 416) {

@@ -1,5 +1,8 @@
 package io.spinecut.cluster.remote;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.spinecut.cluster.ingest.proto.RemoteFile;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
@@ -8,6 +11,7 @@ import java.net.URISyntaxException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -34,47 +38,45 @@ final class WebServer implements Server {
     }
   }
 
-  /** It asks by GET, since a signed URL is good for one method only. */
   @Override
   public List<RemoteFile> list(String source, int most, Patience patience) {
-    return patience.persist(
-        source,
-        () -> {
-          Reply reply = open(source, 0);
-          reply.body().close();
-          return List.of(reply.file());
-        });
+    return List.of(find(source, patience));
   }
 
   @Override
   public Reply open(String url, long offset) throws IOException {
-    URI target = parse(url, url);
+    try {
+      return follow(url, offset);
+    } catch (URISyntaxException e) {
+      throw SpinecutException.invalid(
+          "BAD_SOURCE",
+          RemoteFiles.name(url) + " is, or redirects to, a malformed URL: " + e.getReason());
+    }
+  }
+
+  private Reply follow(String url, long offset) throws IOException, URISyntaxException {
+    URI target = Urls.parse(url.getBytes(UTF_8));
     for (int redirects = 0; ; redirects++) {
       HttpsURLConnection connection = connect(target, offset);
       int status = connection.getResponseCode();
       if (status == 200 || status == 206) {
-        return reply(url, connection);
+        return Reply.of(
+            url,
+            status,
+            name -> Objects.toString(connection.getHeaderField(name), ""),
+            connection.getInputStream());
       }
       String location = connection.getHeaderField("Location");
       connection.disconnect();
       if (!REDIRECTS.contains(status) || location == null || redirects == MOST_REDIRECTS) {
         throw Server.failure(url, status);
       }
-      target = target.resolve(parse(url, location));
+      // The JDK gives each byte of a header as one character.
+      target = Urls.resolve(target, Urls.parse(location.getBytes(ISO_8859_1)));
       if (!prefixes.allows(target.toString())) {
         String shown = target.getScheme() + "://" + target.getHost() + target.getRawPath();
         throw Prefixes.refusal(RemoteFiles.name(url) + " redirects to " + shown + ", which is");
       }
-    }
-  }
-
-  private static URI parse(String source, String url) {
-    try {
-      return new URI(new URI(url).toASCIIString());
-    } catch (URISyntaxException e) {
-      throw SpinecutException.invalid(
-          "BAD_SOURCE",
-          RemoteFiles.name(source) + " is, or redirects to, a malformed URL: " + e.getReason());
     }
   }
 
@@ -90,23 +92,5 @@ final class WebServer implements Server {
       connection.setRequestProperty("Range", "bytes=" + offset + "-");
     }
     return connection;
-  }
-
-  private static Reply reply(String url, HttpsURLConnection connection) throws IOException {
-    String tag = connection.getHeaderField("ETag");
-    tag = tag != null ? tag : connection.getHeaderField("Last-Modified");
-    if (tag == null) {
-      connection.disconnect();
-      throw SpinecutException.invalid(
-          "BAD_SOURCE",
-          RemoteFiles.name(url)
-              + " has no ETag or Last-Modified to show a change by; download it, and ingest the file");
-    }
-    return Reply.of(
-        url,
-        tag,
-        connection.getContentLengthLong(),
-        connection.getHeaderField("Content-Range"),
-        connection.getInputStream());
   }
 }

@@ -4,7 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.tree.error.SpinecutException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class BackgroundThreadsTest {
   private final BackgroundThreads threads = new BackgroundThreads(1, () -> {});
@@ -15,6 +21,18 @@ class BackgroundThreadsTest {
     byte[] result = threads.run(() -> new byte[] {7});
     assertThat(Thread.interrupted()).isTrue();
     assertThat(result).containsExactly(7);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void threadsThatStartOneAnotherAreEquallyNice() {
+    var others = new BackgroundThreads(1, () -> {});
+    Supplier<byte[]> niceness =
+        () -> {
+          String stat = Uncheck.get(() -> Files.readString(Path.of("/proc/thread-self/stat")));
+          return new byte[] {Byte.parseByte(stat.split(" ", -1)[18])};
+        };
+    assertThat(threads.run(() -> others.run(niceness))).isEqualTo(threads.run(niceness));
   }
 
   @Test
