@@ -34,6 +34,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Real storage over real sockets and files, in this JVM. Each token is a user of that name. */
 final class StorageRig implements AutoCloseable {
@@ -59,6 +61,7 @@ final class StorageRig implements AutoCloseable {
   final List<RpcServer> workers = new ArrayList<>();
   final List<ApiServer> coordinators = new ArrayList<>();
   private final List<Runnable> closers = new ArrayList<>();
+  private final Set<Integer> stalled = ConcurrentHashMap.newKeySet();
   private final List<String> urls = new ArrayList<>();
 
   StorageRig(Path dir, int workerCount) {
@@ -104,9 +107,7 @@ final class StorageRig implements AutoCloseable {
               },
               SETTINGS);
       Routes routes = new Routes();
-      Arrivals arrivals = new Arrivals(view::position, System::nanoTime);
-      closers.add(new Chore("arrivals", Arrivals.TICK, Arrivals.TICK, arrivals::tick)::close);
-      storage.addRoutes(routes, new Tickets(catalog, view, arrivals));
+      storage.addRoutes(routes, new Tickets(catalog, view, arrivals(i, view)));
       AuditLog audit = new AuditLog(dir.resolve("audit" + i), InstantSource.system());
       var guard = new Guard(token -> Optional.of(new Caller(token, Role.WRITE)), audit);
       ApiServer server =
@@ -115,6 +116,27 @@ final class StorageRig implements AutoCloseable {
       coordinators.add(server);
       urls.add(server.url().toString());
     }
+  }
+
+  private Arrivals arrivals(int coordinator, CatalogView view) {
+    long pause = Duration.ofMinutes(1).toNanos();
+    var arrivals =
+        new Arrivals(
+            view::position, () -> System.nanoTime() + (stalled.contains(coordinator) ? pause : 0));
+    Runnable tick =
+        () -> {
+          if (!stalled.contains(coordinator)) {
+            view.refresh();
+            arrivals.tick();
+          }
+        };
+    closers.add(new Chore("arrivals", Arrivals.TICK, Arrivals.TICK, tick)::close);
+    return arrivals;
+  }
+
+  /** To this coordinator, every later request seems to have waited in a pause that begins now. */
+  void stall(int coordinator) {
+    stalled.add(coordinator);
   }
 
   SpinecutClient client(String token) {

@@ -4,6 +4,7 @@ import io.spinecut.cluster.catalog.CatalogView.Position;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -21,6 +22,9 @@ public final class Arrivals {
   /** No client is taken to give up on a request sooner. A longer gap between ticks is a pause. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+  /** After this long a client may send a copy elsewhere, while it still waits for the first. */
+  private static final Duration STALL = Duration.ofMillis(500);
+
   /** How long it may take to read the requests that came during a pause. */
   private static final Duration BACKLOG = Duration.ofSeconds(2);
 
@@ -32,13 +36,17 @@ public final class Arrivals {
   private final Deque<Moment> newestFirst = new ArrayDeque<>();
   private long tickedNanos;
   private long wokeNanos;
+  private Moment beforeStall;
+  private long stalledNanos;
 
   public Arrivals(Supplier<Position> view, LongSupplier clockNanos) {
     this.view = view;
     this.clockNanos = clockNanos;
     tickedNanos = clockNanos.getAsLong();
     wokeNanos = tickedNanos - BACKLOG.toNanos();
-    newestFirst.add(new Moment(tickedNanos, view.get()));
+    stalledNanos = wokeNanos;
+    beforeStall = new Moment(tickedNanos, view.get());
+    newestFirst.add(beforeStall);
   }
 
   public synchronized void tick() {
@@ -46,6 +54,10 @@ public final class Arrivals {
     long now = clockNanos.getAsLong();
     if (now - tickedNanos > PATIENCE.toNanos()) {
       wokeNanos = now;
+    }
+    if (now - tickedNanos > STALL.toNanos()) {
+      beforeStall = followsStall(tickedNanos) ? beforeStall : newestFirst.getFirst();
+      stalledNanos = now;
     }
     tickedNanos = now;
     if (now - wokeNanos >= BACKLOG.toNanos()) {
@@ -67,5 +79,24 @@ public final class Arrivals {
   /** Whether a client whose request came after this moment is still waiting for its reply. */
   boolean isRecent(Moment moment) {
     return clockNanos.getAsLong() - moment.nanos < PATIENCE.toNanos();
+  }
+
+  /**
+   * If a request that was read at this time may have been held up here, a revision from before it
+   * came.
+   */
+  synchronized OptionalLong lateSince(long readNanos) {
+    Moment before = before(readNanos);
+    boolean stalled = followsStall(readNanos);
+    if (!stalled && isRecent(before) && clockNanos.getAsLong() - tickedNanos <= STALL.toNanos()) {
+      return OptionalLong.empty();
+    }
+    Moment earliest = stalled && beforeStall.nanos - before.nanos < 0 ? beforeStall : before;
+    return OptionalLong.of(earliest.position.revision());
+  }
+
+  /** Whether this time is before the last stall's backlog had been read. */
+  private boolean followsStall(long nanos) {
+    return nanos - stalledNanos < BACKLOG.toNanos();
   }
 }

@@ -18,23 +18,32 @@ public final class DerivationRoutes {
   private static final String NEST = "/v1/documents/{name}/from-rows";
   private static final String QUERY = "/v1/documents/{name}/from-query";
 
-  private final Derivations derivations;
+  /** Opens the upload and starts no work, so that a client can call off all that follows. */
+  private static final String BEGIN = "/begin";
 
-  public DerivationRoutes(Derivations derivations) {
+  private final Derivations derivations;
+  private final Tickets tickets;
+
+  public DerivationRoutes(Derivations derivations, Tickets tickets) {
     this.derivations = derivations;
+    this.tickets = tickets;
   }
 
   public void addTo(Routes routes) {
-    routes.add(HandlerType.POST, NEST, Role.WRITE, this::nest);
-    routes.add(HandlerType.POST, QUERY, Role.WRITE, this::query);
+    routes.add(HandlerType.POST, NEST, Role.WRITE, (it, caller) -> submit(it, nest(it, caller)));
+    routes.add(HandlerType.POST, QUERY, Role.WRITE, (it, caller) -> submit(it, query(it, caller)));
+    routes.add(
+        HandlerType.POST, NEST + BEGIN, Role.WRITE, (it, caller) -> begin(it, nest(it, caller)));
+    routes.add(
+        HandlerType.POST, QUERY + BEGIN, Role.WRITE, (it, caller) -> begin(it, query(it, caller)));
   }
 
   /** Whether the route is one of these, which read {@link Conditions#latestVersion}. */
   static boolean serves(Routes.Route route) {
-    return route.path().equals(NEST) || route.path().equals(QUERY);
+    return route.path().startsWith(NEST) || route.path().startsWith(QUERY);
   }
 
-  private void nest(Context context, Caller caller) throws IOException {
+  private Derivations.Request nest(Context context, Caller caller) throws IOException {
     JsonNode body =
         Requests.body(context, "document", "version", "rows", "id", "parent", "children");
     String rows = Requests.text(body, "rows");
@@ -45,17 +54,18 @@ public final class DerivationRoutes {
         body.hasNonNull("children")
             ? Optional.of(Requests.text(body, "children"))
             : Optional.empty();
-    submit(context, caller, body, new Nest(rows, id, parent, children));
+    return request(context, caller, body, new Nest(rows, id, parent, children));
   }
 
-  private void query(Context context, Caller caller) throws IOException {
+  private Derivations.Request query(Context context, Caller caller) throws IOException {
     JsonNode body = Requests.body(context, "document", "version", "query", Requests.PARAMETERS);
     String text = QueryRoutes.text(body);
     Guard.audit(context, "query", text);
-    submit(context, caller, body, new Listing(text, Requests.queryParameters(body)));
+    return request(context, caller, body, new Listing(text, Requests.queryParameters(body)));
   }
 
-  private void submit(Context context, Caller caller, JsonNode body, Derivation derivation) {
+  private Derivations.Request request(
+      Context context, Caller caller, JsonNode body, Derivation derivation) {
     Requests.allowOnly(context, "wait");
     String key = context.header("Idempotency-Key");
     var request =
@@ -67,9 +77,20 @@ public final class DerivationRoutes {
             caller.documents(),
             QueryRoutes.document(body, caller),
             Requests.versionOrLatest(context, body),
-            derivation);
+            derivation,
+            tickets.delivery(context));
     Guard.audit(context, "document", request.document());
     Guard.audit(context, "source", request.source());
+    return request;
+  }
+
+  private void begin(Context context, Derivations.Request request) {
+    String upload = derivations.begin(request);
+    Guard.audit(context, "upload", upload);
+    Json.reply(context, 200, Json.object().put("upload", upload));
+  }
+
+  private void submit(Context context, Derivations.Request request) {
     switch (derivations.submit(request, QueryRoutes.waitOf(context))) {
       case Derivations.Running running -> Json.reply(context, 202, json(running));
       case Derivations.Saved saved -> {

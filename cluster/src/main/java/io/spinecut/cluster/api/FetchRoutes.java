@@ -11,7 +11,6 @@ import io.spinecut.cluster.security.Caller;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.input.InputFormat;
-import io.spinecut.formats.input.Reading;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.util.Base64;
@@ -39,8 +38,7 @@ public final class FetchRoutes {
   }
 
   private void fetch(Context context, Caller caller) throws IOException {
-    UploadRoutes.replySaved(
-        context, fetches.fetch(order(context, caller), () -> Requests.hasHungUp(context)));
+    UploadRoutes.replySaved(context, fetches.fetch(order(context, caller)));
   }
 
   private void begin(Context context, Caller caller) throws IOException {
@@ -55,31 +53,28 @@ public final class FetchRoutes {
     if (!Objects.requireNonNullElse(context.queryString(), "").isEmpty()) {
       throw bad("this request's parameters go in its body");
     }
-    // The name and the headers are checked before any server is asked.
     Uploads.Request asked =
-        UploadRoutes.request(
-            context, caller, context.pathParam("name"), Format.XML, 0, under(body));
+        uploads.request(context, caller, context.pathParam("name"), Format.XML, 0, under(body));
     List<String> sources = sources(body);
-    Fetches.Listing listing = fetches.list(sources);
+    Optional<InputFormat> format =
+        body.hasNonNull("format")
+            ? Optional.of(InputFormat.parse(Requests.text(body, "format")))
+            : Optional.empty();
+    return new Fetches.Order(
+        asked,
+        sources,
+        format,
+        flag(body, "skipBadLines"),
+        dtd(body),
+        () -> audit(context, sources));
+  }
+
+  /** Only once they are accepted, since a refused URL may have a password in it. */
+  private static void audit(Context context, List<String> sources) {
     Guard.audit(
         context,
         "sources",
         sources.stream().map(RemoteFiles::name).collect(Collectors.joining(" ")));
-    InputFormat format =
-        body.hasNonNull("format")
-            ? InputFormat.parse(Requests.text(body, "format"))
-            : InputFormat.ofFileNames(listing.names());
-    var request =
-        new Uploads.Request(
-            asked.user(),
-            asked.document(),
-            asked.key(),
-            asked.ifMatch(),
-            format.stored(),
-            listing.textBytes(),
-            asked.under());
-    return new Fetches.Order(
-        request, listing, new Reading(format, flag(body, "skipBadLines")), dtd(body));
   }
 
   private static List<String> sources(JsonNode body) {

@@ -31,6 +31,9 @@ final class FormParts implements Inputs {
 
   private record Data(ByteBuffer bytes) implements Event {}
 
+  /** A part that is no source. Its sender may take it for an option. */
+  private record Field(String name) implements Event {}
+
   private record End() implements Event {}
 
   private final InputStream body;
@@ -62,6 +65,12 @@ final class FormParts implements Inputs {
       events.remove();
       if (event instanceof Begin(String name)) {
         return new Input(name, new Part());
+      }
+      if (event instanceof Field(String name)) {
+        throw SpinecutException.invalid(
+            "BAD_REQUEST",
+            "the form's field '%.100s' is neither a file nor named 'source'; options go in the URL"
+                .formatted(name));
       }
     }
     if (parts == 0) {
@@ -107,6 +116,10 @@ final class FormParts implements Inputs {
     public void onPartHeaders() {
       String name = getFileName();
       parts++;
+      if (name == null && !"source".equals(getName())) {
+        events.add(new Field(String.valueOf(getName())));
+        return;
+      }
       events.add(
           new Begin(
               name == null || name.isEmpty() || name.length() > NAME_LENGTH

@@ -7,8 +7,10 @@ import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.CatalogView.Position;
 import io.spinecut.cluster.catalog.proto.Mandate;
 import io.spinecut.cluster.catalog.state.Refusals;
+import io.spinecut.cluster.ingest.Delivery;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.tree.error.SpinecutException;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -26,6 +28,9 @@ import java.util.regex.Pattern;
  */
 public final class Tickets {
   static final String PARAMETER = "ticket";
+
+  /** The header in which a write names the upload that was begun for it. */
+  private static final String UPLOAD = "Spinecut-Upload";
 
   private static final Pattern TICKET = Pattern.compile("(\\d{1,18})-(\\d{1,18})-[0-9a-f-]{36}");
 
@@ -89,6 +94,25 @@ public final class Tickets {
           change.accept(mandated);
           return true;
         });
+  }
+
+  /** For a write, the upload that it names is its ticket. */
+  Delivery delivery(Context context) {
+    long readNanos = Guard.arrivedNanos(context);
+    return new Delivery(
+        Optional.ofNullable(context.header(UPLOAD)).map(id -> Requests.name(UPLOAD, id)),
+        () -> arrivals.lateSince(readNanos),
+        () -> hasLeft(context));
+  }
+
+  /** A body may go on a little after its source, and only Jetty may read that. */
+  private static boolean hasLeft(Context context) {
+    try {
+      var _ = context.req().getInputStream().skip(Requests.MAX_BODY_BYTES);
+    } catch (IOException broken) {
+      return true;
+    }
+    return Requests.hasHungUp(context);
   }
 
   private Catalog under(Mandate.Builder mandate, Position position) {

@@ -267,7 +267,7 @@ public final class UploadRoutes {
     return Requests.name("an upload's ID", context.pathParam("id"));
   }
 
-  static Uploads.Request request(
+  Uploads.Request request(
       Context context,
       Caller caller,
       String name,
@@ -282,7 +282,8 @@ public final class UploadRoutes {
         Conditions.latestVersion(context),
         format,
         Requests.number(context, "size", MAX_OFFSET).orElse(Math.min(length, MAX_OFFSET)),
-        under);
+        under,
+        tickets.delivery(context));
   }
 
   private interface DtdUser<T> {

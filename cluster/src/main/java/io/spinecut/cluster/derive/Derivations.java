@@ -10,6 +10,7 @@ import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.ingest.Assembly;
+import io.spinecut.cluster.ingest.Delivery;
 import io.spinecut.cluster.ingest.Uploads;
 import io.spinecut.cluster.queries.NamedDocuments;
 import io.spinecut.cluster.queries.QueryService;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +41,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A coordinator's entry point for making one document from another. Each is an upload, so its key
  * makes one version at most, however many coordinators work on it. The work goes on between a
- * client's requests, and the same request to another coordinator starts it again there.
+ * client's requests, and the same request to another coordinator starts it again there, unless it
+ * names an upload that has ended.
  */
 public final class Derivations implements AutoCloseable {
   private static final int MOST_RUNNING = 8;
@@ -59,7 +62,8 @@ public final class Derivations implements AutoCloseable {
       String visible,
       String source,
       long version,
-      Derivation derivation) {}
+      Derivation derivation,
+      Delivery delivery) {}
 
   /** The tasks are those of this round, or 0 if they aren't counted. */
   public record Progress(String stage, int round, int tasks, int doneTasks) {
@@ -78,7 +82,8 @@ public final class Derivations implements AutoCloseable {
   private record Name(
       String user, String document, String key, OptionalLong ifMatch, String recipe) {}
 
-  private record Job(Assembly assembly, WorkerCrew crew, CompletableFuture<List<String>> hints) {}
+  private record Job(
+      Name name, Assembly assembly, WorkerCrew crew, CompletableFuture<List<String>> hints) {}
 
   private final Catalog catalog;
   private final Uploads uploads;
@@ -86,11 +91,15 @@ public final class Derivations implements AutoCloseable {
   private final StoredResults results;
   private final Function<String, Channel> channels;
 
-  /** Guarded by this. */
-  private final Map<Name, Job> running = new HashMap<>();
+  /** By upload. Guarded by this. */
+  private final Map<String, Job> running = new HashMap<>();
+
+  /** The running or ended jobs that a request has asked about without naming its upload. */
+  private final Cache<Name, Job> polled =
+      Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
   /** The jobs that have ended since their clients last asked. */
-  private final Cache<Name, Job> ended =
+  private final Cache<String, Job> ended =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .expireAfterWrite(Duration.ofSeconds(30))
@@ -110,24 +119,53 @@ public final class Derivations implements AutoCloseable {
     this.channels = channels;
   }
 
+  /** Opens the upload with the request's key, or finds it again, and returns its ID. */
+  public String begin(Request request) {
+    return assemble(request, request.delivery()).id();
+  }
+
+  private Assembly assemble(Request request, Delivery delivery) {
+    return uploads.assemble(
+        request.user(),
+        request.document(),
+        request.key(),
+        request.ifMatch(),
+        recipe(request),
+        delivery);
+  }
+
   /** Starts the work, or joins it, and waits up to {@code wait}. */
   public State submit(Request request, Duration wait) {
+    return submit(request, request.delivery(), wait);
+  }
+
+  private State submit(Request request, Delivery delivery, Duration wait) {
     boolean hasKey = !request.key().isEmpty();
     String key = hasKey ? request.key() : " " + UUID.randomUUID();
     Name name =
         new Name(request.user(), request.document(), key, request.ifMatch(), recipe(request));
-    Job job = find(name);
+    Job job = find(name, delivery.upload());
     if (job == null) {
-      requireRoom(request.user());
-      Assembly assembly =
-          uploads.assemble(
-              request.user(), request.document(), request.key(), request.ifMatch(), name.recipe);
+      if (delivery.upload().isEmpty()) {
+        requireRoom(request.user());
+      }
+      Assembly assembly = assemble(request, delivery);
       if (assembly.wasCommitted()) {
         return new Saved(assembly.version(), List.of());
       }
       job = start(name, request, assembly);
     }
-    return await(name, job, hasKey ? wait.toNanos() : Long.MAX_VALUE);
+    if (request.delivery().upload().isEmpty()) {
+      polled.put(name, job);
+    }
+    try {
+      return await(job, hasKey ? wait.toNanos() : Long.MAX_VALUE);
+    } catch (SpinecutException e) {
+      if (!e.code().equals(Assembly.RESUMED)) {
+        throw e;
+      }
+      return submit(request, delivery.naming(job.assembly.id()), Duration.ZERO);
+    }
   }
 
   private static String recipe(Request request) {
@@ -140,12 +178,20 @@ public final class Derivations implements AutoCloseable {
     return HexFormat.of().formatHex(digest.digest());
   }
 
-  private synchronized @Nullable Job find(Name name) {
-    return running.containsKey(name) ? running.get(name) : ended.getIfPresent(name);
+  /**
+   * A request that names no upload is taken for a poll if there has been one like it. To take it
+   * for a new run could restart what has just been called off.
+   */
+  private synchronized @Nullable Job find(Name name, Optional<String> upload) {
+    return upload
+        .or(() -> Optional.ofNullable(polled.getIfPresent(name)).map(job -> job.assembly.id()))
+        .map(id -> running.containsKey(id) ? running.get(id) : ended.getIfPresent(id))
+        .filter(job -> job.name.equals(name))
+        .orElse(null);
   }
 
   private synchronized void requireRoom(String user) {
-    long own = running.keySet().stream().filter(name -> name.user.equals(user)).count();
+    long own = running.values().stream().filter(job -> job.name.user.equals(user)).count();
     if (running.size() >= MOST_RUNNING || own >= MOST_OF_ONE_USER) {
       throw new SpinecutException(
           SpinecutException.Kind.OVERLOADED,
@@ -156,35 +202,36 @@ public final class Derivations implements AutoCloseable {
   }
 
   private synchronized Job start(Name name, Request request, Assembly assembly) {
-    if (find(name) instanceof Job rival) {
+    if (running.get(assembly.id()) instanceof Job rival) {
       return rival;
     }
     requireRoom(request.user());
     Job job =
         new Job(
+            name,
             assembly,
             new WorkerCrew(assembly, results, channels, request.user()),
             new CompletableFuture<>());
-    running.put(name, job);
-    Thread.ofPlatform().daemon().name("derivation").start(() -> run(name, request, job));
+    running.put(assembly.id(), job);
+    Thread.ofPlatform().daemon().name("derivation").start(() -> run(request, job));
     return job;
   }
 
-  private void run(Name name, Request request, Job job) {
+  private void run(Request request, Job job) {
     try (var _ = new Chore("derivation-lease", RENEWAL, RENEWAL, job.assembly::renew)) {
       List<String> hints =
           job.assembly.attempt(() -> Heap.within(() -> make(request, job))).orElse(List.of());
-      end(name, job);
+      end(job);
       job.hints.complete(hints);
     } catch (RuntimeException | Error e) {
-      end(name, job);
+      end(job);
       job.hints.completeExceptionally(e);
     }
   }
 
-  private synchronized void end(Name name, Job job) {
-    running.remove(name);
-    ended.put(name, job);
+  private synchronized void end(Job job) {
+    running.remove(job.assembly.id());
+    ended.put(job.assembly.id(), job);
   }
 
   private List<String> make(Request request, Job job) {
@@ -208,15 +255,15 @@ public final class Derivations implements AutoCloseable {
     return outcome.hints();
   }
 
-  private State await(Name name, Job job, long nanos) {
+  private State await(Job job, long nanos) {
     try {
       List<String> hints = job.hints.get(nanos, TimeUnit.NANOSECONDS);
-      ended.asMap().remove(name, job);
+      ended.asMap().remove(job.assembly.id(), job);
       return new Saved(job.assembly.version(), hints);
     } catch (TimeoutException e) {
       return new Running(job.assembly.id(), job.crew.progress());
     } catch (ExecutionException e) {
-      ended.asMap().remove(name, job);
+      ended.asMap().remove(job.assembly.id(), job);
       throw RpcErrors.fromStatus(e);
     } catch (InterruptedException e) {
       throw Concurrency.interrupted();

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * slices, going round those that fail, and then seals and commits the drafts like any others.
  */
 public final class Assembly {
+  /** The work has failed, but must be done again for a request that has joined it since. */
+  public static final String RESUMED = "UPLOAD_RESUMED";
+
   /** For each worker core, one task computes while another fetches or stores. */
   private static final int TASKS_PER_CORE = 2;
 
@@ -170,13 +173,17 @@ public final class Assembly {
 
   /**
    * Does work that ends with the {@link #commit}. It gives nothing if that fails because a rival
-   * under the same key has made the version. After a final error the upload is aborted.
+   * under the same key has made the version. A final error is given only once the upload is
+   * aborted.
    */
   public <T> Optional<T> attempt(Supplier<T> work) {
     try {
       return Optional.of(work.get());
     } catch (SpinecutException e) {
       SpinecutException cause = Objects.requireNonNullElse(stopReason, e);
+      if (!cause.retryable()) {
+        upload.refuse(cause);
+      }
       Upload now = services.peers().catalog().upload(id()).orElseThrow(() -> cause);
       if (now.hasVersion()) {
         return Optional.empty();
@@ -185,10 +192,9 @@ public final class Assembly {
         // Its drafts are being deleted, which may be what the work has met.
         throw OpenUpload.refusal(now).orElseGet(Uploads::closed);
       }
-      if (!cause.retryable()) {
-        upload.refuse(cause);
-      }
-      throw cause;
+      throw cause.retryable()
+          ? cause
+          : SpinecutException.unavailable(RESUMED, "this ID was begun again; repeat the request");
     }
   }
 

@@ -17,6 +17,7 @@ import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.Spread;
+import io.spinecut.formats.input.InputFormat;
 import io.spinecut.formats.input.Origins;
 import io.spinecut.formats.input.Reading;
 import io.spinecut.formats.source.Compression;
@@ -29,10 +30,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,12 @@ public final class Fetches {
   private static final int PACKING = 6;
 
   private static final int LIST_TRIES = 4;
+
+  /** In place of a listing's digest, for an upload that is begun only to be refused. */
+  private static final String UNLISTED = "unlisted";
+
+  /** After these a rerun goes on from what is saved: the keys have expired, or the client left. */
+  private static final Set<String> RESUMABLE = Set.of("SOURCE_REFUSED", "CANCELLED");
 
   /**
    * What some sources stood for at one time.
@@ -68,20 +77,44 @@ public final class Fetches {
     }
 
     String digest(Reading reading) {
-      MessageDigest digest = SourceDigest.sha256();
-      digest.update((reading.format() + " " + reading.skipBadLines()).getBytes(UTF_8));
-      for (RemoteFile file : files) {
-        String line =
-            "\n" + RemoteFiles.name(file.getUrl()) + "\n" + file.getBytes() + " " + file.getTag();
-        digest.update(line.getBytes(UTF_8));
-      }
-      return HexFormat.of().formatHex(digest.digest());
+      return Fetches.digest(
+          reading.format() + " " + reading.skipBadLines(),
+          files.stream()
+              .map(it -> UnsignedUrl.of(it.getUrl()) + "\n" + it.getBytes() + " " + it.getTag()));
     }
   }
 
-  /** A version to make. */
+  /**
+   * A version to make.
+   *
+   * @param request its format and size mean nothing
+   * @param format if absent, the files' names give it
+   */
   public record Order(
-      Uploads.Request request, Listing listing, Reading reading, byte @Nullable [] dtd) {}
+      Uploads.Request request,
+      List<String> sources,
+      Optional<InputFormat> format,
+      boolean skipBadLines,
+      byte @Nullable [] dtd,
+      Runnable onListed) {
+    String digest() {
+      return Fetches.digest(
+          format.map(InputFormat::toString).orElse("") + " " + skipBadLines,
+          sources.stream().map(UnsignedUrl::of));
+    }
+
+    Reading reading(Listing listing) {
+      return new Reading(
+          format.orElseGet(() -> InputFormat.ofFileNames(listing.names())), skipBadLines);
+    }
+  }
+
+  /** An order's upload. If that has committed, there may be no files. */
+  private record Opened(Upload record, Listing listing) {
+    Opened(Upload committed) {
+      this(committed, new Listing(List.of(), false));
+    }
+  }
 
   private final Uploads uploads;
   private final Services services;
@@ -94,6 +127,13 @@ public final class Fetches {
     this.services = services;
     this.checkpoints = checkpoints;
     this.network = network;
+  }
+
+  private static String digest(String heading, Stream<String> lines) {
+    MessageDigest digest = SourceDigest.sha256();
+    digest.update(heading.getBytes(UTF_8));
+    lines.forEachOrdered(line -> digest.update(("\n" + line).getBytes(UTF_8)));
+    return HexFormat.of().formatHex(digest.digest());
   }
 
   private static long textBytes(RemoteFile file) {
@@ -111,7 +151,7 @@ public final class Fetches {
   }
 
   /** A worker lists them, so only workers need the settings and a way to the store. */
-  public Listing list(List<String> sources) {
+  private Listing list(List<String> sources) {
     var request =
         FetchRequest.newBuilder().setList(ListTask.newBuilder().addAllSources(sources)).build();
     services.peers().view().refresh();
@@ -141,60 +181,160 @@ public final class Fetches {
 
   /** Opens the upload with the order's key, or finds it again, so that a client can watch it. */
   public UploadStatus begin(Order order) {
-    Upload record = open(order);
+    Opened opened = open(order);
+    Upload record = opened.record;
     if (!record.hasVersion() && record.getAttempt() == 1) {
-      var nothingYet = FetchProgress.newBuilder().setTotalBytes(order.listing.bytes()).build();
-      new OpenUpload(services.peers().catalog(), record).saveProgress(PROGRESS_PART, nothingYet);
+      var nothingYet = FetchProgress.newBuilder().setTotalBytes(opened.listing.bytes()).build();
+      upload(record).saveProgress(PROGRESS_PART, nothingYet);
     }
     return uploads.status(record.getUser(), record.getId());
   }
 
-  private Upload open(Order order) {
-    return uploads.openFetched(order.request, order.dtd, order.listing.digest(order.reading));
+  private OpenUpload upload(Upload record) {
+    return new OpenUpload(services.peers().catalog(), record);
+  }
+
+  /** A retry that names its upload gets that one's version, whatever has become of the files. */
+  private Opened open(Order order) {
+    Uploads.Request request = order.request;
+    Optional<Upload> named =
+        request.delivery().named(services.peers().catalog(), request.user(), request.document());
+    if (named.filter(it -> it.hasVersion() && isFor(order, it)).isPresent()) {
+      return new Opened(openUnlisted(order));
+    }
+    Listing listing;
+    Reading reading;
+    try {
+      listing = list(order.sources);
+      order.onListed.run();
+      reading = order.reading(listing);
+    } catch (SpinecutException e) {
+      if (e.retryable() || request.key().isEmpty()) {
+        throw e;
+      }
+      return new Opened(refuseUnlisted(order, e));
+    }
+    return new Opened(open(order, listing, reading), listing);
+  }
+
+  private Upload open(Order order, Listing listing, Reading reading) {
+    Uploads.Request request = order.request.withSource(reading.stored(), listing.textBytes());
+    String digest = listing.digest(reading);
+    Upload record = uploads.openFetched(request, order.dtd, order.digest(), digest);
+    OpenUpload upload = upload(record);
+    if (upload.listing().equals(digest)) {
+      return record;
+    }
+    if (upload.listing().equals(UNLISTED)) {
+      upload.refuseAll(Uploads.closed());
+      return open(order, listing, reading);
+    }
+    if (!record.hasVersion() && isFor(order, record)) {
+      // Another copy of this request may still be reading the files that it listed.
+      record =
+          refuse(
+              upload,
+              new SpinecutException(
+                  SpinecutException.Kind.CONFLICT,
+                  "SOURCE_CHANGED",
+                  "this ID was begun with other sources, or its files have changed since. Nothing is stored, so run it again"));
+    }
+    if (record.hasVersion() && isFor(order, record) && request.delivery().upload().isPresent()) {
+      return record;
+    }
+    throw Uploads.usedOtherwise(
+        record, "with other sources or options, or its files have changed since");
+  }
+
+  private Upload openUnlisted(Order order) {
+    return uploads.openFetched(order.request, order.dtd, order.digest(), UNLISTED);
+  }
+
+  /** An earlier release kept no digest of the order, and then only naming the upload shows it. */
+  private boolean isFor(Order order, Upload record) {
+    String first = upload(record).order();
+    return first.isEmpty()
+        ? order.request.delivery().upload().isPresent()
+        : first.equals(order.digest());
+  }
+
+  /** Gives the key's upload if it has stored these sources, which can't be listed any more. */
+  private Upload refuseUnlisted(Order order, SpinecutException failure) {
+    Upload record = openUnlisted(order);
+    OpenUpload upload = upload(record);
+    boolean isOwn = isFor(order, record);
+    if (!record.hasVersion()
+        && (upload.listing().equals(UNLISTED) || (isOwn && !RESUMABLE.contains(failure.code())))) {
+      record = refuse(upload, failure);
+    }
+    if (!record.hasVersion()) {
+      throw failure;
+    }
+    // Any other source might have new bytes, which the version must not be taken to hold.
+    boolean isAllGone = order.sources.size() == 1 && failure.code().equals("NO_SUCH_SOURCE");
+    if (isOwn && (isAllGone || order.request.delivery().upload().isPresent())) {
+      return record;
+    }
+    throw new SpinecutException(
+        failure.kind(),
+        failure.code(),
+        "%s. But this ID made version %s, and that is stored"
+            .formatted(failure.getMessage(), record.getVersion().getNumber()));
+  }
+
+  /** Ends the upload and throws, unless it has committed meanwhile. */
+  private Upload refuse(OpenUpload upload, SpinecutException failure) {
+    upload.refuseAll(failure);
+    return uploads.settle(upload, failure);
   }
 
   /** Fetches what isn't saved yet, and returns once the version is on three machines. */
-  public Version fetch(Order order, BooleanSupplier abandoned) {
-    Upload record = open(order);
+  public Version fetch(Order order) {
+    Opened opened = open(order);
+    Upload record = opened.record;
     if (record.hasVersion()) {
       return uploads.status(record.getUser(), record.getId()).version().orElseThrow();
     }
-    var upload = new OpenUpload(services.peers().catalog(), record);
+    OpenUpload upload = upload(record);
     try {
-      return store(order, upload, abandoned);
+      return store(order, opened.listing, upload);
     } catch (SpinecutException e) {
-      if (order.request.key().isEmpty()
-          || Set.of("SOURCE_CHANGED", "NO_SUCH_SOURCE").contains(e.code())) {
+      if (order.request.key().isEmpty()) {
         upload.abort();
+      } else if (!e.retryable() && !RESUMABLE.contains(e.code())) {
+        upload.refuseAll(e);
       }
       return uploads.settle(upload, e).getVersion();
     }
   }
 
-  private Version store(Order order, OpenUpload upload, BooleanSupplier abandoned) {
+  private Version store(Order order, Listing listing, OpenUpload upload) {
+    Reading reading = order.reading(listing);
     var common =
         FetchRequest.newBuilder()
-            .setFormat(order.reading.format().toString())
-            .setSkipBadLines(order.reading.skipBadLines());
+            .setFormat(reading.format().toString())
+            .setSkipBadLines(reading.skipBadLines());
     if (order.dtd != null) {
       common.setDtd(ByteString.copyFrom(order.dtd));
     }
     var tasks = new FetchTasks(services, network, upload, common);
-    var watch = new Watch(services.peers(), upload, tasks, order.listing.bytes(), abandoned);
-    List<RemoteFile> files = order.listing.files;
+    var watch =
+        new Watch(
+            services.peers(), upload, tasks, listing.bytes(), order.request.delivery()::hasLeft);
+    List<RemoteFile> files = listing.files;
     var runs = new FetchedRuns(services, upload, tasks, files, Fetches::textBytes);
-    boolean isOwnText = files.size() == 1 && !order.reading.converts();
+    boolean isOwnText = files.size() == 1 && !reading.converts();
     try {
       SavedWork work =
           watch.during(() ->
-              isOwnText && order.listing.hasRanges
+              isOwnText && listing.hasRanges
                   ? new FetchedRanges(
                           services, checkpoints, upload, tasks, files.getFirst(), uploads::newPart)
                       .fetch()
                   : runs.fetch(checkpoints.loadRuns(upload)));
       return uploads.finish(upload, work, runs.skipped());
     } catch (SpinecutException e) {
-      throw isOwnText ? Origins.named(order.listing.names().getFirst(), e) : runs.explain(e);
+      throw isOwnText ? Origins.named(listing.names().getFirst(), e) : runs.explain(e);
     }
   }
 
@@ -215,14 +355,21 @@ public final class Fetches {
         long due = concurrency.nanoTime() + peers.settings().checkpointInterval().toNanos();
         concurrency.pollUntil(() -> work.isDone() || concurrency.nanoTime() - due > 0);
         if (abandoned.getAsBoolean()) {
-          tasks.stop(
-              new SpinecutException(
-                  SpinecutException.Kind.CANCELLED, "CANCELLED", "the client has gone"));
+          tasks.stop(clientGone());
         }
         report();
       } while (!work.isDone());
       report();
-      return work.join();
+      SavedWork saved = work.join();
+      if (abandoned.getAsBoolean()) {
+        throw clientGone();
+      }
+      return saved;
+    }
+
+    private static SpinecutException clientGone() {
+      return new SpinecutException(
+          SpinecutException.Kind.CANCELLED, "CANCELLED", "the client has gone");
     }
 
     private void report() {

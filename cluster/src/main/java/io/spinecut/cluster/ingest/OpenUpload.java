@@ -87,6 +87,11 @@ final class OpenUpload {
     return source.getListing();
   }
 
+  /** The same, and also if a release before 0.5.0 began it. */
+  String order() {
+    return source.getOrder();
+  }
+
   int fingerprint() {
     return source.getFingerprint();
   }
@@ -159,7 +164,22 @@ final class OpenUpload {
 
   /** The same, and keeps the error for {@link #refusal}. */
   void refuse(SpinecutException error) {
-    abort(ByteString.copyFrom(Envelope.wrap(Failures.encode(error))));
+    abort(reason(error));
+  }
+
+  /**
+   * Refuses every attempt, for an error that another copy of the request might not meet later. Once
+   * this returns, the upload has either committed or never will.
+   */
+  void refuseAll(SpinecutException error) {
+    Upload after = catalog.abortUpload(id, attempt, reason(error));
+    while (after.getState() == Upload.State.OPEN) {
+      after = catalog.abortUpload(id, after.getAttempt(), reason(error));
+    }
+  }
+
+  private static ByteString reason(SpinecutException error) {
+    return ByteString.copyFrom(Envelope.wrap(Failures.encode(error)));
   }
 
   /** The error with which an upload was refused, if it was. */

@@ -68,7 +68,20 @@ public final class Uploads {
       OptionalLong ifMatch,
       Format format,
       long sizeHint,
-      Optional<String> under) {
+      Optional<String> under,
+      Delivery delivery) {
+    /** A call from within this process. */
+    public Request(
+        String user,
+        String document,
+        String key,
+        OptionalLong ifMatch,
+        Format format,
+        long sizeHint,
+        Optional<String> under) {
+      this(user, document, key, ifMatch, format, sizeHint, under, Delivery.direct());
+    }
+
     /** A version that is only its source. */
     public Request(
         String user,
@@ -78,6 +91,10 @@ public final class Uploads {
         Format format,
         long sizeHint) {
       this(user, document, key, ifMatch, format, sizeHint, Optional.empty());
+    }
+
+    Request withSource(Format newFormat, long bytes) {
+      return new Request(user, document, key, ifMatch, newFormat, bytes, under, delivery);
     }
   }
 
@@ -240,6 +257,7 @@ public final class Uploads {
     OpenUpload upload = new OpenUpload(catalog, record);
     try {
       SavedWork work = receiveWhole(upload, record.getAttempt(), dtd, input);
+      request.delivery().requireAwaited(catalog, record);
       return Optional.of(finish(upload, work, skipped.get()));
     } catch (IOException | RuntimeException e) {
       if (request.key().isEmpty()) {
@@ -313,23 +331,45 @@ public final class Uploads {
    * @param recipe stands for what they make it from. A key is bound to it
    */
   public Assembly assemble(
-      String user, String document, String key, OptionalLong ifMatch, String recipe) {
+      String user,
+      String document,
+      String key,
+      OptionalLong ifMatch,
+      String recipe,
+      Delivery delivery) {
     var source = SourceDescription.newBuilder().setFormat(Format.XML.toString()).setRecipe(recipe);
+    var request =
+        new Request(user, document, key, ifMatch, Format.XML, 0, Optional.empty(), delivery);
     Upload record =
-        catalog.beginUpload(
-            user,
-            document,
-            key,
-            ifMatch,
-            ByteString.copyFrom(Envelope.wrap(source.build())),
-            KEYLESS_LEASE);
+        delivery
+            .named(catalog, user, document)
+            .orElseGet(() -> beginInCatalog(request, source, KEYLESS_LEASE));
     if (!new OpenUpload(catalog, record).recipe().equals(recipe)) {
-      throw sourceChanged("this ID was begun with another source or query");
+      throw usedOtherwise(record, "with another source or query");
     }
     if (!record.hasVersion()) {
+      if (ifMatch.isPresent() && !ifMatch.equals(condition(record))) {
+        throw SpinecutException.invalid(
+            "BAD_REQUEST", "the upload was not begun with this condition");
+      }
       services.peers().view().refresh();
+      delivery.requireAwaited(catalog, record);
     }
     return new Assembly(services, manifests, record);
+  }
+
+  private Upload beginInCatalog(Request request, SourceDescription.Builder source, Duration lease) {
+    ByteString description = ByteString.copyFrom(Envelope.wrap(source.build()));
+    Supplier<Upload> begin =
+        () ->
+            catalog.beginUpload(
+                request.user(),
+                request.document(),
+                request.key(),
+                request.ifMatch(),
+                description,
+                lease);
+    return request.delivery().begin(catalog, request.user(), request.document(), begin);
   }
 
   /** How many uploads and exports are passing through this coordinator. */
@@ -337,16 +377,19 @@ public final class Uploads {
     return services.memory().transfers();
   }
 
-  Upload openFetched(Request request, byte @Nullable [] dtd, String listing) {
-    return open(request, checksum(dtd), digest(dtd), 0, listing);
+  /** The caller compares the listing, if the upload was begun for a fetch. */
+  Upload openFetched(Request request, byte @Nullable [] dtd, String order, String listing) {
+    var source =
+        SourceDescription.newBuilder().setDtdChecksum(checksum(dtd)).setDtdDigest(digest(dtd));
+    return open(request, source.setOrder(order).setListing(listing));
   }
 
   private Upload open(Request request, int dtdChecksum, String dtdDigest, int fingerprint) {
-    return open(request, dtdChecksum, dtdDigest, fingerprint, "");
+    var source = SourceDescription.newBuilder().setDtdChecksum(dtdChecksum).setDtdDigest(dtdDigest);
+    return open(request, source.setFingerprint(fingerprint));
   }
 
-  private Upload open(
-      Request request, int dtdChecksum, String dtdDigest, int fingerprint, String listing) {
+  private Upload open(Request request, SourceDescription.Builder source) {
     long sizeHint = request.sizeHint();
     SpinecutException unfit = null;
     try {
@@ -359,76 +402,86 @@ public final class Uploads {
       appender.requireUpgraded();
       unfit = e;
     }
-    var source =
-        SourceDescription.newBuilder()
-            .setFormat(request.format().toString())
-            .setSizeHint(sizeHint)
-            .setDtdChecksum(dtdChecksum)
-            .setDtdDigest(dtdDigest)
-            .setListing(listing)
-            .setFingerprint(fingerprint);
+    source.setFormat(request.format().toString()).setSizeHint(sizeHint);
     request.under().ifPresent(source::setUnder);
     Upload record =
-        catalog.beginUpload(
-            request.user(),
-            request.document(),
-            request.key(),
-            request.ifMatch(),
-            ByteString.copyFrom(Envelope.wrap(source.build())),
+        beginInCatalog(
+            request,
+            source,
             request.key().isEmpty() ? KEYLESS_LEASE : services.peers().settings().uploadLease());
     OpenUpload first = new OpenUpload(catalog, record);
+    Optional<String> difference = difference(first, request, source.build());
+    if (difference.isPresent()) {
+      throw usedOtherwise(record, difference.get());
+    }
+    if (record.hasVersion()) {
+      return record;
+    }
+    if (unfit != null) {
+      first.refuseAll(unfit);
+      return settle(first, unfit);
+    }
+    services.peers().view().refresh();
+    return record;
+  }
+
+  /** How the upload was begun, if that doesn't fit this request. */
+  private static Optional<String> difference(
+      OpenUpload first, Request request, SourceDescription source) {
+    boolean isFetched = !source.getListing().isEmpty();
     if (!first.recipe().isEmpty()) {
-      throw sourceChanged("this ID was begun to make a version from another document");
+      return Optional.of("from another document");
     }
-    if (unfit != null && !record.hasVersion()) {
-      if (first.attempts() == 1) {
-        first.abort();
-      }
-      throw unfit;
-    }
-    if (first.format() != request.format()
-        || first.dtdChecksum() != dtdChecksum
-        || differ(first.dtdDigest(), dtdDigest)) {
-      throw sourceChanged("this ID was begun with another format or DTD");
+    // A listing stands for its format too.
+    if ((!isFetched && first.format() != request.format())
+        || first.dtdChecksum() != source.getDtdChecksum()
+        || differ(first.dtdDigest(), source.getDtdDigest())) {
+      return Optional.of("with another format or DTD");
     }
     if (!first.under().equals(request.under())) {
-      throw sourceChanged(
-          "this ID was begun "
-              + first
-                  .under()
-                  .map(it ->
-                      it.isEmpty()
-                          ? "as an append at the root"
-                          : "as an append under another query")
-                  .orElse("as a whole version"));
+      return first
+          .under()
+          .map(it -> it.isEmpty() ? "as an append at the root" : "as an append under another query")
+          .or(() -> Optional.of("as a whole version"));
     }
-    if (!first.listing().equals(listing)) {
-      throw sourceChanged(
-          (record.hasVersion()
-                  ? "this ID made version " + record.getVersion().getNumber()
-                  : "this ID was begun")
-              + " with other sources or options, or its files have changed since");
+    if (first.listing().isEmpty() == isFetched) {
+      return Optional.of("with other sources");
     }
-    if (fingerprint != 0 && first.fingerprint() != 0 && first.fingerprint() != fingerprint) {
-      throw sourceChanged("another uploader began this ID with a different file");
-    }
-    if (!record.hasVersion()) {
-      services.peers().view().refresh();
-    }
-    return record;
+    int fingerprint = source.getFingerprint();
+    return fingerprint != 0 && first.fingerprint() != 0 && first.fingerprint() != fingerprint
+        ? Optional.of("by another uploader, with a different file")
+        : Optional.empty();
   }
 
   private static SpinecutException sourceChanged(String cause) {
     return new SpinecutException(Kind.CONFLICT, "SOURCE_CHANGED", cause + "; use another ID");
   }
 
+  static SpinecutException usedOtherwise(Upload record, String how) {
+    return record.hasVersion()
+        ? made(record.getVersion(), how)
+        : sourceChanged("this ID was begun " + how);
+  }
+
   private static SpinecutException madeFromOtherBytes(Version version) {
-    return sourceChanged("this ID made version " + version.getNumber() + " from other bytes");
+    return made(version, "from other bytes");
+  }
+
+  /** To send all of an append again would store some of it twice. */
+  private static SpinecutException made(Version version, String how) {
+    return new SpinecutException(
+        Kind.CONFLICT,
+        "SOURCE_CHANGED",
+        "this ID made version %s %s. That is stored, so see what the document lacks before you send more"
+            .formatted(version.getNumber(), how));
   }
 
   /** The version that must be the latest when the upload commits, if it has that condition. */
   public OptionalLong condition(String user, String id) {
-    Upload record = find(user, id);
+    return condition(find(user, id));
+  }
+
+  private static OptionalLong condition(Upload record) {
     return record.hasIfMatch() ? OptionalLong.of(record.getIfMatch()) : OptionalLong.empty();
   }
 
@@ -691,8 +744,20 @@ public final class Uploads {
     }
     Spread.requireMachines(services.roster().workers());
     return upload.under().isPresent() && !work.chain().isMalformed()
-        ? appender.finish(upload, work, skipped)
+        ? append(upload, work, skipped)
         : new Finisher(services, manifests, upload, work).finish(skipped);
+  }
+
+  /** The document may yet change so that another copy of a refused request would fit it. */
+  private Version append(OpenUpload upload, SavedWork work, SkippedLines skipped) {
+    try {
+      return appender.finish(upload, work, skipped);
+    } catch (SpinecutException e) {
+      if (isFinal(e) || e.kind() == Kind.NOT_FOUND) {
+        upload.refuseAll(e);
+      }
+      throw e;
+    }
   }
 
   /**
@@ -732,7 +797,7 @@ public final class Uploads {
     return own(user, catalog.showUpload(id, user));
   }
 
-  private static Upload own(String user, Optional<Upload> upload) {
+  static Upload own(String user, Optional<Upload> upload) {
     return upload
         .filter(found -> found.getUser().equals(user))
         .filter(found -> !found.getDocument().equals(Conventions.RESULTS))

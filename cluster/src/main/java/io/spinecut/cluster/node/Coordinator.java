@@ -171,7 +171,7 @@ final class Coordinator {
 
     var derivations =
         parts.add(new Derivations(catalog, storage.uploads(), queries, stored, transfers::get));
-    new DerivationRoutes(derivations).addTo(routes);
+    new DerivationRoutes(derivations, tickets).addTo(routes);
     VotersTokens lastKnown = new VotersTokens(view, voters);
     ApiServer api;
     try {

@@ -37,6 +37,20 @@ class ArrivalsTest {
     assertThat(arrivals.isRecent(arrivals.before(read))).isFalse();
   }
 
+  @Test
+  void aWriteIsLateAfterAShortStallToo() {
+    run(Duration.ofSeconds(1));
+    assertThat(arrivals.lateSince(nanos)).isEmpty();
+    nanos += Duration.ofMillis(700).toNanos();
+    revision = 2;
+    for (int ticks = 0; ticks < 5; ticks++) {
+      assertThat(arrivals.lateSince(nanos)).hasValue(1);
+      run(Arrivals.TICK);
+    }
+    run(Duration.ofSeconds(2));
+    assertThat(arrivals.lateSince(nanos)).isEmpty();
+  }
+
   private void run(Duration time) {
     for (long ticks = time.dividedBy(Arrivals.TICK); ticks > 0; ticks--) {
       nanos += Arrivals.TICK.toNanos();

@@ -3,6 +3,9 @@ package io.spinecut.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -88,6 +91,35 @@ class LateDeletionsTest {
 
     cluster.admin("q1").delete(deletion).expect(200);
     assertThat(user.get("/v1/queries/twice/rows").body()).isEqualTo(rows);
+  }
+
+  @Test
+  void aRerunOfWorkThatWasCalledOffDoesNotGetItsError() {
+    user.ingest("source", "<r><a/></r>");
+    String path = "/v1/documents/copy/from-query";
+    String body = "{\"document\":\"source\",\"query\":\"//a\"}";
+    Supplier<String[]> begin =
+        () -> {
+          var begun = user.send("POST", path + "/begin", body, "Idempotency-Key", "k").expect(200);
+          return new String[] {
+            "Spinecut-Upload", begun.path("upload").asText(), "Idempotency-Key", "k"
+          };
+        };
+    String[] first = begin.get();
+    CompletableFuture<Boolean> aborted = new CompletableFuture<>();
+    cluster.fault = (_, _) -> aborted.join();
+    try {
+      user.send("POST", path + "?wait=0", body, first).expect(202);
+      user.delete("/v1/uploads/" + first[1]).expect(200);
+    } finally {
+      cluster.fault = TestCluster.Fault.NONE;
+      aborted.complete(true);
+    }
+    user.send("POST", path + "?wait=60000", body, begin.get()).expect(201);
+    for (ApiUser anywhere : List.of(user, user, cluster.admin("q1"))) {
+      assertThat(anywhere.send("POST", path + "?wait=60000", body, first).refusal(409))
+          .isEqualTo("UPLOAD_CLOSED");
+    }
   }
 
   private String begin(String document) {

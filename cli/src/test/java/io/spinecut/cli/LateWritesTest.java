@@ -1,0 +1,163 @@
+package io.spinecut.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.spinecut.client.ApiException;
+import io.spinecut.client.Request;
+import io.spinecut.client.SpinecutClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Copies of a write reach the first coordinator after the second has given a final answer. */
+final class LateWritesTest {
+  private static final String APPEND = "POST /v1/documents/d/append?format=jsonl";
+  private static final String PUT = "PUT /v1/documents/d?format=jsonl";
+  private static final String KEY = "Idempotency-Key: k\r\n";
+
+  private final StorageRig rig;
+  private final SpinecutClient client;
+
+  LateWritesTest(@TempDir Path dir) {
+    rig = new StorageRig(dir, 3);
+    client = rig.clientOf(1);
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  @Test
+  void aRefusedAppendStaysRefusedButItsIdCanRunAgain() throws IOException {
+    rig.stall(0);
+    Request append =
+        rows(new Request("POST", "documents", "d", "append"), "1\n").header("Idempotency-Key", "k");
+    assertThat(catchThrowableOfType(ApiException.class, () -> client.call(append)).code())
+        .isEqualTo("NO_SUCH_DOCUMENT");
+    store("1\n");
+    assertThat(send(APPEND, KEY, "1\n")).contains("503", "REQUEST_OVERTAKEN");
+    assertThat(content()).isEqualTo("1\n");
+
+    client.call(append);
+    assertThat(content()).isEqualTo("1\n1\n");
+  }
+
+  @Test
+  void aPutDoesNotBringBackWhatARemovalHasEnded() throws IOException {
+    store("0\n");
+    rig.stall(0);
+    var _ = begin("uploads");
+    rig.catalog.removeDocument("d");
+    assertThat(send(PUT, KEY, "1\n")).contains("REQUEST_OVERTAKEN");
+    assertThat(rig.catalog.documents()).isEmpty();
+  }
+
+  @Test
+  void aCopyDoesNotJoinTheNextRunOfItsId() throws IOException {
+    rig.stall(0);
+    client.abort(begin("uploads"));
+    String next = begin("uploads");
+    assertThat(send(PUT, KEY, "1\n")).contains("REQUEST_OVERTAKEN");
+    assertThat(send(PUT, KEY + naming(next), "2\n")).contains("201 Created");
+    assertThat(content()).isEqualTo("2\n");
+  }
+
+  /** No coordinator can see that a proxy has held it back. */
+  @Test
+  void aCopyThatNamesItsUploadEndsWithIt() throws IOException {
+    store("0\n");
+    String upload = begin("uploads", "append");
+    client.abort(upload);
+    assertThat(send(APPEND, KEY + naming(upload), "1\n")).contains("UPLOAD_CLOSED");
+    assertThat(send(APPEND, naming(begin("uploads", "append")), "1\n")).contains("BAD_REQUEST");
+    assertThat(content()).isEqualTo("0\n");
+  }
+
+  @Test
+  void aRefusalEndsTheAttemptsThatCameBeforeIt() throws IOException {
+    store("0\n");
+    String upload = begin("uploads", "append");
+    client.call(new Request("PUT", "documents", "d").bytes("<r/>".getBytes(UTF_8)));
+    assertThat(send(APPEND, KEY + naming(upload), "1\n")).contains("WRONG_FORMAT");
+    store("0\n");
+    assertThat(send(APPEND, KEY + naming(upload), "1\n")).contains("WRONG_FORMAT");
+    assertThat(content()).isEqualTo("0\n");
+  }
+
+  @Test
+  void aHeldUpWriteIsStoredOnlyIfItsClientStillWaits() throws IOException {
+    store("0\n");
+    rig.stall(0);
+    try (Socket socket = open(APPEND, "", "1\n")) {
+      socket.shutdownOutput();
+      assertThat(reply(socket)).contains("REQUEST_OVERTAKEN");
+    }
+    assertThat(send(APPEND, "", "2\n")).contains("201 Created");
+    assertThat(send(APPEND, KEY, "3\n")).contains("201 Created");
+    assertThat(content()).isEqualTo("0\n2\n3\n");
+  }
+
+  @Test
+  void aFormsFieldIsNoSource() throws IOException {
+    store("0\n");
+    String part = "--b\r\nContent-Disposition: form-data; name=%s\r\n\r\n%s\r\n";
+    String form =
+        part.formatted("\"source\"; filename=\"a\"", "1\n")
+            + part.formatted("\"append\"", "true")
+            + "--b--\r\n";
+    assertThat(send(PUT, "Content-Type: multipart/form-data; boundary=b\r\n", form))
+        .contains("BAD_REQUEST", "field 'append'");
+    assertThat(content()).isEqualTo("0\n");
+  }
+
+  private static String naming(String upload) {
+    return "Spinecut-Upload: " + upload + "\r\n";
+  }
+
+  private String begin(String... path) {
+    Request begin = new Request("POST", path).parameter("document", "d");
+    return client.call(rows(begin, "").header("Idempotency-Key", "k")).text("upload");
+  }
+
+  private static Request rows(Request request, String text) {
+    return request.parameter("format", "jsonl").bytes(text.getBytes(UTF_8));
+  }
+
+  private void store(String text) {
+    client.call(rows(new Request("PUT", "documents", "d"), text));
+  }
+
+  private String content() throws IOException {
+    try (InputStream text = client.export("d", null)) {
+      return new String(text.readAllBytes(), UTF_8);
+    }
+  }
+
+  private String send(String line, String headers, String body) throws IOException {
+    try (Socket socket = open(line, headers, body)) {
+      return reply(socket);
+    }
+  }
+
+  private Socket open(String line, String headers, String body) throws IOException {
+    var socket =
+        new Socket(InetAddress.getLoopbackAddress(), rig.coordinators.getFirst().url().getPort());
+    String request =
+        "%s HTTP/1.1\r\nHost: c\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n%s\r\n%s"
+            .formatted(line, StorageRig.TOKEN, body.length(), headers, body);
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return socket;
+  }
+
+  private static String reply(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), UTF_8);
+  }
+}

@@ -1,0 +1,128 @@
+package io.spinecut.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpsServer;
+import io.spinecut.client.ApiException;
+import io.spinecut.client.Request;
+import io.spinecut.client.SpinecutClient;
+import io.spinecut.cluster.remote.RemoteSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A fetch is sent again under its ID, while its source changes or goes. */
+final class RepeatedFetchTest {
+  private static final byte[] ROWS = "1\n2\n".getBytes(UTF_8);
+
+  private final StorageRig rig;
+  private final SpinecutClient client;
+  private final HttpsServer server;
+  private final String url;
+  private volatile int status = 200;
+  private volatile String tag = "first";
+
+  RepeatedFetchTest(@TempDir Path dir) throws IOException, GeneralSecurityException {
+    rig = new StorageRig(dir, 3);
+    client = rig.client(StorageRig.TOKEN);
+    server = LoopbackHttps.start(dir.resolve("secrets"), this::serve);
+    url = "https://127.0.0.1:" + server.getAddress().getPort() + "/";
+    Files.writeString(
+        dir.resolve("secrets").resolve(RemoteSettings.FILE),
+        "allow = " + url + "\nauthority = ca.pem");
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+    server.stop(0);
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      exchange.getResponseHeaders().add("ETag", '"' + tag + '"');
+      exchange.sendResponseHeaders(status, ROWS.length);
+      exchange.getResponseBody().write(ROWS);
+    }
+  }
+
+  @Test
+  void aRetryGetsItsVersionWhateverHasBecomeOfTheFile() {
+    Request retry = fetch("").header("Spinecut-Upload", begin());
+    client.call(retry);
+    tag = "second";
+    for (int reply : List.of(200, 403, 404)) {
+      status = reply;
+      assertThat(client.call(retry).number("version")).isOne();
+    }
+  }
+
+  @Test
+  void aRerunIsToldThatItsIdHasMadeAVersion() {
+    client.call(fetch(""));
+    tag = "second";
+    assertThat(refusal(fetch("")))
+        .contains("SOURCE_CHANGED", "made version 1")
+        .doesNotContain("another ID");
+    status = 403;
+    assertThat(refusal(fetch(""))).contains("SOURCE_REFUSED", "made version 1");
+    status = 404;
+    assertThat(client.call(fetch("")).number("version")).isOne();
+  }
+
+  @Test
+  void aRefusalIsFinalForEveryCopy() {
+    Request changed = fetch("").header("Spinecut-Upload", begin());
+    tag = "second";
+    assertThat(refusal(changed)).contains("SOURCE_CHANGED");
+    tag = "first";
+    assertThat(refusal(changed)).contains("SOURCE_CHANGED");
+
+    Request missing = fetch("").header("Spinecut-Upload", begin());
+    status = 404;
+    assertThat(refusal(missing)).contains("NO_SUCH_SOURCE");
+    status = 200;
+    assertThat(refusal(missing)).contains("NO_SUCH_SOURCE");
+    assertThat(client.call(fetch("")).number("version")).isOne();
+  }
+
+  @Test
+  void aQueryTellsFilesApartButASignatureDoesNot() {
+    client.call(fetch("?day=1&X-Amz-Date=1&X-Amz-Signature=a"));
+    assertThat(client.call(fetch("?day=1&X-Amz-Date=2&X-Amz-Signature=b")).number("version"))
+        .isOne();
+    assertThat(refusal(fetch("?day=2&X-Amz-Date=1&X-Amz-Signature=a"))).contains("SOURCE_CHANGED");
+    assertThat(refusal(fetch("?day=1&expires=2027"))).contains("SOURCE_CHANGED");
+  }
+
+  private String begin() {
+    return client
+        .call(order(new Request("POST", "documents", "d", "fetch", "begin"), ""))
+        .text("upload");
+  }
+
+  private Request fetch(String query) {
+    return order(new Request("POST", "documents", "d", "fetch"), query);
+  }
+
+  private Request order(Request request, String query) {
+    return request
+        .header("Idempotency-Key", "k")
+        .json(Map.of("sources", List.of(url + "a.jsonl" + query)));
+  }
+
+  private String refusal(Request request) {
+    ApiException refusal = catchThrowableOfType(ApiException.class, () -> client.call(request));
+    assertThat(refusal).isNotNull();
+    return refusal.code() + ": " + refusal.getMessage();
+  }
+}
