@@ -9,6 +9,7 @@ import secrets
 import ssl
 import time
 import uuid
+import warnings
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
@@ -25,6 +26,7 @@ from .errors import SpinecutError
 from .failover import Failover
 from .parameters import Parameters, to_json
 from .source import Content, Form, Source, open_sources, remote_urls
+from .writes import UPLOAD_HEADER, call_off, telling_id
 
 if TYPE_CHECKING:
     from pandas import DataFrame
@@ -36,6 +38,7 @@ _PAGE_ROWS = 10_000
 # Formats that are stored as JSON Lines.
 _TABLES = ("csv", "parquet")
 _RELEASE_PATIENCE_SECONDS = 5.0
+_ABORT_PATIENCE_SECONDS = 10.0
 # Lets the cluster say that the time is up, and stop the query.
 _TIMEOUT_GRACE_SECONDS = 1.0
 # An upload's activity ends this wait long before.
@@ -134,12 +137,13 @@ class Client:
         request = Request(
             "POST",
             _path("documents", document, "fetch"),
-            headers,
+            headers | {UPLOAD_HEADER: status["upload"]},
             lambda: activity.counting([body]),
             silence=_INGEST_SILENCE_SECONDS,
             has_stopped=activity.has_stopped,
         )
-        return read_version(self._cluster.send(request))
+        with telling_id(headers["Idempotency-Key"]):
+            return read_version(self._cluster.send(request))
 
     def _ingest(
         self,
@@ -177,17 +181,40 @@ class Client:
             target = f"{'/'.join(['/v1/uploads', *action])}?{urlencode(upload)}&size={content.size}"
             return self._cluster.send(Request("POST", target, identity))
 
-        activity = Activity(self._cluster, _under(id, begin), content.size)
+        status = _under(id, begin)
+        activity = Activity(self._cluster, status, content.size)
+        was_sent = False
+
+        def body() -> Iterator[bytes]:
+            nonlocal was_sent
+            yield from activity.counting(chain([prefix], content.blocks()))
+            was_sent = True
+
+        identity[UPLOAD_HEADER] = status["upload"]
         length = str(len(prefix) + content.size)
         request = Request(
             "POST" if append else "PUT",
             path,
             identity | {"Content-Type": content.content_type, "Content-Length": length},
-            lambda: activity.counting(chain([prefix], content.blocks())),
+            body,
             silence=_INGEST_SILENCE_SECONDS,
             has_stopped=activity.has_stopped,
         )
-        return read_version(self._cluster.send(request))
+        with telling_id(identity["Idempotency-Key"]):
+            try:
+                return read_version(self._cluster.send(request))
+            except SpinecutError as error:
+                # A retry can't read the source, but an earlier request had all of it.
+                if error.code != "CANNOT_READ" or not was_sent:
+                    raise
+                if (version := call_off(self._cluster, status["upload"])) is None:
+                    raise
+                if id is None:
+                    return version
+                message = f"{error.message}. But this ID made version {version.version}"
+                raise SpinecutError(
+                    "SOURCE_CHANGED", f"{message}, and that is stored", False
+                ) from error
 
     def query(
         self,
@@ -265,21 +292,37 @@ class Client:
         if_version: int | None,
         on_progress: Callable[[Json], object] | None,
     ) -> Version:
-        request = _with_json("POST", _path("documents", into, action, wait=_WAIT_MILLIS), body)
-        condition = {} if if_version is None else {"If-Match": str(if_version)}
-        headers = {**request.headers, **condition, "Idempotency-Key": _checked_id(id)}
-        request = replace(request, headers=headers)
-        deadlines: dict[str, float] = {}
-        reply: Json = {}
+        headers = {"Content-Type": "application/json", "Idempotency-Key": _checked_id(id)}
+        if if_version is not None:
+            headers["If-Match"] = str(if_version)
+        begin = Request("POST", _path("documents", into, action, "begin"), headers, body.encode)
+        work = replace(begin, path=_path("documents", into, action, wait=_WAIT_MILLIS))
         try:
-            while "progress" in (reply := self._cluster.send(request, deadlines=deadlines)):
-                if on_progress:
-                    on_progress(reply["progress"])
-        except KeyboardInterrupt:
-            if "upload" in reply:
-                self._try_to_delete(_path("uploads", reply["upload"]), patience=0)
+            headers[UPLOAD_HEADER] = self._cluster.send(begin)["upload"]
+        except SpinecutError as error:
+            if error.code != "NO_SUCH_ROUTE":  # Release 0.4.0 lacks it.
+                raise
+        deadlines: dict[str, float] = {}
+        try:
+            with telling_id(id):
+                while "progress" in (reply := self._cluster.send(work, deadlines=deadlines)):
+                    headers[UPLOAD_HEADER] = reply["upload"]
+                    if on_progress:
+                        on_progress(reply["progress"])
+        except SpinecutError:
+            raise
+        except BaseException:
+            if UPLOAD_HEADER in headers:
+                self._call_off(headers[UPLOAD_HEADER], into)
             raise
         return read_version(reply)
+
+    def _call_off(self, upload: str, into: str) -> None:
+        try:
+            if version := call_off(self._cluster, upload, _ABORT_PATIENCE_SECONDS):
+                warnings.warn(f"too late to call it off: {into} has version {version.version}")
+        except SpinecutError as error:
+            warnings.warn(f"could not call it off, so {into} may yet be replaced: {error}")
 
     def scalar(
         self,

@@ -12,6 +12,9 @@ class SpinecutError(Exception):
         self.status = status
         self.retry_after = 0
         """For how many seconds the coordinator asked to be left alone."""
+        self.id: str | None = None
+        """The ID of a write that may be stored or not. Repeat it under this, never a new one."""
 
     def __str__(self) -> str:
-        return f"{self.code}: {self.message}"
+        advice = f"; it may be stored, so repeat it only under the ID {self.id}" if self.id else ""
+        return f"{self.code}: {self.message}{advice}"

@@ -2,14 +2,15 @@
 
 import os
 import re
-import shutil
+import selectors
 import sys
 import tempfile
 import uuid
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack
 from functools import partial
-from io import BytesIO
+from http.client import HTTPException, HTTPResponse
+from io import BytesIO, IOBase
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, Union
 
@@ -137,11 +138,34 @@ def _open(given: Any, cleanup: ExitStack) -> Source:
         return Source(copy, "frame.parquet")
     try:
         with copy.open("wb") as out:
-            shutil.copyfileobj(given, out, _BLOCK_BYTES)
-    except OSError as error:
+            out.writelines(_to_the_end(given))
+    except (OSError, EOFError, HTTPException) as error:
         raise SpinecutError("CANNOT_READ", str(error), False) from error
     name = getattr(given, "name", "")
     return Source(copy, name if isinstance(name, str) else "")
+
+
+def _to_the_end(file: Any) -> Iterator[bytes]:
+    """A read that gives nothing doesn't always mean that there is no more."""
+    while (block := file.read(_BLOCK_BYTES)) != b"":
+        if block is None:  # It is in non-blocking mode.
+            with selectors.DefaultSelector() as selector:
+                selector.register(file.fileno(), selectors.EVENT_READ)
+                selector.select()
+        else:
+            yield block
+    if missing := _missing_bytes(file):
+        raise OSError(f"the download broke off {missing} bytes before its end")
+
+
+def _missing_bytes(file: Any) -> int:
+    """What a reply of http.client or urllib3 still lacks, even inside the usual wrappers."""
+    if isinstance(file, HTTPResponse):
+        return file.length or 0
+    if isinstance(remaining := getattr(file, "length_remaining", None), int):
+        return remaining
+    inner = (getattr(file, name, None) for name in ("raw", "fp", "fileobj"))
+    return sum(_missing_bytes(each) for each in inner if isinstance(each, IOBase))
 
 
 def remote_urls(source: Content | Sequence[Content]) -> list[str]:

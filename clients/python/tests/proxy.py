@@ -3,7 +3,7 @@
 import json
 import ssl
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from http.client import HTTPConnection
@@ -12,8 +12,17 @@ from urllib.parse import urlsplit
 
 
 @dataclass
+class Sent:
+    method: str
+    path: str
+    body: bytes
+    headers: dict[str, str]
+
+
+@dataclass
 class Proxy:
     url: str = ""
+    holds_back: Callable[[Sent], bool] = lambda _: False
     replies_to_lose: int = 0
     uploads_to_hold: int = 0
     held: threading.Event = field(default_factory=threading.Event)
@@ -29,6 +38,11 @@ def proxy_to(url: str, tls: ssl.SSLContext | None = None) -> Iterator[Proxy]:
     class Handler(BaseHTTPRequestHandler):
         def forward(self) -> None:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if len(body) < int(self.headers.get("Content-Length", 0)):
+                return
+            if proxy.holds_back(Sent(self.command, self.path, body, dict(self.headers))):
+                proxy.held.wait()
+                return
             with closing(HTTPConnection(urlsplit(url).netloc)) as connection:
                 connection.request(self.command, self.path, body, dict(self.headers))
                 response = connection.getresponse()

@@ -7,13 +7,20 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /** One request sent to one coordinator. Another thread may abort it. */
 final class Attempt {
   private static final int BUFFER_BYTES = 1 << 18;
+
+  /** A connection that has waited longer for its body may be about to be closed as idle. */
+  private static final Duration LONGEST_IDLE = Duration.ofSeconds(1);
+
+  private static final Duration CLOSE_AGAIN = Duration.ofMillis(100);
 
   /** Turns the body of a successful reply into a result. */
   interface Reader<T> {
@@ -25,6 +32,7 @@ final class Attempt {
   private final String token;
   private final long startNanos = System.nanoTime();
   private volatile @Nullable HttpURLConnection connection;
+  private volatile boolean connecting;
   private volatile boolean connected;
   private volatile boolean aborted;
   private volatile boolean replying;
@@ -49,9 +57,7 @@ final class Attempt {
    */
   <T> T run(Reader<T> reader, boolean isJson) {
     try {
-      HttpURLConnection http = endpoint.open(request.target());
-      connection = http;
-      send(http);
+      HttpURLConnection http = request.stream == null ? send() : stream(request.stream);
       int status = http.getResponseCode();
       endpoint.markHeard();
       movedNanos = System.nanoTime();
@@ -101,7 +107,10 @@ final class Attempt {
     };
   }
 
-  private void send(HttpURLConnection http) throws IOException {
+  /** Of a request with a stream, this sends nothing yet. */
+  private HttpURLConnection send() throws IOException {
+    HttpURLConnection http = endpoint.open(request.target());
+    connection = http;
     http.setRequestMethod(request.method);
     http.setRequestProperty("Authorization", "Bearer " + token);
     http.setRequestProperty("Accept", "*/*");
@@ -116,26 +125,40 @@ final class Attempt {
       // Unless it streams a request, the JDK sends it again when the connection breaks.
       http.setFixedLengthStreamingMode(bytes.length);
     }
-    http.connect();
-    connected = true;
-    if (aborted) {
-      http.disconnect();
-      throw new IOException("aborted");
+    connecting = true;
+    try {
+      requireWanted(http);
+      http.connect();
+    } finally {
+      connecting = false;
     }
-    if (request.stream != null) {
-      stream(request.stream, http);
-    } else if (bytes != null) {
+    connected = true;
+    requireWanted(http);
+    if (request.stream == null && bytes != null) {
       try (OutputStream out = http.getOutputStream()) {
         out.write(bytes);
       }
     }
+    return http;
   }
 
-  /** Ends the body only once all of it is sent, so that a part never passes for the whole. */
-  private void stream(Request.Body body, HttpURLConnection http) throws IOException {
-    OutputStream out = http.getOutputStream();
+  /**
+   * Ends the body only once all of it is sent, so that a part never passes for the whole. Opening
+   * it may mean converting all that comes before it, which is done only for a coordinator that is
+   * there.
+   */
+  private HttpURLConnection stream(Request.Body body) throws IOException {
+    HttpURLConnection http = send();
+    long connectedNanos = System.nanoTime();
+    OutputStream out;
     byte[] buffer = new byte[BUFFER_BYTES];
     try (InputStream in = locally(body::open)) {
+      if (System.nanoTime() - connectedNanos > LONGEST_IDLE.toNanos()) {
+        http.disconnect();
+        http = send();
+      }
+      requireWanted(http);
+      out = http.getOutputStream();
       int length;
       while ((length = locally(() -> in.read(buffer))) >= 0) {
         out.write(buffer, 0, length);
@@ -146,9 +169,17 @@ final class Attempt {
       throw e;
     }
     out.close();
+    return http;
   }
 
-  private interface LocalRead<T> {
+  private void requireWanted(HttpURLConnection http) throws IOException {
+    if (aborted) {
+      http.disconnect();
+      throw new IOException("aborted");
+    }
+  }
+
+  interface LocalRead<T> {
     T get() throws IOException;
   }
 
@@ -238,6 +269,11 @@ final class Attempt {
     HttpURLConnection http = connection;
     if (http != null) {
       http.disconnect();
+      // That closes nothing while the socket is still being made.
+      while (connecting) {
+        LockSupport.parkNanos(CLOSE_AGAIN.toNanos());
+        http.disconnect();
+      }
     }
   }
 }

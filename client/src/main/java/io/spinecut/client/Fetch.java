@@ -37,6 +37,7 @@ final class Fetch {
     try {
       while (true) {
         Request request = describe(new Request("POST", "documents", upload.document(), "fetch"));
+        request.header(Request.UPLOAD, begun.upload());
         request.activity = new Activity(begun.activity(), () -> look(begun).activity());
         try {
           return new DocumentVersion(

@@ -11,6 +11,9 @@ public final class Ids {
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Pattern PREFIX = Pattern.compile("'(r[0-9]+-)'");
 
+  private static final Pattern MADE =
+      Pattern.compile("(r[0-9]+-)?[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f-]{21}");
+
   private Ids() {}
 
   /**
@@ -37,5 +40,10 @@ public final class Ids {
       }
       return work.apply(prefix.group(1) + next());
     }
+  }
+
+  /** Whether it is of the kind made here, which no two sources get by chance. */
+  static boolean isUnique(String id) {
+    return MADE.matcher(id).matches();
   }
 }

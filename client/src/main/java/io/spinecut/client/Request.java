@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLEncoder;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One call of the HTTP API. It must be safe to repeat, since it may reach several coordinators. */
@@ -15,13 +15,16 @@ public final class Request {
   /** An export that sends back this header of its last reply goes on if its version is removed. */
   static final String RESUME = "Spinecut-Resume";
 
+  /** A write that names its upload in this header stores nothing once that has ended. */
+  static final String UPLOAD = "Spinecut-Upload";
+
   /** Opens a streamed body from its first byte, once for each attempt. */
   public interface Body {
     InputStream open() throws IOException;
   }
 
   final String method;
-  final Map<String, String> headers = new LinkedHashMap<>();
+  final Map<String, String> headers = new ConcurrentHashMap<>();
   private final StringBuilder target = new StringBuilder();
   private char separator = '?';
   byte @Nullable [] bytes;

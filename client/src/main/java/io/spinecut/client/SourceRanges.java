@@ -24,6 +24,7 @@ final class SourceRanges {
   private final TreeHash prefixDigest = new TreeHash();
   private volatile long prefixBytes;
   private volatile boolean sawEnd;
+  private volatile boolean failed;
   private volatile boolean readingAhead;
 
   SourceRanges(Source source) {
@@ -32,12 +33,15 @@ final class SourceRanges {
 
   /** The bytes up to {@code end} or the source's end. {@code position} follows the reading. */
   InputStream open(long start, long end, LongConsumer position) throws IOException {
-    return new FilterInputStream(source.open(start)) {
+    return new FilterInputStream(noting(() -> source.open(start))) {
       private long at = start;
 
       @Override
       public int read(byte[] buffer, int offset, int length) throws IOException {
-        int count = at == end ? -1 : in.read(buffer, offset, (int) Math.min(length, end - at));
+        int count =
+            at == end
+                ? -1
+                : noting(() -> in.read(buffer, offset, (int) Math.min(length, end - at)));
         // Readers that add nothing don't wait for the one that does.
         if (at < end && at <= prefixBytes && at + Math.max(1, count) > prefixBytes) {
           extendPrefix(at, buffer, offset, count);
@@ -47,6 +51,19 @@ final class SourceRanges {
         return count;
       }
     };
+  }
+
+  private <T> T noting(Attempt.LocalRead<T> read) throws IOException {
+    try {
+      return read.get();
+    } catch (IOException | RuntimeException e) {
+      failed = true;
+      throw e;
+    }
+  }
+
+  boolean hasFailed() {
+    return failed;
   }
 
   private synchronized void extendPrefix(long at, byte[] buffer, int offset, int count) {
@@ -95,6 +112,10 @@ final class SourceRanges {
             // The comparison goes on from here, and meets it again.
           }
         });
+  }
+
+  boolean wasReadToItsEnd() {
+    return sawEnd;
   }
 
   void stopReadingAhead() {

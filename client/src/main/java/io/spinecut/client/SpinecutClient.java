@@ -28,7 +28,7 @@ public final class SpinecutClient {
   /** The code of the error when fewer than three machines can take a large result. */
   public static final String NO_ROOM_FOR_RESULT = "NO_ROOM_FOR_RESULT";
 
-  private static final int WAIT_MILLIS = 1_000;
+  static final int WAIT_MILLIS = 1_000;
 
   private final Transport transport;
   private final Duration patience;
@@ -155,7 +155,7 @@ public final class SpinecutClient {
     return nest(nest, _ -> {});
   }
 
-  /** The same, and reports progress about once a second. */
+  /** The same, and reports progress before any work starts, and then about once a second. */
   public DocumentVersion nest(NestRequest nest, Consumer<Round> progress) {
     Map<String, Object> body = new LinkedHashMap<>();
     body.put("document", nest.document());
@@ -164,8 +164,8 @@ public final class SpinecutClient {
     body.put("parent", nest.parentId());
     Optional.ofNullable(nest.children()).ifPresent(key -> body.put("children", key));
     Optional.ofNullable(nest.version()).ifPresent(number -> body.put("version", number));
-    Request request = new Request("POST", "documents", nest.into(), "from-rows").json(body);
-    return derive(request, nest.id(), nest.ifVersion(), progress);
+    return new Derivation(transport, nest.into(), "from-rows", body, nest.id(), nest.ifVersion())
+        .run(progress);
   }
 
   /** Has the workers store a query's rows as a new version. Its ID makes one at most. */
@@ -176,25 +176,8 @@ public final class SpinecutClient {
   /** The same, only if {@code into} is still at a version, and with progress. */
   public DocumentVersion queryInto(
       QueryRequest query, String into, @Nullable Long ifVersion, Consumer<Round> progress) {
-    Request request = new Request("POST", "documents", into, "from-query").json(body(query));
-    return derive(request, query.id(), ifVersion, progress);
-  }
-
-  private DocumentVersion derive(
-      Request request, String id, @Nullable Long ifVersion, Consumer<Round> progress) {
-    request
-        .header("Idempotency-Key", id)
-        .header("If-Match", ifVersion)
-        .parameter("wait", WAIT_MILLIS)
-        .unless(NO_ROOM_FOR_RESULT);
-    Map<String, Long> errorNanos = new HashMap<>();
-    while (true) {
-      JsonObject reply = transport.call(request, errorNanos);
-      if (!reply.has("progress")) {
-        return new DocumentVersion(reply);
-      }
-      progress.accept(Round.of(reply));
-    }
+    return new Derivation(transport, into, "from-query", body(query), query.id(), ifVersion)
+        .run(progress);
   }
 
   /** Gives up an open upload, by the cluster's own ID for it. */

@@ -199,12 +199,9 @@ final class Uploader {
         (undisturbed && !parts.equals(Parts.WHOLE) && !mayDifferFromOthers())
             || isSaved(source, json);
     if (!same) {
-      throw sourceChanged(
-          saved.committed()
-              ? "this ID made version "
-                  + json.object("version").number("version")
-                  + " from other bytes"
-              : "other bytes were saved under this ID");
+      throw saved.committed()
+          ? made(saved, "from other bytes")
+          : sourceChanged("other bytes were saved under this ID");
     }
   }
 
@@ -230,6 +227,14 @@ final class Uploader {
     return new ApiException(409, "SOURCE_CHANGED", cause + "; use another ID", false, null);
   }
 
+  /** To send all of an append again would store some of it twice. */
+  private static ApiException made(SavedRanges saved, String how) {
+    String message =
+        "this ID made version %s %s. That is stored, so see what the document lacks before you send more"
+            .formatted(saved.json().object("version").number("version"), how);
+    return new ApiException(409, "SOURCE_CHANGED", message, false, null);
+  }
+
   private Request describe(Request request, String format) {
     return request
         .parameter("format", format)
@@ -252,6 +257,7 @@ final class Uploader {
             upload.format());
     withBody(
         request.parameter("skipBadLines", upload.skipBadLines() ? true : null), 0, END, sentBytes);
+    request.header(Request.UPLOAD, begun.upload());
     if (upload.source() instanceof FormSource form) {
       request.header("Content-Type", form.contentType());
     }
@@ -261,9 +267,46 @@ final class Uploader {
       request.worksUnseen = saved.committed();
       try {
         return new DocumentVersion(work(saved, request, 0));
-      } catch (ApiException e) {
-        retries.allow(e, 0);
+      } catch (ApiException | UncheckedIOException e) {
+        if (source.hasFailed()
+            && (saved.committed() || source.wasReadToItsEnd())
+            && !(e instanceof ApiException api && api.retryable())) {
+          return settleUnread(begun, e);
+        }
+        if (!(e instanceof ApiException failure)) {
+          throw e;
+        }
+        retries.allow(failure, 0);
       }
+    }
+  }
+
+  /**
+   * The source can't be read again, but an earlier request had all of it and may have committed.
+   */
+  private DocumentVersion settleUnread(SavedRanges begun, RuntimeException failure) {
+    SavedRanges saved = begun;
+    while (!saved.committed()) {
+      if (callOff(saved)) {
+        throw failure;
+      }
+      saved = status(saved);
+    }
+    if (begun.committed() || !Ids.isUnique(upload.id())) {
+      throw made(saved, "from a source that can't be read again to compare");
+    }
+    return new DocumentVersion(saved.json().object("version"));
+  }
+
+  private boolean callOff(SavedRanges saved) {
+    try {
+      new TicketedCall(transport, new Request("DELETE", "uploads", saved.upload()), patience).run();
+      return true;
+    } catch (ApiException e) {
+      if (!e.code().equals("UPLOAD_IN_USE")) {
+        throw e;
+      }
+      return false;
     }
   }
 

@@ -187,6 +187,50 @@ class BrokenRepliesTest {
     }
   }
 
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void anAttemptThatIsGivenUpBeforeItConnectsWaitsForNoHandshake() throws IOException {
+    try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      var settings = ClientSettings.of(List.of("https://127.0.0.1:" + paused.getLocalPort()), "t");
+      var attempt = new Attempt(new Endpoint(settings.urls().getFirst(), settings), request(), "t");
+      attempt.abort();
+      assertThatExceptionOfType(ApiException.class)
+          .isThrownBy(() -> attempt.run(body -> body, true));
+    }
+  }
+
+  @Test
+  void aBodyThatIsSlowToOpenOutlastsTheClosingOfAnIdleConnection() throws IOException {
+    try (var server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      Request.Body slow =
+          () -> {
+            server.accept().close();
+            List.of(1, 2, 3, 4, 5).forEach(_ -> Retries.pause());
+            Thread.startVirtualThread(() -> answerAfterLastChunk(server));
+            return bytes("rows");
+          };
+      var settings = ClientSettings.of(List.of("http://127.0.0.1:" + server.getLocalPort()), "t");
+      var endpoint = new Endpoint(settings.urls().getFirst(), settings);
+      var attempt = new Attempt(endpoint, new Request("PUT", "uploads", "u").stream(slow), "t");
+      assertThat(attempt.<byte[]>run(InputStream::readAllBytes, true))
+          .asString(US_ASCII)
+          .isEqualTo("{}");
+    }
+  }
+
+  private static void answerAfterLastChunk(ServerSocket server) {
+    try (Socket client = server.accept()) {
+      var lines = new BufferedReader(new InputStreamReader(client.getInputStream(), US_ASCII));
+      if (lines.lines().anyMatch("0"::equals) && lines.readLine() != null) {
+        client
+            .getOutputStream()
+            .write("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}".getBytes(US_ASCII));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private static String ofVersion(int number, String reply) {
     String headers = "\r\nSpinecut-Version: " + number + "\r\nSpinecut-Resume: files" + number;
     return reply.replace("\r\n\r\n", headers + "\r\n\r\n");

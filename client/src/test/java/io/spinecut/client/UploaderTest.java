@@ -68,6 +68,33 @@ class UploaderTest {
     }
   }
 
+  @Test
+  void aTableThatGrowsAfterALostReplyIsReportedAsStored() throws IOException {
+    AtomicBoolean sent = new AtomicBoolean();
+    FakeCoordinator.Script script =
+        (_, request) -> {
+          if (request.target().startsWith("/v1/documents")) {
+            sent.set(file.toFile().setLastModified(file.toFile().lastModified() + 5_000));
+            return BUSY;
+          }
+          if (request.target().equals("/v1/ticket")) {
+            return new Reply(200, "{\"ticket\":\"t\"}");
+          }
+          return request.method().equals("DELETE")
+              ? error(409, "UPLOAD_IN_USE", false)
+              : sent.get() ? COMMITTED : OPEN;
+        };
+    try (var server = new FakeCoordinator(script)) {
+      var client = new SpinecutClient(ClientSettings.of(List.of(server.url()), "token"));
+      Upload table = Upload.of("d", "csv", Source.of(file)).appending();
+      assertThat(client.ingest(table).version()).isOne();
+      sent.set(false);
+      assertThatThrownBy(() -> client.ingest(table.withId("shared")))
+          .hasMessageContaining("made version 1")
+          .hasMessageNotContaining("another ID");
+    }
+  }
+
   /** The command's source for a compressed file opens the file's source again for each retry. */
   @Test
   void aSourceMadeFromAFileNeverGetsTheFileThatReplacedIt() throws IOException {

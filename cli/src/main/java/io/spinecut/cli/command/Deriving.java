@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 record Deriving(Terminal terminal, ClientSettings settings, boolean json) {
   static final String IF_VERSION_HELP = "Store it only if N is still the latest version of NEW.";
 
-  private static final Duration ABORT_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration ABORT_PATIENCE = Duration.ofSeconds(10);
 
   /** Sends the request under an ID. */
   interface Work {
@@ -35,36 +35,36 @@ record Deriving(Terminal terminal, ClientSettings settings, boolean json) {
   private DocumentVersion await(String id, Work work) {
     AtomicReference<@Nullable String> upload = new AtomicReference<>();
     Meter meter = Meter.ofTasks(terminal);
-    Runnable onExit =
+    Runnable callOff =
         () -> {
-          if (upload.get() instanceof String running) {
-            meter.close();
-            abort(running);
+          meter.close();
+          if (upload.get() instanceof String begun) {
+            terminal.err().println("spinecut: " + abort(begun, id));
           }
         };
-    Runtime.getRuntime().addShutdownHook(new Thread(onExit, "abort"));
-    try (meter) {
+    try (meter;
+        var signal = new OnSignal(callOff)) {
       return work.run(
           new SpinecutClient(settings),
           id,
           round -> {
             upload.set(round.upload());
+            // The first round comes before any work is asked for.
+            signal.haltIfCaught();
             meter.update(
                 round.doneTasks(),
                 Math.max(1, round.tasks()),
                 round.stage() + ", round " + round.number());
           });
-    } finally {
-      upload.set(null);
     }
   }
 
-  private void abort(String upload) {
+  private String abort(String upload, String id) {
     try {
       new SpinecutClient(settings.withPatience(ABORT_PATIENCE)).abort(upload);
-      terminal.err().println("spinecut: called off; nothing is stored");
+      return "called off; nothing is stored";
     } catch (ApiException e) {
-      terminal.err().println("spinecut: could not call it off: " + e.getMessage());
+      return "could not call it off: " + e.getMessage() + ". Its ID is " + id;
     }
   }
 

@@ -199,7 +199,13 @@ final class IngestCommand extends ClientCommand {
               under != null ? whole.appendingUnder(under) : append ? whole.appending() : whole,
               progress);
         };
-    try {
+    Runnable advise =
+        () -> {
+          if (id == null && uploadId.get() instanceof String made) {
+            terminal.err().println("spinecut: to resume, run this again with --id " + made);
+          }
+        };
+    try (var _ = new OnSignal(advise)) {
       // A pipe may have been read from by the time that its ID is refused.
       return id == null && source.repeatable()
           ? Ids.underNew(send)
@@ -207,8 +213,8 @@ final class IngestCommand extends ClientCommand {
     } catch (ApiException e) {
       // The workers' keys may have expired midway.
       boolean cutShort = e.code().equals("SOURCE_REFUSED") && source.size().isPresent();
-      if ((e.retryable() || cutShort) && id == null) {
-        terminal.err().println("spinecut: to resume, run this again with --id " + uploadId.get());
+      if (e.retryable() || cutShort) {
+        advise.run();
       }
       throw e;
     }
