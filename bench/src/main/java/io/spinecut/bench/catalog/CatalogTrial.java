@@ -15,6 +15,7 @@ import io.spinecut.cluster.catalog.proto.LeaderReply;
 import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.node.NodeConfig;
 import io.spinecut.cluster.rpc.Channels;
@@ -105,7 +106,11 @@ final class CatalogTrial implements AutoCloseable {
               () ->
                   CatalogVoterGrpc.newBlockingStub(channels.get(leader.getPeer().getAddress()))
                       .withWaitForReady()
-                      .submit(Command.newBuilder().setGetQuery(name).build()),
+                      .submit(
+                          Command.newBuilder()
+                              .setGetQuery(name)
+                              .setSenderFormat(CatalogState.FORMAT)
+                              .build()),
               Thread::startVirtualThread);
       Thread.sleep(pause == count ? last : Duration.ofMillis(200));
       process.resume();

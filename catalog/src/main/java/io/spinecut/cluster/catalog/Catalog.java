@@ -229,13 +229,19 @@ public interface Catalog extends AutoCloseable {
    */
   Version resolve(String document, long version, Duration hold);
 
+  /**
+   * The same for all that a query without an ID reads. They are the versions of one moment, as
+   * those of a {@link #pin} are. Refuses as that does.
+   */
+  QueryVersions resolve(QueryEntry asked, Duration hold);
+
   /** Renews the hold on the files that {@link #resolve} found, unless they are gone. */
   default void hold(Version version, Duration hold) {
     holdAll(List.of(version), hold);
   }
 
-  /** The same for several, in one entry. */
-  void holdAll(List<Version> versions, Duration hold);
+  /** The same for several, in one entry. Returns their whole records. */
+  List<Version> holdAll(List<Version> versions, Duration hold);
 
   /** Does {@link #resolve} for the same names and numbers, in one entry. */
   QueryVersions resolveAgain(QueryVersions pinned, Duration hold);
@@ -258,7 +264,11 @@ public interface Catalog extends AutoCloseable {
    * <p>The request gives user, id, document, requested version, text, options and the text's names.
    * A known ID returns its entry, in whatever state, and renews the hold if it is running; with
    * anything else different it is refused ({@code QUERY_ID_CONFLICT}). A running query whose
-   * version was deleted after its lease ran out becomes {@code EXPIRED}.
+   * version was deleted after its lease ran out becomes {@code EXPIRED}. Names or a time that the
+   * catalog's format lacks are refused with the retryable {@code OLDER_VOTERS}.
+   *
+   * <p>Only a running entry, from here or from {@link #renew}, is sure to have the descriptions of
+   * its named versions.
    */
   QueryEntry pin(QueryEntry request, Duration lease);
 

@@ -13,6 +13,7 @@ import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.catalog.state.BackupFile;
+import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.rpc.Channels;
@@ -208,7 +209,8 @@ public final class CatalogAdmin {
             .setUser("admin")
             .setRole(Token.Role.ADMIN)
             .setHash(TokenTable.hash(secret));
-    Command add = Command.newBuilder().setAddToken(token).build();
+    Command add =
+        Command.newBuilder().setAddToken(token).setSenderFormat(CatalogState.FORMAT).build();
     Refusals.orThrow(calls.call(PATIENCE, (voter, replies) -> voter.submit(add, replies)));
     return secret;
   }

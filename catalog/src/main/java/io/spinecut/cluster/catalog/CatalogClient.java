@@ -47,11 +47,10 @@ final class CatalogClient implements Catalog {
 
   private static final Command.None NONE = Command.None.getDefaultInstance();
 
-  private static final int MOST_BYTES_TO_PIN_AGAIN = 4 << 10;
-
   private final Transport transport;
   private final RandomGenerator random;
   private final @Nullable Mandate mandate;
+  private final ReaderCalls readers = new ReaderCalls(this::send, this::newId);
 
   CatalogClient(Transport transport, RandomGenerator random) {
     this(transport, random, null);
@@ -267,28 +266,18 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
-  public void holdAll(List<Version> versions, Duration hold) {
-    var _ = resolveAll(versions, Version::getUploadId, hold);
+  public QueryVersions resolve(QueryEntry asked, Duration hold) {
+    return readers.resolve(asked, hold);
+  }
+
+  @Override
+  public List<Version> holdAll(List<Version> versions, Duration hold) {
+    return readers.holdAll(versions, hold);
   }
 
   @Override
   public QueryVersions resolveAgain(QueryVersions pinned, Duration hold) {
-    return pinned.with(resolveAll(pinned.all(), _ -> "", hold));
-  }
-
-  private List<Version> resolveAll(
-      List<Version> versions, Function<Version, String> files, Duration hold) {
-    List<Command.VersionName> names =
-        versions.stream()
-            .map(it ->
-                versionName(it.getDocument(), it.getNumber())
-                    .setHoldMillis(hold.toMillis())
-                    .setUploadId(files.apply(it))
-                    .build())
-            .toList();
-    return send(command()
-            .setResolve(names.getFirst().toBuilder().addAllMore(names.subList(1, names.size()))))
-        .getVersionsList();
+    return readers.resolveAgain(pinned, hold);
   }
 
   @Override
@@ -318,35 +307,12 @@ final class CatalogClient implements Catalog {
 
   @Override
   public QueryEntry pin(QueryEntry request, Duration lease, Proposal proposal) {
-    var pin =
-        Command.Pin.newBuilder()
-            .setQuery(request)
-            .setLeaseMillis(lease.toMillis())
-            .setProposal(proposal);
-    return send(command().setPin(pin)).getQuery();
+    return readers.pin(request, lease, proposal);
   }
 
   @Override
   public QueryEntry renew(QueryEntry pinned, Duration lease) {
-    if (pinned.getSerializedSize() > MOST_BYTES_TO_PIN_AGAIN) {
-      var brief =
-          QueryEntry.newBuilder()
-              .setUser(pinned.getUser())
-              .setId(pinned.getId())
-              .setFingerprint(pinned.getFingerprint());
-      try {
-        QueryEntry entry = pin(brief.build(), lease);
-        return entry.getOptionsApart()
-            ? entry.toBuilder().clearOptionsApart().setOptions(pinned.getOptions()).build()
-            : entry;
-      } catch (SpinecutException e) {
-        // An older format takes it for another query, and an entry may need its text again.
-        if (e.retryable()) {
-          throw e;
-        }
-      }
-    }
-    return pin(pinned, lease);
+    return readers.renew(pinned, lease);
   }
 
   @Override

@@ -104,7 +104,7 @@ class CatalogViewTest {
     Version version = own.commit(begin(own, "doc", "").getId(), 1, large, ByteString.EMPTY);
     String id = version.getUploadId();
     assertThat(own.changePlacement(id, moves(0, 1))).containsExactly(MOVED);
-    state.apply(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT).build());
+    state.apply(Command.newBuilder().setRaiseFormat(5).build());
     CatalogView follower = new CatalogView(own);
     CatalogView olderFollower = new CatalogView(older);
     follower.refresh();

@@ -7,6 +7,7 @@ import static io.spinecut.cluster.catalog.Samples.begin;
 import static io.spinecut.cluster.catalog.Samples.bytes;
 import static io.spinecut.cluster.catalog.Samples.group;
 import static io.spinecut.cluster.catalog.Samples.ingest;
+import static io.spinecut.cluster.catalog.Samples.onCollection;
 import static io.spinecut.cluster.catalog.Samples.placement;
 import static io.spinecut.cluster.catalog.Samples.query;
 import static io.spinecut.cluster.catalog.Samples.registerWorkers;
@@ -19,6 +20,7 @@ import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Mandate;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
@@ -36,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -87,6 +90,46 @@ class CommandCostTest {
     }
     assertThat(catalog.uploadStates(ids)).containsOnly(Upload.State.DELETED);
     assertThat(catalog.versions("doc")).isEqualTo(left);
+  }
+
+  @Test
+  void queriesOnOneCollectionShareWhatItsMembersCost() {
+    Trial trial = withCollection(CatalogState.FORMAT);
+    Catalog catalog = trial.catalog;
+    catalog.renew(catalog.pin(onCollection("first", "d0", "d*"), LEASE), LEASE);
+    trial.most.clear();
+    QueryEntry second = catalog.pin(onCollection("second", "d0", "d*"), LEASE);
+    assertThat(trial.most.remove(ActionCase.PIN)).isLessThan(4L * trial.size);
+
+    catalog.renew(second, LEASE);
+    trial.millis += LEASE.toMillis();
+    catalog.record(USER, "second", bytes("1"), LEASE);
+    assertThat(trial.most.values()).allMatch(records -> records < 100);
+  }
+
+  /** No two of these queries have the same versions. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, CatalogState.FORMAT})
+  void unattendedQueriesOnCollectionsAreReviewedOneAtATime(int format) {
+    Trial trial = withCollection(format);
+    for (int each = 0; each < 20; each++) {
+      ingest(trial.catalog, "d0");
+      trial.catalog.pin(onCollection("q" + each, "d0", "d*"), LEASE);
+      trial.millis++;
+    }
+    trial.most.clear();
+    trial.millis += LEASE.toMillis();
+    IntStream.range(0, 30).forEach(_ -> trial.catalog.members());
+    assertThat(trial.most.get(ActionCase.LIST_MEMBERS))
+        .isBetween((long) trial.size, 30L * trial.size);
+  }
+
+  private static Trial withCollection(int format) {
+    Trial trial = new Trial(1_000);
+    trial.apply(Command.newBuilder().setRaiseFormat(format).build());
+    registerWorkers(trial.catalog, 3);
+    IntStream.range(0, trial.size).forEach(each -> ingest(trial.catalog, "d" + each));
+    return trial;
   }
 
   private static final class Trial {
@@ -157,6 +200,7 @@ class CommandCostTest {
       catalog.cancel(USER, "q10001");
       catalog.query(USER, "q10002");
       catalog.recentQueries(USER);
+      catalog.resolve(onCollection("", "long", "d1000?"), LEASE);
     }
 
     private void operate() {

@@ -177,6 +177,8 @@ final class EveryCommand {
     request.addNamesBuilder().setName("d0");
     request.addNamesBuilder().setName("d*").setCollection(true);
     catalog.renew(catalog.pin(request.build(), LEASE), LEASE);
+    long saved = catalog.resolve(request.build(), LEASE).own().getCommittedAt();
+    catalog.resolve(request.setAsOf(saved).build(), LEASE);
   }
 
   private void addLimitedToken() {

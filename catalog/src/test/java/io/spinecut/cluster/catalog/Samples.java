@@ -66,6 +66,11 @@ public final class Samples {
         .build();
   }
 
+  public static QueryEntry onCollection(String id, String document, String glob) {
+    var collection = QueryEntry.Name.newBuilder().setName(glob).setCollection(true);
+    return query(id, document).toBuilder().addNames(collection).build();
+  }
+
   public static ByteString bytes(String text) {
     return ByteString.copyFromUtf8(text);
   }

@@ -151,10 +151,11 @@ public final class QueryRoutes {
     if (body.hasNonNull("document")) {
       QueryEntry asked =
           QueryEntry.newBuilder()
+              .setUser(caller.user())
               .setDocument(document(body, caller))
               .setVisible(caller.documents())
               .build();
-      var versions = NamedDocuments.lookUp(catalog, NamedDocuments.addTo(asked, query));
+      var versions = NamedDocuments.hold(catalog, NamedDocuments.addTo(asked, query));
       plan = query.explain(new NamedDocuments(manifests::load).layout(versions));
     } else {
       plan = query.explain();

@@ -122,8 +122,8 @@ final class Leases implements AutoCloseable {
       if (e.kind() != SpinecutException.Kind.NOT_FOUND || !storing.results().isOwed(name)) {
         throw e;
       }
-      catalog.holdAll(QueryVersions.of(entry).all(), LEASE);
-      return entry;
+      QueryVersions owed = QueryVersions.of(entry);
+      return owed.with(catalog.holdAll(owed.all(), LEASE)).putInto(entry.toBuilder()).build();
     }
     storing.results().accept(name);
     return held;

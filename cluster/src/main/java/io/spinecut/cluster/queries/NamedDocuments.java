@@ -3,7 +3,6 @@ package io.spinecut.cluster.queries;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.spinecut.cluster.catalog.Catalog;
-import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.QueryVersions;
@@ -15,12 +14,8 @@ import io.spinecut.tree.Layout;
 import io.spinecut.tree.memory.MemoryUse;
 import io.spinecut.tree.spine.Manifest;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
-import java.util.TreeSet;
-import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
 /** Goes from the documents that a query's text names to what the catalog and the engine take. */
@@ -72,50 +67,9 @@ public final class NamedDocuments {
     return named.build();
   }
 
-  /** What such a request would read, without holding it. */
-  public static QueryVersions lookUp(Catalog catalog, QueryEntry asked) {
-    return lookUp(
-        catalog, asked, (document, number) -> catalog.resolve(document, number, Duration.ZERO));
-  }
-
-  /**
-   * Finds and holds them in one entry, for a query without an ID. A collection has the documents
-   * that it had just before.
-   */
+  /** Finds and holds what such a request reads, for a query without an ID. */
   public static QueryVersions hold(Catalog catalog, QueryEntry asked) {
-    QueryVersions names =
-        lookUp(
-            catalog,
-            asked,
-            (document, number) ->
-                Version.newBuilder().setDocument(document).setNumber(number).build());
-    QueryVersions held = catalog.resolveAgain(names, Leases.LEASE);
-    var inOrder =
-        new TreeSet<>(
-            Comparator.comparing(Version::getDocument).thenComparingLong(Version::getNumber));
-    inOrder.addAll(held.named());
-    return new QueryVersions(held.own(), List.copyOf(inOrder));
-  }
-
-  private static QueryVersions lookUp(
-      Catalog catalog, QueryEntry asked, BiFunction<String, Long, Version> resolver) {
-    return QueryVersions.resolve(
-        asked,
-        new QueryVersions.Source() {
-          @Override
-          public Version resolve(String document, long number) {
-            return resolver.apply(document, number);
-          }
-
-          @Override
-          public List<String> names(String prefix, Predicate<String> test, int most) {
-            return catalog.documents().stream()
-                .map(Document::getName)
-                .filter(test)
-                .limit(most)
-                .toList();
-          }
-        });
+    return catalog.resolve(asked, Leases.LEASE);
   }
 
   /** A manifest, or a set of them. Throws a retryable error if one is out of reach. */

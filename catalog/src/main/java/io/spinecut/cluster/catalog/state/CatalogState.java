@@ -38,6 +38,9 @@ public final class CatalogState {
   /** How long a request's result is kept for its repeats. Clients give up far sooner. */
   private static final long REQUEST_MILLIS = 3_600_000;
 
+  /** A command fires no more timers once they have gone through this many members of sets. */
+  private static final int TIMED_MEMBERS = 1_000;
+
   private static final int PAGE_BYTES = 1 << 20;
   private static final int PAGE_CHANGES = 10_000;
 
@@ -92,7 +95,7 @@ public final class CatalogState {
     timeline.noteUsed(command.getTestimony().getUsedList());
     Result result;
     if (history.lost().isEmpty()) {
-      timeline.takeDue().forEach(this::fire);
+      fireTimers();
       result = command.getRequestId().isEmpty() ? attempt(command) : attemptOnce(command);
     } else if (command.hasAcceptLoss()) {
       result = attemptOnce(command);
@@ -116,13 +119,16 @@ public final class CatalogState {
    * other command must enter the log.
    */
   public synchronized Optional<Result> read(Command command) {
+    if (timeline.isTallied() && Senders.isOutdated(command, timeline.format())) {
+      return Optional.of(Refusals.toResult(Senders.refusal()));
+    }
     if (command.hasConvert() && timeline.format() == 1
+        || command.hasHold() && !timeline.isFormat6()
+        || QueryVersions.formatFor(command.getPin().getQuery()) > timeline.format()
         || command.hasEndResults() && !timeline.isBinding()
         || sharesFiles(command) && !timeline.isTallied()) {
       // It must stay out of the log, where a voter of the earlier release would stop at it.
-      return Optional.of(
-          Refusals.toResult(
-              SpinecutException.unavailable("OLDER_VOTERS", "Not every voter is upgraded.")));
+      return Optional.of(Refusals.toResult(Refusals.olderVoters()));
     }
     boolean mayLag = command.hasGetChanges() || command.hasGetUploadStates();
     if (!mayLag || timeline.isRestored()) {
@@ -217,7 +223,11 @@ public final class CatalogState {
 
   private void raiseFormat(int format) {
     boolean wasTallied = timeline.isTallied();
+    boolean hadPastVersions = timeline.isFormat6();
     timeline.raiseFormat(format);
+    if (timeline.isFormat6() && !hadPastVersions) {
+      documents.beginPastVersions();
+    }
     if (timeline.isTallied() && !wasTallied) {
       documents.beginTallies();
       uploads.beginTallies();
@@ -234,6 +244,18 @@ public final class CatalogState {
     return history.lost().isPresent() || history.last().getLineage() == 0
         ? result
         : result.toBuilder().setMark(history.last()).build();
+  }
+
+  private void fireTimers() {
+    if (!timeline.isFormat6()) {
+      timeline.takeDue().forEach(this::fire);
+      return;
+    }
+    long enough = documents.membersVisited() + TIMED_MEMBERS;
+    timeline.fireDue(timer -> {
+      fire(timer);
+      return documents.membersVisited() < enough;
+    });
   }
 
   private void fire(Timeline.Timer timer) {
@@ -272,6 +294,12 @@ public final class CatalogState {
 
   private Result attempt(Command command) {
     try {
+      // It may have entered the log just before the format rose.
+      if (timeline.isFormat6()
+          && command.getSenderFormat() > 0
+          && Senders.isOutdated(command, timeline.format())) {
+        throw Senders.refusal();
+      }
       if (timeline.isGuarded()) {
         mandates.check(command);
       }
@@ -324,11 +352,12 @@ public final class CatalogState {
       case REMOVE -> result.addAllVersions(remove(command.getRemove()));
       case SET_RETENTION -> documents.setRetention(command.getSetRetention());
       case PIN -> result.setQuery(ledger.pin(command.getPin()));
+      case HOLD -> ledger.holdWithoutId(command.getHold()).putInto(result.getQueryBuilder());
       case RECORD -> result.setQuery(ledger.whole(ledger.record(command.getRecord())));
       case CANCEL -> result.setQuery(ledger.whole(ledger.cancel(command.getCancel())));
       case GET_QUERY ->
           ledger.get(command.getGetQuery()).map(ledger::whole).ifPresent(result::setQuery);
-      case LIST_QUERIES -> result.addAllQueries(ledger.recent(command.getListQueries()));
+      case LIST_QUERIES -> result.addAllQueries(ledger.recent(command));
       case ADD_TOKEN -> result.addTokens(tokens.add(command.getAddToken()));
       case REVOKE_TOKEN -> result.addTokens(tokens.revoke(command.getRevokeToken()));
       case LIST_TOKENS -> result.addAllTokens(tokens.list(command, result));

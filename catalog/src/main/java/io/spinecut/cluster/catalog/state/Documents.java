@@ -8,6 +8,7 @@ import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.DocumentOrBuilder;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.cluster.catalog.proto.SetReview;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.tree.error.SpinecutException;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Documents and their versions. A version is the later life of an upload: {@code COMMITTED}, then
@@ -43,6 +45,8 @@ final class Documents implements QueryVersions.Source {
   private final Placements placementRules;
   private final PlacementRecords placements;
   private final Segments segments;
+  private final HeldSets sets;
+  private final PastVersions past;
   private final BackedUpVersions backedUp;
   private final Table<Upload> uploads;
   private final Table<Document> documents;
@@ -56,7 +60,7 @@ final class Documents implements QueryVersions.Source {
   /** The revision at which a version was last acknowledged again, by document and number. */
   private final Table<Int64Value> reaffirmed;
 
-  /** When each hold ends, by upload ID and holder. */
+  /** When each hold ends, by the ID of an upload or a set, and by holder. */
   private final Table<Int64Value> holds;
 
   Documents(
@@ -73,6 +77,8 @@ final class Documents implements QueryVersions.Source {
     this.uploads = uploads;
     segments = new Segments(store, tallies, placements, uploads);
     backedUp = new BackedUpVersions(store, timeline, segments, placements, uploads);
+    sets = new HeldSets(store, tallies);
+    past = new PastVersions(store);
     documents = new Table<>(store, "document", Document.parser());
     versions = new Table<>(store, "version", StringValue.parser());
     withdrawn = new Table<>(store, "withdrawn", Empty.parser());
@@ -90,6 +96,11 @@ final class Documents implements QueryVersions.Source {
   /** The number of the latest version, or 0. */
   long latestNumber(String name) {
     return document(name).getLatest().getNumber();
+  }
+
+  /** The same at a wall time. */
+  long numberAt(String name, long millis) {
+    return past.numberAt(name, millis);
   }
 
   boolean isListed(String name, long number) {
@@ -160,11 +171,16 @@ final class Documents implements QueryVersions.Source {
 
   @Override
   public List<String> names(String prefix, Predicate<String> test, int most) {
+    return namesEver(prefix, it -> it.hasLatest() && test.test(it.getName()), most);
+  }
+
+  /** The same, of removed documents too. */
+  List<String> namesEver(String prefix, Predicate<Document> test, int most) {
     List<String> names = new ArrayList<>();
     documents.scanFrom(
         prefix,
         (name, document) -> {
-          if (document.hasLatest() && test.test(name)) {
+          if (test.test(document)) {
             names.add(name);
           }
           return name.startsWith(prefix) && names.size() < most;
@@ -187,14 +203,16 @@ final class Documents implements QueryVersions.Source {
     List<Command.VersionName> names = new ArrayList<>(List.of(first));
     names.addAll(timeline.isTallied() ? first.getMoreList() : List.of());
     List<Version> found = names.stream().map(this::find).toList();
+    List<String> held = new ArrayList<>();
     for (int at = 0; at < names.size(); at++) {
       Command.VersionName name = names.get(at);
       String files =
           name.getUploadId().isEmpty() ? found.get(at).getUploadId() : name.getUploadId();
       if (name.getHoldMillis() > 0 && hasFiles(files)) {
-        hold(files, ANYONE, name.getHoldMillis());
+        held.add(files);
       }
     }
+    holdAll(held, first.getHoldMillis());
     return found;
   }
 
@@ -304,6 +322,7 @@ final class Documents implements QueryVersions.Source {
     segments.add(id, request.getSharedList());
     versions.put(StringValue.of(id), version.getDocument(), Table.ordered(version.getNumber()));
     trim(document(version.getDocument()).toBuilder());
+    noteRetirement();
     hold(old.getId(), ANYONE, RETIRED_MILLIS);
     deleteUnlessHeld(old);
     return current(version);
@@ -374,6 +393,7 @@ final class Documents implements QueryVersions.Source {
     } else {
       versions.values(name).stream().map(this::version).toList().forEach(this::withdraw);
     }
+    noteRetirement();
     trim(withRetention(changed(document), 0).clearVersionCount());
     return removed;
   }
@@ -381,6 +401,7 @@ final class Documents implements QueryVersions.Source {
   Version remove(String name, long number) {
     Version version = resolve(name, number);
     withdraw(version);
+    noteRetirement();
     backedUp.release(name, number);
     Document document = document(name);
     trim(document.toBuilder().setVersionCount(document.getVersionCount() - 1));
@@ -409,9 +430,63 @@ final class Documents implements QueryVersions.Source {
     tallies.addAll(Tallies.Of.HOLDS, holds.sums(_ -> 1));
   }
 
+  void beginPastVersions() {
+    past.begin(uploads);
+    for (String name : namesEver("", _ -> true, Integer.MAX_VALUE)) {
+      past.note(name, timeline.wallMillis(), latestNumber(name));
+    }
+  }
+
   private boolean hasFiles(String uploadId) {
     Upload.State state = uploads.get(uploadId).map(Upload::getState).orElse(Upload.State.UNKNOWN);
     return state == Upload.State.COMMITTED || state == Upload.State.REMOVED;
+  }
+
+  private void noteRetirement() {
+    if (timeline.isFormat6()) {
+      sets.noteRetirement();
+    }
+  }
+
+  /** What has become of versions that are held as one, or nothing if they no longer are. */
+  Optional<SetReview> review(QueryVersions held) {
+    List<Version> all = held.all();
+    Supplier<SetReview.Builder> look =
+        () ->
+            SetReview.newBuilder()
+                .setWithdrawn(all.stream().anyMatch(this::isWithdrawn))
+                .setConverted(all.stream().anyMatch(this::hasOtherFiles));
+    return Optional.of(held.uploadIds())
+        .filter(ids -> sets.isHeld(HeldSets.idOf(ids)))
+        .map(ids -> sets.review(ids, look));
+  }
+
+  private boolean hasOtherFiles(Version version) {
+    return withFiles(version)
+        .filter(it -> it.getUploadId().equals(version.getUploadId()))
+        .isEmpty();
+  }
+
+  long membersVisited() {
+    return sets.membersVisited();
+  }
+
+  /** Keeps the files of uploads for at least this long. */
+  void holdAll(List<String> uploadIds, long millis) {
+    holdAll(uploadIds, ANYONE, millis);
+  }
+
+  /** From format 6 that is one hold, under {@link HeldSets#idOf}. */
+  void holdAll(List<String> uploadIds, String holder, long millis) {
+    if (timeline.isFormat6() && !uploadIds.isEmpty()) {
+      hold(sets.open(uploadIds), holder, millis);
+    } else {
+      uploadIds.forEach(id -> hold(id, holder, millis));
+    }
+  }
+
+  boolean holdGoesOn(String uploadId, String holder) {
+    return holds.get(uploadId, holder).filter(end -> end.getValue() > timeline.now()).isPresent();
   }
 
   /** Keeps an upload's files for at least this long, or until the holder releases them. */
@@ -434,9 +509,11 @@ final class Documents implements QueryVersions.Source {
           timeline.cancel(end.getValue(), Timeline.Purpose.HOLD, uploadId, holder);
           holds.delete(uploadId, holder);
           tallies.add(Tallies.Of.HOLDS, uploadId, -1);
-          Upload upload = uploads.get(uploadId).orElseThrow();
-          if (upload.getState() == Upload.State.REMOVED) {
-            deleteUnlessHeld(upload);
+          for (String id : sets.released(uploadId)) {
+            Upload upload = uploads.get(id).orElseThrow();
+            if (upload.getState() == Upload.State.REMOVED) {
+              deleteUnlessHeld(upload);
+            }
           }
         });
   }
@@ -489,6 +566,10 @@ final class Documents implements QueryVersions.Source {
   }
 
   private void save(Document document) {
+    long latest = document.getLatest().getNumber();
+    if (timeline.isFormat6() && latest != latestNumber(document.getName())) {
+      past.note(document.getName(), timeline.wallMillis(), latest);
+    }
     long change = suspensions(document) - suspensions(document(document.getName()));
     tallies.add(Tallies.Of.SUSPENDED_RETENTIONS, Tallies.ALL, change);
     documents.put(document, document.getName());

@@ -6,6 +6,7 @@ import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.SetReview;
 import io.spinecut.cluster.catalog.proto.Version;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -62,14 +63,17 @@ final class Ledger {
         : entry;
   }
 
-  List<QueryEntry> recent(String user) {
+  List<QueryEntry> recent(Command list) {
+    String user = list.getListQueries();
+    boolean briefly = list.getSenderFormat() >= QueryVersions.HOLDING_FORMAT;
     return history.first(Conventions.RECENT_QUERIES, user).stream()
         .map(id -> expireIfRestored(entries.get(user, id.getValue()).orElseThrow()))
         .map(entry -> entry.toBuilder().clearAnswer().clearOptions().clearOptionsApart().build())
+        .map(entry -> briefly ? QueryVersions.abridged(entry) : entry)
         .toList();
   }
 
-  /** The reply to a renewal lacks large options, as the renewal does. */
+  /** The reply to a renewal lacks large options and descriptions, as the renewal does. */
   QueryEntry pin(Command.Pin pin) {
     QueryEntry request = pin.getQuery();
     Optional<QueryEntry> renewed =
@@ -79,7 +83,21 @@ final class Ledger {
             .filter(it -> !it.getDormant() && it.getFingerprint().equals(request.getFingerprint()));
     return renewed.isPresent()
         ? renew(expireIfRestored(renewed.get()), pin.getLeaseMillis())
-        : whole(pinInFull(pin));
+        : described(whole(pinInFull(pin)));
+  }
+
+  /** Whoever is to run a query needs the whole record of each version. */
+  private QueryEntry described(QueryEntry entry) {
+    return entry.getNamedBriefly() && entry.getState() == QueryEntry.State.RUNNING
+        ? withFiles(QueryVersions.of(entry)).orElseThrow().putInto(entry.toBuilder()).build()
+        : entry;
+  }
+
+  /** Finds versions as a pin does, for a reader that has no ID and so never releases them. */
+  QueryVersions holdWithoutId(Command.Pin request) {
+    QueryVersions versions = resolve(request.getQuery());
+    documents.holdAll(versions.uploadIds(), request.getLeaseMillis());
+    return versions;
   }
 
   private QueryEntry pinInFull(Command.Pin pin) {
@@ -115,6 +133,9 @@ final class Ledger {
 
   /** A voter of an earlier release would see only the query's own document. */
   private QueryVersions resolve(QueryEntry request) {
+    if (timeline.isFormat6() && request.hasAsOf()) {
+      return QueryVersions.resolve(request, new DocumentsAsOf(documents, request.getAsOf()));
+    }
     return timeline.isTallied()
         ? QueryVersions.resolve(request, documents)
         : QueryVersions.of(documents.resolve(request.getDocument(), request.getRequestedVersion()));
@@ -136,15 +157,10 @@ final class Ledger {
     if (entry.getState() != QueryEntry.State.RUNNING) {
       return entry;
     }
-    Optional<QueryVersions> versions = hold(entry, leaseMillis);
-    if (versions.isEmpty()) {
-      return expire(entry);
-    }
-    return save(
-        versions
-            .get()
-            .putInto(withExpiry(entry, UNANSWERED_MILLIS + leaseMillis))
-            .setPins(entry.getPins() + 1));
+    return hold(entry, leaseMillis)
+        .map(held -> withExpiry(held, UNANSWERED_MILLIS + leaseMillis))
+        .map(held -> save(held.setPins(entry.getPins() + 1)))
+        .orElseGet(() -> expire(entry));
   }
 
   /**
@@ -152,43 +168,84 @@ final class Ledger {
    * retention, which would otherwise turn a long fault into a final error. A user's removal wins.
    */
   void holdEnded(String uploadId, String holder) {
-    Optional<QueryEntry> waiting =
-        Optional.of(holder.split("\t", 2))
-            .filter(name -> name.length == 2 && timeline.isGuarded())
-            .flatMap(entries::get)
-            .map(this::expireIfRestored)
-            .filter(entry -> entry.getState() == QueryEntry.State.RUNNING)
-            .filter(
-                entry -> QueryVersions.of(entry).all().stream().noneMatch(documents::isWithdrawn));
-    waiting
-        .flatMap(entry -> hold(entry, UNATTENDED_MILLIS).map(it -> it.putInto(entry.toBuilder())))
-        .ifPresentOrElse(this::save, () -> documents.release(uploadId, holder));
+    String[] name = holder.split("\t", 2);
+    boolean isQuery = name.length == 2 && timeline.isGuarded();
+    if (isQuery && documents.holdGoesOn(uploadId, holder)) {
+      // Before format 6 each version has a timer, and the first has renewed them all.
+      return;
+    }
+    Optional.of(name)
+        .filter(_ -> isQuery)
+        .flatMap(entries::get)
+        .map(this::expireIfRestored)
+        .filter(entry -> entry.getState() == QueryEntry.State.RUNNING)
+        .flatMap(this::holdUnattended)
+        .ifPresentOrElse(it -> save(it.toBuilder()), () -> documents.release(uploadId, holder));
+  }
+
+  private Optional<QueryEntry> holdUnattended(QueryEntry entry) {
+    boolean withdrawn =
+        review(entry)
+            .map(SetReview::getWithdrawn)
+            .orElseGet(
+                () -> QueryVersions.of(entry).all().stream().anyMatch(documents::isWithdrawn));
+    if (withdrawn && timeline.isFormat6()) {
+      // One that was pinned in an earlier format has more timers, which need not all come here.
+      release(entry);
+    }
+    return withdrawn ? Optional.empty() : hold(entry, UNATTENDED_MILLIS);
+  }
+
+  private Optional<SetReview> review(QueryEntry entry) {
+    return entry.getNamedBriefly() ? documents.review(QueryVersions.of(entry)) : Optional.empty();
   }
 
   /**
-   * Holds the files that the query's versions have now, and returns them with those, if all have
+   * Holds the files that the query's versions have now, and returns it with those, if all have
    * some.
    */
-  private Optional<QueryVersions> hold(QueryEntry entry, long millis) {
+  private Optional<QueryEntry> hold(QueryEntry entry, long millis) {
     QueryVersions pinned = QueryVersions.of(entry);
+    boolean justResolved = timeline.isFormat6() && entry.getPins() == 0;
+    if (justResolved || review(entry).filter(it -> !it.getConverted()).isPresent()) {
+      documents.holdAll(pinned.uploadIds(), holder(entry), millis);
+      return Optional.of(entry);
+    }
+    Optional<QueryVersions> now = withFiles(pinned);
+    now.ifPresent(it -> moveHolds(entry, it.uploadIds(), millis));
+    return now.map(it -> it.putInto(entry.toBuilder()).build());
+  }
+
+  private Optional<QueryVersions> withFiles(QueryVersions pinned) {
     List<Version> now = new ArrayList<>();
     pinned.all().forEach(version -> documents.withFiles(version).ifPresent(now::add));
-    if (now.size() < pinned.all().size()) {
-      return Optional.empty();
-    }
-    for (int at = 0; at < now.size(); at++) {
-      String before = pinned.all().get(at).getUploadId();
-      String files = now.get(at).getUploadId();
-      if (!files.equals(before)) {
-        documents.handOver(before, holder(entry));
+    return now.size() < pinned.all().size() ? Optional.empty() : Optional.of(pinned.with(now));
+  }
+
+  private void moveHolds(QueryEntry entry, List<String> files, long millis) {
+    String holder = holder(entry);
+    List<String> before = heldIds(entry);
+    if (!timeline.isFormat6()) {
+      for (int at = 0; at < files.size(); at++) {
+        if (!files.get(at).equals(before.get(at))) {
+          documents.handOver(before.get(at), holder);
+        }
+        documents.hold(files.get(at), holder, millis);
       }
-      documents.hold(files, holder(entry), millis);
+      return;
     }
-    return Optional.of(pinned.with(now));
+    documents.holdAll(files, holder, millis);
+    String now = HeldSets.idOf(files);
+    before.stream().filter(id -> !id.equals(now)).forEach(id -> documents.handOver(id, holder));
+  }
+
+  private static List<String> heldIds(QueryEntry stored) {
+    List<String> uploadIds = QueryVersions.of(stored).uploadIds();
+    return stored.getNamedBriefly() ? List.of(HeldSets.idOf(uploadIds)) : uploadIds;
   }
 
   private void release(QueryEntry entry) {
-    QueryVersions.of(entry).all().forEach(it -> documents.release(it.getUploadId(), holder(entry)));
+    heldIds(entry).forEach(id -> documents.release(id, holder(entry)));
   }
 
   /** A voter of the release before format 2 would not see the proposal, so none may until then. */
@@ -297,7 +354,12 @@ final class Ledger {
   }
 
   private QueryEntry save(QueryEntry.Builder entry) {
-    return entries.put(entry.build(), entry.getUser(), entry.getId());
+    QueryEntry given = entry.build();
+    entries.put(
+        timeline.isFormat6() ? QueryVersions.abridged(given) : given,
+        entry.getUser(),
+        entry.getId());
+    return given;
   }
 
   private static String holder(QueryEntry entry) {

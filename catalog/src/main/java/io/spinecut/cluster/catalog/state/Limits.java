@@ -23,6 +23,8 @@ public final class Limits {
     checkWhole(command);
     if (command.hasPin()) {
       checkPin(command.getPin());
+    } else if (command.hasHold()) {
+      checkPin(command.getHold());
     } else {
       checkFields(command);
     }

@@ -6,11 +6,13 @@ import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.DocumentList.Entry;
 import io.spinecut.tree.NameGlob;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The versions that one query reads.
@@ -19,6 +21,9 @@ import java.util.function.Predicate;
  * @param named empty unless its text names documents. Then it has all, by name and number
  */
 public record QueryVersions(Version own, List<Version> named) {
+  /** From this format on, readers without an ID have a command, and a request may give a time. */
+  public static final int HOLDING_FORMAT = 6;
+
   /** The catalog's documents, as of one moment if they are to be pinned. */
   public interface Source {
     Version resolve(String document, long number);
@@ -35,18 +40,32 @@ public record QueryVersions(Version own, List<Version> named) {
     return new QueryVersions(pinned.getVersion(), pinned.getNamedList());
   }
 
+  /** The least format of a catalog that understands the request, or 0 if all do. */
+  public static int formatFor(QueryEntry asked) {
+    if (asked.hasAsOf()) {
+      return HOLDING_FORMAT;
+    }
+    return asked.getNamesCount() > 0 ? Timeline.TALLIED_FORMAT : 0;
+  }
+
+  public static void checkVisible(QueryEntry asked, String name) {
+    if (!isVisible(asked, name)) {
+      throw Refusals.noSuchDocument(name);
+    }
+  }
+
+  private static boolean isVisible(QueryEntry asked, String name) {
+    return asked.getVisible().isEmpty() || NameGlob.matches(asked.getVisible(), name);
+  }
+
   /**
    * Every name in a query is resolved here. A document that the caller may not see is refused like
    * one that doesn't exist, and is in no collection.
    */
   public static QueryVersions resolve(QueryEntry asked, Source source) {
-    Predicate<String> isVisible =
-        name -> asked.getVisible().isEmpty() || NameGlob.matches(asked.getVisible(), name);
     BiFunction<String, Long, Version> find =
         (name, number) -> {
-          if (!isVisible.test(name)) {
-            throw Refusals.noSuchDocument(name);
-          }
+          checkVisible(asked, name);
           return source.resolve(name, number);
         };
     Version own = find.apply(asked.getDocument(), asked.getRequestedVersion());
@@ -55,12 +74,17 @@ public record QueryVersions(Version own, List<Version> named) {
     }
     var all = new TreeSet<>(Comparator.comparing(QueryVersions::entry, Entry.ORDER));
     all.add(own);
+    List<Version> latest = new ArrayList<>();
     for (QueryEntry.Name name : asked.getNamesList()) {
       for (String document :
           name.getCollection()
-              ? matching(name.getName(), isVisible, source)
+              ? matching(name.getName(), it -> isVisible(asked, it), source)
               : List.of(name.getName())) {
-        all.add(find.apply(document, name.getVersion()));
+        Version found = find.apply(document, name.getVersion());
+        all.add(found);
+        if (asked.hasAsOf() && name.getVersion() == Conventions.LATEST) {
+          latest.add(found);
+        }
       }
       if (all.size() > DocumentList.MAX_DOCUMENTS) {
         throw SpinecutException.invalid(
@@ -69,7 +93,18 @@ public record QueryVersions(Version own, List<Version> named) {
                 .formatted(DocumentList.MAX_DOCUMENTS));
       }
     }
+    latest.forEach(version -> checkLast(version, all.higher(version)));
     return new QueryVersions(own, List.copyOf(all));
+  }
+
+  /** The engine takes the last version that it is given of a document for the latest. */
+  private static void checkLast(Version ofTheTime, @Nullable Version next) {
+    if (next != null && next.getDocument().equals(ofTheTime.getDocument())) {
+      throw SpinecutException.invalid(
+          "BAD_REQUEST",
+          "The query reads '%s' as of a time, and also its later version %d. Give both by number."
+              .formatted(next.getDocument(), next.getNumber()));
+    }
   }
 
   private static List<String> matching(String glob, Predicate<String> isVisible, Source source) {
@@ -102,6 +137,10 @@ public record QueryVersions(Version own, List<Version> named) {
     return new DocumentList(entries, entries.indexOf(entry(own)));
   }
 
+  List<String> uploadIds() {
+    return all().stream().map(Version::getUploadId).toList();
+  }
+
   public List<String> namedUploadIds() {
     return named.isEmpty() ? List.of() : named.stream().map(Version::getUploadId).toList();
   }
@@ -112,6 +151,22 @@ public record QueryVersions(Version own, List<Version> named) {
   }
 
   public QueryEntry.Builder putInto(QueryEntry.Builder entry) {
-    return entry.setVersion(own).clearNamed().addAllNamed(named);
+    return entry.setVersion(own).clearNamed().addAllNamed(named).clearNamedBriefly();
+  }
+
+  /** The entry without the descriptions of its named versions, if it has several. */
+  static QueryEntry abridged(QueryEntry entry) {
+    if (entry.getNamedCount() < 2 || entry.getNamedBriefly()) {
+      return entry;
+    }
+    QueryEntry.Builder brief = entry.toBuilder().clearNamed().setNamedBriefly(true);
+    for (Version version : entry.getNamedList()) {
+      brief.addNamed(
+          Version.newBuilder()
+              .setDocument(version.getDocument())
+              .setNumber(version.getNumber())
+              .setUploadId(version.getUploadId()));
+    }
+    return brief.build();
   }
 }

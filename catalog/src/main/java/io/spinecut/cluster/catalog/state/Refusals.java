@@ -16,6 +16,10 @@ public final class Refusals {
         Kind.UNAUTHENTICATED, "TOKEN_INVALID", "the token is unknown or revoked");
   }
 
+  public static SpinecutException olderVoters() {
+    return SpinecutException.unavailable("OLDER_VOTERS", "Not every voter is upgraded.");
+  }
+
   public static SpinecutException noSuchMember(String id) {
     return notFound("NO_SUCH_MEMBER", "There is no node named '" + id + "'.");
   }

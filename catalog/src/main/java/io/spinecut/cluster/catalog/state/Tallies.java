@@ -19,6 +19,8 @@ final class Tallies {
     PROGRESS_BYTES,
     /** The other versions that name an upload's chunks, by its ID. */
     SHARERS,
+    /** From format 6: removals by users, and conversions. It only rises. */
+    RETIREMENTS,
     LIVE_ADMIN_TOKENS,
     SUSPENDED_RETENTIONS
   }

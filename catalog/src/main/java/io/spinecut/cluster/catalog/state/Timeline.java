@@ -6,6 +6,7 @@ import io.spinecut.cluster.catalog.proto.Counters;
 import io.spinecut.cluster.catalog.proto.IdSpan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The catalog's clock, its revision counter and its timers.
@@ -177,8 +178,22 @@ final class Timeline {
     timers.delete(timerKey(due, purpose, subject));
   }
 
-  /** Removes and returns the first timers that are due. */
+  /** Removes and returns the first timers that are due, as was the rule before format 6. */
   List<Timer> takeDue() {
+    return dueKeys().stream().map(this::take).toList();
+  }
+
+  /** Fires those of them that no earlier one cancels, until {@code fire} returns false. */
+  void fireDue(Predicate<Timer> fire) {
+    for (String key : dueKeys()) {
+      if (timers.get(key).isPresent() && !fire.test(take(key))) {
+        earliestTimer = dueOf(key);
+        return;
+      }
+    }
+  }
+
+  private List<String> dueKeys() {
     if (now() < earliestTimer) {
       return new ArrayList<>();
     }
@@ -188,20 +203,24 @@ final class Timeline {
     timers.scanFrom(
         from,
         (_, key) -> {
-          long due = Long.parseLong(key.getValue().split("\0", 2)[0]);
+          long due = dueOf(key.getValue());
           if (due > now() || keys.size() == TIMERS_PER_COMMAND) {
             earliestTimer = due;
             return false;
           }
           return keys.add(key.getValue());
         });
-    List<Timer> due = new ArrayList<>();
-    for (String key : keys) {
-      timers.delete(key);
-      List<String> parts = List.of(key.split("\0", -1));
-      due.add(new Timer(Purpose.valueOf(parts.get(1)), parts.subList(2, parts.size())));
-    }
-    return due;
+    return keys;
+  }
+
+  private Timer take(String key) {
+    timers.delete(key);
+    List<String> parts = List.of(key.split("\0", -1));
+    return new Timer(Purpose.valueOf(parts.get(1)), parts.subList(2, parts.size()));
+  }
+
+  private static long dueOf(String key) {
+    return Long.parseLong(key.split("\0", 2)[0]);
   }
 
   private static String timerKey(long due, Purpose purpose, String... subject) {

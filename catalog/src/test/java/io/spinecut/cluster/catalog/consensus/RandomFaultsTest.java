@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.state.CatalogState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,7 +66,11 @@ class RandomFaultsTest {
                     .isEqualTo(bytes(document + round)));
       }
       voters.awaitCaughtUp(ALL);
-      Command all = Command.newBuilder().setGetChanges(Command.Since.getDefaultInstance()).build();
+      Command all =
+          Command.newBuilder()
+              .setSenderFormat(CatalogState.FORMAT)
+              .setGetChanges(Command.Since.getDefaultInstance())
+              .build();
       assertThat(
               IntStream.of(ALL)
                   .mapToObj(n -> voters.voter(n).replica().applier().read(all))

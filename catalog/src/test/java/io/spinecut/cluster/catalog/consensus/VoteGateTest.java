@@ -13,6 +13,7 @@ import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.catalog.state.CatalogState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -121,6 +122,7 @@ class VoteGateTest {
         assertThat(catalog.pin(query("fresh", "doc"), LEASE).getVersion()).isEqualTo(newer);
         Command latest =
             Command.newBuilder()
+                .setSenderFormat(CatalogState.FORMAT)
                 .setResolve(Command.VersionName.newBuilder().setDocument("doc"))
                 .build();
         assertThat(voters.voter(deposed).replica().applier().read(latest)).isEmpty();

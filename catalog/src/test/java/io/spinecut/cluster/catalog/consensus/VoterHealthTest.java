@@ -57,7 +57,11 @@ class VoterHealthTest {
       Voters.await("the silence", () -> !voters.voter(leader).replica().isInTouch());
       Thread.sleep(Timeouts.LOWER_MILLIS);
 
-      Command feed = Command.newBuilder().setGetChanges(Command.Since.getDefaultInstance()).build();
+      Command feed =
+          Command.newBuilder()
+              .setSenderFormat(CatalogState.FORMAT)
+              .setGetChanges(Command.Since.getDefaultInstance())
+              .build();
       assertThat(stub.submit(feed).hasResult()).isFalse();
     }
   }

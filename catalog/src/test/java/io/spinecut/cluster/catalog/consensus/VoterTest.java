@@ -22,6 +22,7 @@ import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.security.TestIdentity;
@@ -301,7 +302,8 @@ class VoterTest {
   /** What one voter's own store says. */
   static Upload.State localState(Voters voters, int voter, Version version) {
     var ids = Command.UploadIds.newBuilder().addIds(version.getUploadId());
-    Command read = Command.newBuilder().setGetUploadStates(ids).build();
+    Command read =
+        Command.newBuilder().setSenderFormat(CatalogState.FORMAT).setGetUploadStates(ids).build();
     return voters.voter(voter).replica().applier().read(read).orElseThrow().getUploadStates(0);
   }
 }

@@ -57,7 +57,10 @@ class CatalogStateTest {
   @Test
   void aConversionStaysOutOfTheLogUntilEveryVoterKnowsIt() {
     Command convert =
-        Command.newBuilder().setConvert(Command.Convert.newBuilder().setUploadId("a")).build();
+        Command.newBuilder()
+            .setSenderFormat(CatalogState.FORMAT)
+            .setConvert(Command.Convert.newBuilder().setUploadId("a"))
+            .build();
     assertThat(state.read(convert).orElseThrow().getRefusal().getCode()).isEqualTo("OLDER_VOTERS");
     apply(Command.newBuilder().setRaiseFormat(CatalogState.FORMAT));
     assertThat(state.read(convert)).isEmpty();
@@ -218,7 +221,9 @@ class CatalogStateTest {
     apply(pinOf(id));
 
     Command.Builder first =
-        testimonyOf(WALL + 60_000).setGetChanges(Command.Since.getDefaultInstance());
+        testimonyOf(WALL + 60_000)
+            .setSenderFormat(CatalogState.FORMAT)
+            .setGetChanges(Command.Since.getDefaultInstance());
     assertThat(state.read(first.build())).as("it must enter the log").isEmpty();
     apply(first);
     assertThat(state.read(first.build())).isPresent();

@@ -1,0 +1,200 @@
+package io.spinecut.cluster.catalog;
+
+import static io.spinecut.cluster.catalog.Samples.LEASE;
+import static io.spinecut.cluster.catalog.Samples.USER;
+import static io.spinecut.cluster.catalog.Samples.assertRefused;
+import static io.spinecut.cluster.catalog.Samples.begin;
+import static io.spinecut.cluster.catalog.Samples.bytes;
+import static io.spinecut.cluster.catalog.Samples.ingest;
+import static io.spinecut.cluster.catalog.Samples.onCollection;
+import static io.spinecut.cluster.catalog.Samples.placement;
+import static io.spinecut.cluster.catalog.Samples.query;
+import static io.spinecut.cluster.catalog.Samples.registerWorkers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.CatalogState;
+import io.spinecut.cluster.catalog.state.MemoryStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which versions a reader of several documents gets, and for how long it keeps them. */
+class ReadersTest {
+  private final CatalogState state = new CatalogState(new MemoryStore());
+  private final Catalog catalog = new CatalogClient(this::apply, new Random(1));
+  private long millis;
+
+  private Result apply(Command command) {
+    var stamp = Command.Stamp.newBuilder().setMonotonicMillis(++millis).setWallMillis(millis);
+    return state.apply(command.toBuilder().setStamp(stamp).build());
+  }
+
+  private void raiseTo(int format) {
+    apply(Command.newBuilder().setRaiseFormat(format).build());
+    registerWorkers(catalog, 3);
+  }
+
+  private void pass(Duration time) {
+    millis += time.toMillis();
+    for (int commands = 0; commands < 50; commands++) {
+      catalog.members();
+    }
+  }
+
+  private Upload.State stateOf(Version version) {
+    return catalog.upload(version.getUploadId()).orElseThrow().getState();
+  }
+
+  private static List<String> names(List<Version> versions) {
+    return versions.stream().map(it -> it.getDocument() + ":" + it.getNumber()).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, CatalogState.FORMAT})
+  void aReaderWithoutAnIdGetsACollectionOfOneMoment(int format) {
+    raiseTo(format);
+    ingest(catalog, "log-live");
+    catalog.setRetention("log-live", 1);
+    CatalogClient.Transport rotating =
+        command -> {
+          ingest(catalog, "log-" + millis);
+          ingest(catalog, "log-live");
+          return apply(command);
+        };
+    var read =
+        new CatalogClient(rotating, new Random(2))
+            .resolve(onCollection("", "log-live", "log-*"), LEASE);
+
+    assertThat(read.named()).hasSize((int) read.own().getNumber());
+    ingest(catalog, "log-live");
+    assertThat(stateOf(read.own())).isEqualTo(Upload.State.REMOVED);
+    pass(LEASE);
+    assertThat(stateOf(read.own())).isEqualTo(Upload.State.DELETED);
+    assertThat(catalog.recentQueries(USER)).isEmpty();
+  }
+
+  @Test
+  void aFormatWithoutCollectionsRefusesThemAndUsesUpNoId() {
+    raiseTo(4);
+    List<Version> both = List.of(ingest(catalog, "a"), ingest(catalog, "b"));
+    QueryEntry asked = onCollection("q", "a", "*");
+    assertRefused("OLDER_VOTERS", () -> catalog.resolve(asked, LEASE));
+    assertRefused("OLDER_VOTERS", () -> catalog.pin(asked, LEASE));
+    assertRefused("OLDER_VOTERS", () -> catalog.holdAll(both, LEASE));
+    raiseTo(CatalogState.FORMAT);
+    assertThat(catalog.pin(asked, LEASE).getNamedList()).isEqualTo(both);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, CatalogState.FORMAT})
+  void onlyWhoeverRunsAQueryIsSentItsVersionsDescriptions(int format) {
+    raiseTo(format);
+    List<Version> all = new ArrayList<>();
+    for (int at = 100; at < 200; at++) {
+      String upload = begin(catalog, "d" + at, "").getId();
+      all.add(catalog.commit(upload, 1, placement(), bytes("i".repeat(10_000))));
+    }
+    QueryEntry pinned = catalog.pin(onCollection("q", "d100", "d*"), LEASE);
+    assertThat(catalog.renew(pinned, LEASE).getNamedList()).isEqualTo(all);
+    QueryEntry adopted = catalog.renew(catalog.query(USER, "q").orElseThrow(), LEASE);
+    assertThat(adopted.getNamedList()).isEqualTo(all);
+
+    QueryEntry listed = catalog.recentQueries(USER).getFirst();
+    assertThat(names(listed.getNamedList())).isEqualTo(names(all));
+    assertThat(listed.getSerializedSize()).isLessThan(20_000);
+  }
+
+  /** The format rises midway, so that holds of both kinds meet. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void filesStayWhileAQueryIsUnansweredAndNoLonger(int seed) {
+    Random random = new Random(seed);
+    raiseTo(5);
+    List<Version> stored = new ArrayList<>();
+    List<QueryEntry> running = new ArrayList<>();
+    for (String name : List.of("d0", "d1", "d2")) {
+      stored.add(ingest(catalog, name));
+      catalog.setRetention(name, 1);
+    }
+    for (int step = 0; step < 200; step++) {
+      raiseTo(step < 10 * seed ? 5 : CatalogState.FORMAT);
+      String name = "d" + random.nextInt(3);
+      String latest = catalog.resolve(name, 0, Duration.ZERO).getUploadId();
+      int at = random.nextInt(Math.max(1, running.size()));
+      switch (running.isEmpty() ? 0 : random.nextInt(8)) {
+        case 0, 1 -> running.add(catalog.pin(onCollection("q" + step, name, "d*"), LEASE));
+        case 2 -> running.set(at, catalog.renew(running.get(at), LEASE));
+        case 3 -> catalog.cancel(USER, running.remove(at).getId());
+        case 4 -> stored.add(ingest(catalog, name));
+        case 5 ->
+            stored.add(
+                catalog.convert(
+                    latest, placement().toBuilder().setChunkFormat(4).build(), bytes("")));
+        case 6 -> catalog.resolve(onCollection("", name, "d*"), LEASE);
+        default -> pass(LEASE.multipliedBy(2).dividedBy(3));
+      }
+      for (QueryEntry pinned : running) {
+        List<Version> now = catalog.query(USER, pinned.getId()).orElseThrow().getNamedList();
+        assertThat(names(now)).isEqualTo(names(pinned.getNamedList()));
+        assertThat(now).map(this::stateOf).doesNotContain(Upload.State.DELETED);
+      }
+    }
+    List.of("d0", "d1", "d2").forEach(catalog::removeDocument);
+    pass(LEASE);
+    assertThat(stored).map(this::stateOf).containsOnly(Upload.State.DELETED);
+  }
+
+  private List<String> asOf(long time, QueryEntry asked) {
+    QueryEntry dated = asked.toBuilder().setId("q" + millis).setAsOf(time).build();
+    List<Version> read = catalog.resolve(dated, LEASE).all();
+    assertThat(read).contains(catalog.pin(dated, LEASE).getVersion());
+    return names(read);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, CatalogState.FORMAT})
+  void aTimeHoldsForEveryDocumentAndNeverSkipsWhatIsRemoved(int formatOfTheWrites) {
+    raiseTo(formatOfTheWrites);
+    ingest(catalog, "a");
+    long first = ingest(catalog, "b").getCommittedAt();
+    long second = ingest(catalog, "a").getCommittedAt();
+    ingest(catalog, "a");
+    long third = ingest(catalog, "b").getCommittedAt();
+    long fourth = ingest(catalog, "c").getCommittedAt();
+    catalog.removeVersion("a", 2);
+    catalog.removeDocument("c");
+    raiseTo(CatalogState.FORMAT);
+
+    QueryEntry all = onCollection("", "a", "*");
+    assertRefused("NO_SUCH_VERSION", () -> asOf(-1, all));
+    assertThat(asOf(first, all)).containsExactly("a:1", "b:1");
+    assertRefused("NO_SUCH_VERSION", () -> asOf(second, query("", "a")));
+    assertThat(asOf(third, all)).containsExactly("a:3", "b:2");
+    assertRefused("NO_SUCH_VERSION", () -> asOf(fourth, all));
+    assertThat(asOf(fourth, all.toBuilder().setVisible("a").build())).containsExactly("a:3");
+    catalog.removeVersion("a", 3);
+    assertThat(asOf(millis, all)).containsExactly("a:1", "b:2");
+
+    var later = QueryEntry.Name.newBuilder().setName("b").setVersion(2);
+    assertRefused("BAD_REQUEST", () -> asOf(first, all.toBuilder().addNames(later).build()));
+  }
+
+  @Test
+  void aVersionFromAClockThatWentBackIsStillTheLaterOne() {
+    raiseTo(CatalogState.FORMAT);
+    millis += 1_000;
+    ingest(catalog, "a");
+    millis -= 500;
+    ingest(catalog, "a");
+    assertThat(asOf(2_000, query("", "a"))).containsExactly("a:2");
+  }
+}
