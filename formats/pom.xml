@@ -39,6 +39,12 @@
       <version>4.4.1</version>
     </dependency>
     <dependency>
+      <!-- For the schema that Arrow's writers leave in Parquet files. -->
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-format</artifactId>
+      <version>19.0.0</version>
+    </dependency>
+    <dependency>
       <groupId>dev.hardwood</groupId>
       <artifactId>hardwood-core</artifactId>
       <version>1.1.0.Final</version>

@@ -34,3 +34,13 @@ strings = {
 }
 for name, table in ("strings", pa.table(strings)), ("flat", pa.table(strings).select(["s"])):
     pq.write_table(table, f"{name}.parquet", compression="none", store_schema=False)
+
+waits = {
+    "s": pa.array([90], pa.duration("s")),
+    "ns": pa.array([1_500_000_000], pa.duration("ns")),
+    "o": pa.array([{"ms": [250]}], pa.struct([("ms", pa.list_(pa.duration("ms")))])),
+}
+pq.write_table(pa.table(waits), "durations.parquet")
+period = pa.field("month", pa.int64(), metadata={"ARROW:extension:name": "pandas.period"})
+pq.write_table(pa.table([[648]], schema=pa.schema([period])), "periods.parquet")
+pq.write_table(pa.table([[1], [2]], names=["n", "n"]), "repeated.parquet", store_schema=False)

@@ -16,6 +16,10 @@ final class FileSource implements Source {
     this.stamp = OpenFile.Stamp.of(file);
   }
 
+  Path file() {
+    return file;
+  }
+
   /** The file that has the path now. It can be read to its end even if another takes its place. */
   OpenFile hold() throws IOException {
     return new OpenFile(file, OpenFile.Stamp.of(file));

@@ -21,13 +21,34 @@ final class FormSource implements Source {
       throw new IllegalArgumentException("an upload needs at least one file");
     }
     for (Path file : files) {
-      String name = file.toString().replace('\\', '/').replaceAll("[\"\\p{Cntrl}]", "_");
-      add("--" + boundary + "\r\n");
-      add("Content-Disposition: form-data; name=\"source\"; filename=\"" + name + "\"\r\n\r\n");
-      pieces.add(Source.of(file));
-      add("\r\n");
+      addPart(file, Source.of(file));
     }
     add("--" + boundary + "--\r\n");
+  }
+
+  private FormSource(FileSource only) {
+    addPart(only.file(), only);
+    add("--" + boundary + "--\r\n");
+  }
+
+  /** A table has to go with its path if a folder's name has one of its columns. */
+  static Source ifPartitioned(Source table) {
+    return table instanceof FileSource only && isPartitioned(only.file())
+        ? new FormSource(only)
+        : table;
+  }
+
+  private static boolean isPartitioned(Path file) {
+    return String.valueOf(file.toAbsolutePath().normalize().getParent()).contains("=");
+  }
+
+  private void addPart(Path file, Source content) {
+    Path path = isPartitioned(file) ? file.toAbsolutePath().normalize() : file;
+    String name = path.toString().replace('\\', '/').replaceAll("[\"\\p{Cntrl}]", "_");
+    add("--" + boundary + "\r\n");
+    add("Content-Disposition: form-data; name=\"source\"; filename=\"" + name + "\"\r\n\r\n");
+    pieces.add(content);
+    add("\r\n");
   }
 
   private void add(String text) {

@@ -24,6 +24,27 @@ public record Upload(
     boolean skipBadLines,
     @Nullable String under) {
 
+  public Upload(
+      String id,
+      String document,
+      String format,
+      Source source,
+      byte @Nullable [] dtd,
+      @Nullable Long ifVersion,
+      Parts parts,
+      boolean skipBadLines,
+      @Nullable String under) {
+    this.id = id;
+    this.document = document;
+    this.format = format;
+    this.source = isTable(format) ? FormSource.ifPartitioned(source) : source;
+    this.dtd = dtd;
+    this.ifVersion = ifVersion;
+    this.parts = parts;
+    this.skipBadLines = skipBadLines;
+    this.under = under;
+  }
+
   /** An upload that a malformed line refuses. */
   public Upload(
       String id,
@@ -75,14 +96,14 @@ public record Upload(
 
   /** Whether the cluster makes another text of it, in which the source's offsets mean nothing. */
   boolean isConverted() {
-    return skipBadLines || source instanceof FormSource || isTable();
+    return skipBadLines || source instanceof FormSource || isTable(format);
   }
 
   String storedFormat() {
-    return isTable() ? "jsonl" : format;
+    return isTable(format) ? "jsonl" : format;
   }
 
-  private boolean isTable() {
+  private static boolean isTable(String format) {
     return format.equalsIgnoreCase("csv") || format.equalsIgnoreCase("parquet");
   }
 

@@ -4,6 +4,7 @@ import io.spinecut.formats.json.JsonWriter;
 import io.spinecut.formats.source.Output;
 import io.spinecut.formats.xml.XmlWriter;
 import io.spinecut.tree.Chunk;
+import io.spinecut.tree.Codes;
 import io.spinecut.tree.DocumentVisitor;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.format.v3.DocumentWalk;
@@ -44,7 +45,7 @@ public final class Exporter {
         output ->
             format == Format.XML
                 ? new XmlWriter(output)
-                : new JsonWriter(output, format == Format.JSONL));
+                : new JsonWriter(output, format == Format.JSONL, codes(manifest)));
   }
 
   /**
@@ -60,13 +61,17 @@ public final class Exporter {
       OutputStream out)
       throws IOException {
     boolean xml = Format.parse(manifest.format()) == Format.XML;
-    write(manifest, chunks, out, output -> new SubtreeFilter(roots, output, xml));
+    write(manifest, chunks, out, output -> new SubtreeFilter(roots, output, xml, codes(manifest)));
   }
 
   /** Writes the root element of an XML document without its children, and flushes. */
   public static void exportEmptyRoot(
       Manifest manifest, IntFunction<? extends Chunk> chunks, OutputStream out) throws IOException {
     write(manifest, chunks, out, output -> new RootFilter(new XmlWriter(output)));
+  }
+
+  private static Codes codes(Manifest manifest) {
+    return Codes.storedAsNumbers(manifest.profile());
   }
 
   private static void write(

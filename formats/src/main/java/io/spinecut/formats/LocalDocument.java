@@ -1,6 +1,7 @@
 package io.spinecut.formats;
 
 import io.spinecut.tree.Chunk;
+import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.spine.Manifest;
 import java.util.List;
 
@@ -19,6 +20,11 @@ public final class LocalDocument implements AutoCloseable {
   /** The document's layout, sizes and description. */
   public Manifest manifest() {
     return manifest;
+  }
+
+  /** Takes the place of this one, for a text that was converted from CSV. */
+  public LocalDocument with(CsvColumns columns) {
+    return new LocalDocument(manifest.with(columns), chunks, scratch);
   }
 
   public List<Chunk> chunks() {

@@ -4,6 +4,7 @@ import io.spinecut.formats.json.JsonWriter;
 import io.spinecut.formats.source.Output;
 import io.spinecut.formats.xml.NamespaceScope;
 import io.spinecut.formats.xml.XmlWriter;
+import io.spinecut.tree.Codes;
 import io.spinecut.tree.DocumentVisitor;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
@@ -18,6 +19,7 @@ final class SubtreeFilter implements DocumentVisitor {
   private final PrimitiveIterator.OfLong roots;
   private final Output out;
   private final boolean xml;
+  private final Codes codes;
   private final NamespaceScope scope = new NamespaceScope();
 
   /** Null between subtrees. */
@@ -29,7 +31,8 @@ final class SubtreeFilter implements DocumentVisitor {
   private long rootDepth;
   private boolean owesNamespaces;
 
-  SubtreeFilter(PrimitiveIterator.OfLong roots, Output out, boolean xml) {
+  SubtreeFilter(PrimitiveIterator.OfLong roots, Output out, boolean xml, Codes codes) {
+    this.codes = codes;
     this.roots = roots;
     this.out = out;
     this.xml = xml;
@@ -57,7 +60,7 @@ final class SubtreeFilter implements DocumentVisitor {
     declareNamespaces();
     depth++;
     if (position++ == wanted) {
-      writer = xml ? new XmlWriter(out) : new JsonWriter(out, false);
+      writer = xml ? new XmlWriter(out) : new JsonWriter(out, false, codes);
       rootDepth = depth;
       owesNamespaces = true;
     }

@@ -50,8 +50,8 @@ class CsvTest {
 
   @Test
   void cellsKeepTheirText() {
-    assertThat(Converted.of(CSV, false, "a,a\n\"x,\r\n\"\"y\\\",5\" \1\n").outcome())
-        .isEqualTo(rows("{'a':'x,\\r\\n\\'y\\\\','a':'5\\' \\u0001'}"));
+    assertThat(Converted.of(CSV, false, "a,b\n\"x,\r\n\"\"y\\\",5\" \1\n").outcome())
+        .isEqualTo(rows("{'a':'x,\\r\\n\\'y\\\\','b':'5\\' \\u0001'}"));
   }
 
   @Test

@@ -1,10 +1,14 @@
 package io.spinecut.formats;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.formats.input.ConvertedText;
 import io.spinecut.formats.input.InputFormat;
+import io.spinecut.formats.input.Inputs;
 import io.spinecut.formats.input.Reading;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,6 +64,44 @@ class ParquetTest {
     byte[] bad = new String(good, ISO_8859_1).replace(word + "ï", word + "x").getBytes(ISO_8859_1);
 
     assertThat(Converted.of(PARQUET, good, bad).outcome()).startsWith("!BAD_ENCODING f2: ");
+  }
+
+  @Test
+  void aDurationIsItsSecondsAndAPeriodIsRefused() throws IOException {
+    assertThat(Converted.of(PARQUET, file("durations")).outcome())
+        .isEqualTo(rows("{'s':90,'ns':1.5,'o':{'ms':[0.25]}}"));
+    assertThat(Converted.of(PARQUET, file("periods")).outcome())
+        .startsWith("!MALFORMED_PARQUET")
+        .contains("'month'", "astype(str)");
+  }
+
+  @Test
+  void twoColumnsOfOneNameStayApart() throws IOException {
+    assertThat(Converted.of(PARQUET, file("repeated")).outcome())
+        .isEqualTo(rows("{'n':1,'n_2':2}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          year=2021/month=03/a=b.parquet ~ ,'year':2021,'month':'03'
+          s3://b/at=09%3A30+1/none=__HIVE_DEFAULT_PARTITION__/p ~ ,'at':'09:30+1','none':null
+          https://example.org/year%3D2021/p ~ ,'year':2021
+          data/s=other/p ~ ``
+          """)
+  void aFolderGivesAColumnThatTheFileLacks(String name, String members) throws IOException {
+    var source = new Inputs.Input(name, new ByteArrayInputStream(file("flat")));
+    try (var text = new ConvertedText(Inputs.of(source), PARQUET, null)) {
+      assertThat(new String(text.readAllBytes(), UTF_8).strip().replace('"', '\''))
+          .isEqualTo("{'s':'field\ufffd'" + members + "}");
+    }
+  }
+
+  private static String rows(String json) {
+    return Converted.plain(Format.JSONL, json.replace('\'', '"'));
   }
 
   private static byte[] file(String codec) throws IOException {

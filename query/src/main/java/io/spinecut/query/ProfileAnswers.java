@@ -1,5 +1,6 @@
 package io.spinecut.query;
 
+import io.spinecut.tree.Codes;
 import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
@@ -80,6 +81,14 @@ final class ProfileAnswers implements Profile {
         known.computeIfAbsent(
             List.of("forms", test),
             _ -> StringForms.read(answerer.apply((it, out) -> it.stringForms(test).write(out))));
+  }
+
+  @Override
+  public Codes codes(LabelTest test) {
+    return (Codes)
+        known.computeIfAbsent(
+            List.of("codes", test),
+            _ -> Codes.from(answerer.apply((it, out) -> it.codes(test).write(out))));
   }
 
   @Override

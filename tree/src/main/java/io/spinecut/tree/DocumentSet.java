@@ -1,7 +1,10 @@
 package io.spinecut.tree;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -41,7 +44,8 @@ public final class DocumentSet implements Layout {
     skeleton = new Skeleton(parents, extents, -1);
     rim = members.stream().map(Layout::rim).reduce(Rim.NONE, Rim::or);
     crown = Crown.sideBySide(members.stream().map(Layout::crown).toList());
-    List<Member> profiles = members.stream().map(Member::of).toList();
+    List<Member> profiles =
+        IntStream.range(0, members.size()).mapToObj(at -> Member.of(at, members.get(at))).toList();
     profile = new Either(list, profiles, profiles);
   }
 
@@ -105,10 +109,11 @@ public final class DocumentSet implements Layout {
     return crown;
   }
 
-  private record Member(Profile profile, long nodes) {
-    static Member of(Layout layout) {
+  private record Member(int index, Profile profile, long nodes) {
+    static Member of(int index, Layout layout) {
       Skeleton parts = layout.skeleton();
       return new Member(
+          index,
           layout.profile(),
           IntStream.range(0, parts.size())
               .mapToObj(parts::extent)
@@ -148,6 +153,24 @@ public final class DocumentSet implements Layout {
     @Override
     public boolean mayHaveType(LabelTest test, JsonType type) {
       return some.stream().anyMatch(it -> it.profile.mayHaveType(test, type));
+    }
+
+    @Override
+    public Codes codes(LabelTest test) {
+      Map<List<String>, List<Integer>> byNames = new LinkedHashMap<>();
+      for (Member member : some) {
+        List<String> names =
+            member.profile.codes(test).groups().stream()
+                .flatMap(it -> it.names().stream())
+                .toList();
+        if (member.profile.mayOccur(test)) {
+          byNames.computeIfAbsent(names, _ -> new ArrayList<>()).add(member.index);
+        }
+      }
+      return new Codes(
+          byNames.entrySet().stream()
+              .map(it -> new Codes.Group(it.getValue(), it.getKey()))
+              .toList());
     }
 
     @Override

@@ -36,6 +36,11 @@ public interface Profile {
     return StringForms.ANY;
   }
 
+  /** The columns of codes that have a stored label which passes. This answer is exact. */
+  default Codes codes(LabelTest test) {
+    return Codes.NONE;
+  }
+
   /** For a {@link DocumentSet}, its versions. */
   default DocumentList documents() {
     return DocumentList.UNNAMED;

@@ -10,7 +10,7 @@ import java.util.Arrays;
  */
 @SuppressWarnings("EnumOrdinal") // The order of the kinds is part of the format.
 public final class StringForms {
-  private static final int KINDS = StringKind.values().length;
+  private static final int KINDS = StringKind.NUMBER.ordinal() + 1;
   private static final int ABSENT = StringKind.BLANK.form();
   private static final int MIXED = StringKind.NUMBER.form();
 
@@ -34,7 +34,13 @@ public final class StringForms {
 
   /** With one more string. */
   public StringForms with(int form) {
-    return with(StringKind.of(form).ordinal(), StringKind.isIrregular(form) ? MIXED : form);
+    if (StringKind.isPaddedTime(form)) {
+      // It can mislead only beside a time of another form.
+      return with(StringKind.OTHER.form());
+    }
+    StringKind kind = StringKind.of(form);
+    boolean isRegular = kind == kind.counted() && !StringKind.isIrregular(form);
+    return with(kind.counted().ordinal(), isRegular ? form : MIXED);
   }
 
   private StringForms with(int kind, int form) {
@@ -62,12 +68,13 @@ public final class StringForms {
   }
 
   public boolean mayHave(StringKind kind) {
-    return forms[kind.ordinal()] != ABSENT;
+    int form = forms[kind.counted().ordinal()];
+    return form != ABSENT && (kind == kind.counted() || form != kind.counted().form());
   }
 
   /** False if the strings of a kind have one regular form, but for their layouts. */
   public boolean mayMix(StringKind kind) {
-    return forms[kind.ordinal()] == MIXED;
+    return kind == kind.counted() ? forms[kind.ordinal()] == MIXED : mayHave(kind);
   }
 
   /** False if all timestamps have as many decimals, and spell one zone in one way. */

@@ -29,7 +29,17 @@ public enum StringKind {
   PLACEHOLDER,
   OTHER,
   /** A JSON number, which isn't a string at all. */
-  NUMBER;
+  NUMBER,
+  /** See {@link WrittenAmounts}. The variant stands for all but the values of its digits. */
+  AMOUNT,
+  /** As in {@code 9:05}. The variant is the width of the hour. With AM or PM it is irregular. */
+  TIME_OF_DAY,
+  /** As in {@code Infinity} or {@code inf}. With a minus sign it is irregular. */
+  INFINITY,
+  /** {@code false}, {@code False} or {@code FALSE}. */
+  FALSE,
+  /** An ISO date and a time whose hour isn't padded, or that has AM or PM. */
+  LOOSE_TIMESTAMP;
 
   /** No form depends on more bytes than these. */
   public static final int MOST_BYTES = Numeral.MAX_BYTES + 1;
@@ -44,6 +54,8 @@ public enum StringKind {
           .mapToLong(word -> lowerCase(Slice.of(word)))
           .sorted()
           .toArray();
+  private static final String[] INFINITIES = {"inf", "Inf", "INF", "Infinity"};
+  private static final String[] FALSES = {"false", "False", "FALSE"};
   private static final int IRREGULAR = -1;
   private static final int MONTH_END = 7;
   private static final int DAY_END = 10;
@@ -71,12 +83,26 @@ public enum StringKind {
   }
 
   public boolean beginsAsIsoDate() {
-    return this == DATE || this == TIMESTAMP;
+    return this == DATE || this == TIMESTAMP || this == LOOSE_TIMESTAMP;
+  }
+
+  /** The kind that the census counts it under. */
+  StringKind counted() {
+    return switch (this) {
+      case AMOUNT, TIME_OF_DAY, INFINITY, FALSE -> OTHER;
+      case LOOSE_TIMESTAMP -> DATE;
+      default -> this;
+    };
+  }
+
+  static boolean isPaddedTime(int form) {
+    return form == TIME_OF_DAY.form(2);
   }
 
   /** The form of a kind that has no variants. */
   public int form() {
-    return form(0);
+    // Up to 0.4.0, the variant 0 of these two took in the kinds that are counted under them.
+    return form(this == OTHER || this == DATE ? 1 : 0);
   }
 
   @SuppressWarnings("EnumOrdinal") // The order of the kinds is part of the format.
@@ -122,8 +148,50 @@ public enum StringKind {
     if (regular && point > first && last == end) {
       return NUMERAL.form(2 * ((point - first) * MOST_BYTES + last - point) + first - start);
     }
+    if (!signed && isTime(bytes, start, point, end)) {
+      return timeForm(bytes, start, point, end);
+    }
     int date = signed ? OTHER.form() : localDateForm(bytes, start, point, end);
     return date == OTHER.form() ? irregularForm(text) : date;
+  }
+
+  /** Whether an hour, whose digits end at the colon, has minutes after it. */
+  private static boolean isTime(byte[] bytes, int hour, int colon, int end) {
+    return colon > hour && colon <= hour + 2 && fits(bytes, colon, end, ":dd");
+  }
+
+  private static int timeForm(byte[] bytes, int hour, int colon, int end) {
+    int past = skipClock(bytes, colon, end);
+    if (past == end) {
+      return TIME_OF_DAY.form(colon - hour);
+    }
+    return isHalfOfDay(bytes, past, end) ? TIME_OF_DAY.form(IRREGULAR) : OTHER.form();
+  }
+
+  /** Whether a padded date has a time after it that text would misorder. */
+  private static boolean hasLooseTime(byte[] bytes, int start, int end) {
+    int hour = start + DAY_END + 1;
+    int colon = skipDigits(bytes, hour, end);
+    return isTime(bytes, hour, colon, end)
+        && (bytes[hour - 1] == ' ' || bytes[hour - 1] == 'T')
+        && (colon == hour + 1
+            || ((bytes[end - 1] | ' ') == 'm'
+                && isHalfOfDay(bytes, skipClock(bytes, colon, end), end)));
+  }
+
+  private static boolean isHalfOfDay(byte[] bytes, int from, int end) {
+    int at = from < end && bytes[from] == ' ' ? from + 1 : from;
+    return at + 2 == end
+        && ((bytes[at] | ' ') == 'a' || (bytes[at] | ' ') == 'p')
+        && (bytes[at + 1] | ' ') == 'm';
+  }
+
+  private static int skipClock(byte[] bytes, int from, int end) {
+    int at = from;
+    while (at < end && (isDigit(bytes, at, end) || bytes[at] == ':' || bytes[at] == '.')) {
+      at++;
+    }
+    return at;
   }
 
   /** Three numbers with one separator, perhaps with a time of day after them. */
@@ -142,7 +210,8 @@ public enum StringKind {
     }
     int last = third - second - 1;
     if (first - start == 4 && last <= 2) {
-      return LOCAL_DATE.form(third - start == DAY_END ? 0 : IRREGULAR);
+      return LOCAL_DATE.form(
+          third - start == DAY_END && !hasLooseTime(bytes, start, end) ? 0 : IRREGULAR);
     }
     return first - start <= 2 && (last == 4 || (last == 2 && separator == '/'))
         ? LOCAL_DATE.form(IRREGULAR)
@@ -160,10 +229,40 @@ public enum StringKind {
   }
 
   private static int wordForm(Slice text) {
-    if (text.length() <= MOST_PLACEHOLDER_BYTES) {
-      return (Arrays.binarySearch(PLACEHOLDERS, lowerCase(text)) < 0 ? OTHER : PLACEHOLDER).form();
+    if (text.length() <= MOST_PLACEHOLDER_BYTES
+        && Arrays.binarySearch(PLACEHOLDERS, lowerCase(text)) >= 0) {
+      return PLACEHOLDER.form();
+    }
+    if (text.length() <= "-Infinity".length()) {
+      byte sign = text.bytes()[text.start()];
+      int unsigned = text.start() + (sign == '-' || sign == '+' ? 1 : 0);
+      if (isAny(INFINITIES, text.bytes(), unsigned, text.end())) {
+        return INFINITY.form(sign == '-' ? IRREGULAR : 0);
+      }
+      if (isAny(FALSES, text.bytes(), text.start(), text.end())) {
+        return FALSE.form();
+      }
+    }
+    if (WrittenAmounts.isOne(text)) {
+      return AMOUNT.form(WrittenAmounts.shape(text));
     }
     return IetfDates.isOne(text) ? IETF_DATE.form(IRREGULAR) : OTHER.form();
+  }
+
+  /** Whether a text of over 7 bytes, whose first comes after the digits, is sure to be a word. */
+  public static boolean isSurelyOther(byte first, int length) {
+    return !IetfDates.mayHaveLength(length)
+        && !WrittenAmounts.mayBe(first, length)
+        && (first != 'I' || length != "Infinity".length());
+  }
+
+  private static boolean isAny(String[] words, byte[] bytes, int start, int end) {
+    for (String word : words) {
+      if (word.length() == end - start && fits(bytes, start, end, word)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static int irregularForm(Slice text) {
@@ -183,14 +282,14 @@ public enum StringKind {
   }
 
   private static int dateForm(byte[] bytes, int start, int end) {
+    if (fits(bytes, start + MONTH_END, end, "-dd") && hasLooseTime(bytes, start, end)) {
+      return LOOSE_TIMESTAMP.form(IRREGULAR);
+    }
     if (!fits(bytes, start + MONTH_END, end, "-dd?dd:dd") || end - start >= MOST_BYTES) {
       return DATE.form();
     }
     byte separator = bytes[start + DAY_END];
-    int at = start + MINUTE_END;
-    while (at < end && (isDigit(bytes, at, end) || bytes[at] == ':' || bytes[at] == '.')) {
-      at++;
-    }
+    int at = skipClock(bytes, start + MINUTE_END, end);
     int offset = at == end ? 0 : zone(bytes, bytes[at] == ' ' ? at + 1 : at, end);
     int clock = at - start - MINUTE_END;
     int layout = clock < 15 && end - at < 8 ? 8 * (clock + 1) + end - at : 0;

@@ -9,6 +9,7 @@ import io.spinecut.formats.input.ReadAhead;
 import io.spinecut.formats.input.Reading;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.formats.source.Compression;
+import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -137,7 +138,14 @@ final class ConvertedSource implements Source {
 
   @Override
   public JsonObject skippedLines() {
-    return skipped.count() == 0 ? JsonObject.EMPTY : new JsonObject(SkippedJson.write(skipped));
+    return skipped.equals(SkippedLines.NONE)
+        ? JsonObject.EMPTY
+        : new JsonObject(SkippedJson.write(skipped));
+  }
+
+  /** Once it has been read to its end. */
+  CsvColumns columns() {
+    return skipped.columns();
   }
 
   @Override

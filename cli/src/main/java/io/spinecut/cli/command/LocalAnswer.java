@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 
@@ -94,6 +95,7 @@ record LocalAnswer(Terminal terminal, RowOptions rows, Function<Page, Query.Resu
 
   private void printText(StoredTable table, Shelf shelf) throws IOException {
     RowPrinter printer = new RowPrinter(terminal, rows.format, table.columns());
+    printer.print(Batch.of(List.<List<Answer.Cell>>of(), StoredCells::write));
     Iterator<Batch> batches = table.read(shelf, rows.offset, rows.limit, batch -> batch);
     while (batches.hasNext()) {
       printer.print(batches.next());

@@ -57,6 +57,10 @@ final class RemoteRows {
       download(store.get());
       return;
     }
+    if (wanted == 0) {
+      printer.printHeading(first.columns());
+      return;
+    }
     if (canStartWith(first) && !(many && options.needsWholeValues())) {
       print(first);
     }

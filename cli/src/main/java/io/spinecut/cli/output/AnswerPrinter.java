@@ -30,10 +30,15 @@ public final class AnswerPrinter {
   public void print(Answer answer) throws IOException {
     if (answer instanceof Scalar scalar && scalar.type() != Answer.Type.EMPTY) {
       terminal.println(scalar.text());
-    } else if (answer instanceof Table page && !page.rows().isEmpty()) {
+    } else if (answer instanceof Table page) {
       boolean nodes = page.rows().stream().anyMatch(row -> row.getFirst() instanceof Node);
       print(page.columns(), nodes, Batch.of(page.rows(), AnswerPrinter::write));
     }
+  }
+
+  /** For a table of which no row is printed. */
+  public void printHeading(List<String> columns) throws IOException {
+    print(columns, false, Batch.of(List.<List<Cell>>of(), AnswerPrinter::write));
   }
 
   /** Prints more rows of a table. {@code nodes} says whether its first column has any. */

@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Prints the rows of one table as text, a batch at a time. No rows print nothing. */
+/** Prints the rows of one table as text, a batch at a time. Only CSV has a heading with no rows. */
 public final class RowPrinter {
   private final Terminal terminal;
   private final @Nullable TableFormat file;
@@ -31,13 +31,13 @@ public final class RowPrinter {
   }
 
   public void print(Batch batch) throws IOException {
-    if (batch.start() == batch.end()) {
-      return;
-    }
     if (!started && file != null) {
       terminal.out().write(file.heading());
     }
     started = true;
+    if (batch.start() == batch.end()) {
+      return;
+    }
     Buffer text = file != null ? file.rows(batch) : table.lines(batch);
     terminal.out().write(text.bytes(), 0, text.size());
   }

@@ -161,8 +161,12 @@ final class Requests {
 
   /** The body, which must be a JSON object with no fields but these. */
   static JsonNode body(Context context, String... fields) throws IOException {
+    // A report has the names of a table's columns.
+    List<String> large = List.of(PARAMETERS, SkippedJson.MEMBER);
     int most =
-        List.of(fields).contains(PARAMETERS) ? MAX_BODY_BYTES_WITH_PARAMETERS : MAX_BODY_BYTES;
+        large.stream().anyMatch(List.of(fields)::contains)
+            ? MAX_BODY_BYTES_WITH_PARAMETERS
+            : MAX_BODY_BYTES;
     byte[] bytes = read(context, most);
     Heap.expect(TREE_BYTES * bytes.length);
     JsonNode body;
@@ -179,7 +183,7 @@ final class Requests {
     if (!body.isObject()) {
       throw bad("the body must be a JSON object");
     }
-    if (bytes.length > MAX_BODY_BYTES && !body.has(PARAMETERS)) {
+    if (bytes.length > MAX_BODY_BYTES && large.stream().noneMatch(body::has)) {
       throw tooLarge();
     }
     for (var field : body.properties()) {

@@ -3,6 +3,7 @@ package io.spinecut.cluster.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.formats.input.SkippedLines.Line;
+import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,6 +21,15 @@ public final class SkippedJson {
     json.put("count", skipped.count());
     json.put("cause", skipped.cause());
     json.put("first", skipped.first().stream().map(SkippedJson::write).toList());
+    if (!skipped.columns().isEmpty()) {
+      Map<String, Object> columns = new LinkedHashMap<>();
+      skipped
+          .columns()
+          .byName()
+          .forEach((name, it) ->
+              columns.put(name, Map.of("text", it.hasText(), "numbers", it.hasNumbers())));
+      json.put("columns", columns);
+    }
     return json;
   }
 
@@ -46,6 +56,13 @@ public final class SkippedJson {
           "BAD_REQUEST",
           "'skippedLines' has a count, a cause, and the first lines, as in a version");
     }
-    return new SkippedLines(count, first, json.path("cause").asText());
+    Map<String, CsvColumns.Content> columns = new LinkedHashMap<>();
+    for (var column : json.path("columns").properties()) {
+      JsonNode has = column.getValue();
+      columns.put(
+          column.getKey(),
+          new CsvColumns.Content(has.path("text").asBoolean(), has.path("numbers").asBoolean()));
+    }
+    return new SkippedLines(count, first, json.path("cause").asText(), new CsvColumns(columns));
   }
 }

@@ -15,6 +15,7 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.DateDayVector;
@@ -37,6 +38,10 @@ record ArrowColumn(Field field, boolean isJson, boolean isValues) {
   private static final int DOUBLE_DIGITS = 15;
   private static final Map<String, String> JSON = Map.of("spinecut.encoding", "json");
 
+  /** The Python client of 0.3.0 takes each object for a node if there is no more than the above. */
+  private static final Map<String, String> JSON_VALUES =
+      Map.of("spinecut.encoding", "json", "spinecut.type", "json");
+
   /** Sets one row of a vector to the cell that a reader stands on. */
   interface Filler {
     void set(int row, Cells cell);
@@ -47,11 +52,15 @@ record ArrowColumn(Field field, boolean isJson, boolean isValues) {
     FieldType nullable =
         type != null
             ? FieldType.nullable(type)
-            : new FieldType(true, ArrowType.Utf8.INSTANCE, null, JSON);
+            : new FieldType(
+                true,
+                ArrowType.Utf8.INSTANCE,
+                null,
+                column.type() == Column.Type.JSON ? new TreeMap<>(JSON_VALUES) : JSON);
     return new ArrowColumn(
         new Field(column.name(), nullable, List.of()),
         type == null,
-        column.type() == Column.Type.JSON);
+        column.type() != Column.Type.NODE);
   }
 
   private static @Nullable ArrowType typeOf(Column column) {

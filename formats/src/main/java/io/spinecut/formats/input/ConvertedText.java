@@ -3,6 +3,7 @@ package io.spinecut.formats.input;
 import io.spinecut.formats.source.BulkInputStream;
 import io.spinecut.formats.source.Compression;
 import io.spinecut.formats.source.ValueBuffer;
+import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,6 +28,7 @@ public final class ConvertedText extends BulkInputStream {
   private final Joiner joiner;
   private final ValueBuffer text = new ValueBuffer();
   private List<String> firstHeading = List.of();
+  private CsvColumns columns = CsvColumns.NONE;
   private long earlierBytes;
   private int given;
   private boolean isPartial;
@@ -57,7 +59,7 @@ public final class ConvertedText extends BulkInputStream {
 
   /** So far. It is complete once the text has been read to its end. */
   public SkippedLines skipped() {
-    return badLines.report();
+    return badLines.report().with(columns);
   }
 
   /** Gives an error in the text its source's name and line. Any other comes back as it is. */
@@ -120,6 +122,9 @@ public final class ConvertedText extends BulkInputStream {
   private void step() throws IOException {
     if (converter != null) {
       if (!converter.step(text)) {
+        if (converter instanceof TableRows table) {
+          columns = columns.plus(table.untypedColumns());
+        }
         close();
         name = "";
         ended = joiner.origins().isBroken();
@@ -140,8 +145,8 @@ public final class ConvertedText extends BulkInputStream {
     source = Compression.unpack(next.bytes(), budget);
     converter =
         switch (reading.format()) {
-          case CSV -> csvRows();
-          case PARQUET -> new ParquetRows(source, next.file(), heap);
+          case CSV -> Partitions.addTo(csvRows(), next);
+          case PARQUET -> Partitions.addTo(new ParquetRows(source, next.file(), heap), next);
           case XML, JSON, JSONL ->
               reading.skipBadLines()
                   ? new GoodLines(source, badLines, heap)
@@ -152,7 +157,7 @@ public final class ConvertedText extends BulkInputStream {
   private CsvRows csvRows() throws IOException {
     var rows = new CsvRows(source, badLines, heap);
     rows.requireHeadingLike(firstHeading);
-    firstHeading = firstHeading.isEmpty() ? rows.heading() : firstHeading;
+    firstHeading = firstHeading.isEmpty() ? rows.names() : firstHeading;
     return rows;
   }
 

@@ -3,137 +3,108 @@ package io.spinecut.formats.input;
 import de.siegmar.fastcsv.reader.CsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.RecordType;
 import io.spinecut.formats.json.JsonText;
 import io.spinecut.formats.source.Limits;
 import io.spinecut.formats.source.ValueBuffer;
+import io.spinecut.tree.CsvColumns;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** CSV as JSON Lines: an object for each row, with the heading's names as its keys. */
-final class CsvRows implements Converter {
-  private static final String MALFORMED = "MALFORMED_CSV";
-
-  /** The rarest in a column's name comes first. */
-  private static final List<String> SEPARATORS = List.of("\t", ";", "|", ",");
+final class CsvRows implements TableRows {
+  static final String MALFORMED = "MALFORMED_CSV";
 
   private static final String QUOTE_ALL =
       "; to read a file that quotes nothing, pipe its text through:"
           + " perl -pe 's/\"/\"\"/g; s/[^\\t\\r\\n]*\"[^\\t\\r\\n]*/\"$&\"/g'";
   private static final String UNDECODABLE =
       "the line isn't valid UTF-8; save the file as UTF-8, as with iconv -f WINDOWS-1252 -t UTF-8";
+  private static final String TOTALS =
+      "this row has the totals of those above, which would count twice; remove it, or to keep it change its label";
   private static final byte[] NULL = {'n', 'u', 'l', 'l'};
 
   private final KeptLines lines;
   private final BadLines badLines;
-  private final Cells cells = new Cells();
+  private final Cells cells;
 
   /** What stands before each cell: a bracket or a comma, the key, and a colon. */
   private final List<byte[]> keys = new ArrayList<>();
 
-  private String separator = ",";
+  private final String separator;
+
+  /** As the heading has them, where one may be repeated. */
+  private final List<String> written;
+
+  private final List<String> names;
+  private final List<CsvColumn> columns;
+  private final CsvTotals totals;
   private Iterator<Boolean> rows = Collections.emptyIterator();
   private long linesBefore;
-  private List<String> heading = List.of();
-
-  /** The heading as if it were a row, once the parser has passed it. */
-  private byte @Nullable [] headingRow;
+  private boolean isPastHeading;
 
   CsvRows(InputStream source, BadLines badLines, LongConsumer heap) throws IOException {
     this.lines = new KeptLines(Decoding.toChars(source), heap);
     this.badLines = badLines;
-    long line = 1;
-    List<String> first = names(line);
-    if (String.join(",", first).matches("sep=.")) {
-      // Excel's way to name the separator.
-      separator = String.join(",", first).substring(4);
-      line++;
-    } else {
-      separator = likeliestSeparator();
-    }
-    readHeading(line);
+    CsvHeading heading = CsvHeading.read(lines);
+    separator = heading.separator();
+    written = heading.names().stream().map(ColumnNames::trimmed).toList();
+    names = ColumnNames.distinct(written);
+    names.forEach(name -> addKey(name, heading.line()));
+    columns = Stream.generate(CsvColumn::new).limit(names.size()).toList();
+    totals = new CsvTotals(names.size());
+    cells = new Cells(names.size());
+    startAt(heading.line());
   }
 
-  /** The first that splits the heading. A wrong choice shows in the rows' lengths. */
-  private String likeliestSeparator() throws IOException {
-    for (String candidate : SEPARATORS) {
-      separator = candidate;
-      List<String> names = names(1);
-      if (names.size() > 1) {
-        return names.stream().skip(1).allMatch(name -> name.startsWith(" "))
-            ? candidate + " "
-            : candidate;
-      }
+  private void addKey(String name, long line) {
+    var key = new ValueBuffer();
+    key.appendCodePoint(keys.isEmpty() ? '{' : ',');
+    if (!JsonText.string(name.toCharArray(), 0, name.length(), key) || name.contains("\0")) {
+      throw BadLines.refusal(line, "BAD_ENCODING", UNDECODABLE);
     }
-    return ",";
+    if (key.length() - 3 > Limits.NAME_BYTES) {
+      throw BadLines.refusal(line, "TOO_LONG", "a column's name is longer than 16 KiB");
+    }
+    key.appendCodePoint(':');
+    keys.add(Arrays.copyOf(key.bytes(), key.length()));
   }
 
-  /** The cells of the first row from a line on; none if it is malformed. */
-  private List<String> names(long line) throws IOException {
-    lines.seek(line);
-    try {
-      Iterator<CsvRecord> records = parser().ofCsvRecord(lines).iterator();
-      return records.hasNext() ? records.next().getFields() : List.of();
-    } catch (CsvParseException | UncheckedIOException e) {
-      var _ = causeOf(e);
-      return List.of();
-    }
+  @Override
+  public List<String> names() {
+    return names;
   }
 
-  private void readHeading(long line) throws IOException {
-    List<String> names = names(line);
-    if (names.isEmpty()) {
-      throw BadLines.refusal(
-          line, MALFORMED, "the file has no heading, or its quotes don't pair up");
+  @Override
+  public CsvColumns untypedColumns() {
+    Map<String, CsvColumns.Content> contents = new HashMap<>();
+    for (int at = 0; at < names.size(); at++) {
+      contents.put(names.get(at), columns.get(at).content());
     }
-    if (names.size() > 1 && names.stream().skip(1).allMatch(String::isEmpty)) {
-      throw BadLines.refusal(
-          line, MALFORMED, "this looks like a title; remove the lines above the columns' names");
-    }
-    for (String name : names) {
-      var key = new ValueBuffer();
-      key.appendCodePoint(keys.isEmpty() ? '{' : ',');
-      if (!JsonText.string(name.strip().toCharArray(), 0, name.strip().length(), key)
-          || name.contains("\0")) {
-        throw BadLines.refusal(line, "BAD_ENCODING", UNDECODABLE);
-      }
-      if (key.length() - 3 > Limits.NAME_BYTES) {
-        throw BadLines.refusal(line, "TOO_LONG", "a column's name is longer than 16 KiB");
-      }
-      key.appendCodePoint(':');
-      keys.add(Arrays.copyOf(key.bytes(), key.length()));
-    }
-    heading = names.stream().map(String::strip).toList();
-    startAt(line);
-  }
-
-  List<String> heading() {
-    return heading;
+    return new CsvColumns(contents);
   }
 
   /** A file that was split by lines has a row where its heading should be. */
   void requireHeadingLike(List<String> first) {
-    if (heading.size() == first.size()
-        && Collections.disjoint(heading, first)
-        && (heading.size() > 1 || heading.getFirst().matches("-?[0-9.]+"))) {
-      throw BadLines.refusal(
-          1,
-          MALFORMED,
-          "it has none of the first source's column names; each file needs a heading");
-    }
+    CsvColumns.misfit(names, first, "the first source's")
+        .ifPresent(cause -> {
+          throw BadLines.refusal(1, MALFORMED, cause);
+        });
   }
 
-  private CsvReader.CsvReaderBuilder parser() {
+  static CsvReader.CsvReaderBuilder parser(String separator) {
     return CsvReader.builder()
         .fieldSeparator(separator)
         .allowUnclosedQuote(false)
@@ -145,7 +116,7 @@ final class CsvRows implements Converter {
   private void startAt(long line) throws IOException {
     lines.seek(line);
     linesBefore = line - 1;
-    rows = parser().build(cells, lines).iterator();
+    rows = parser(separator).build(cells, lines).iterator();
   }
 
   @Override
@@ -164,21 +135,22 @@ final class CsvRows implements Converter {
       startAt(cells.line + 1);
       return true;
     }
-    if (headingRow == null || (cells.isBlank && cells.count == 1 && keys.size() > 1)) {
+    if (!isPastHeading || (cells.isBlank && cells.count == 1 && keys.size() > 1)) {
       // The heading too leaves an empty line, so that a table with no rows isn't an empty file.
-      headingRow =
-          headingRow != null ? headingRow : Arrays.copyOfRange(text.bytes(), start, text.length());
+      isPastHeading = true;
       text.truncate(start);
-    } else if (keys.size() > 1
-        && cells.count == keys.size()
-        && Arrays.equals(text.bytes(), start, text.length(), headingRow, 0, headingRow.length)) {
+    } else if (keys.size() > 1 && cells.count == keys.size() && cells.areNames) {
       text.truncate(start);
       badLines.bad(cells.line, MALFORMED, "the heading is repeated; give joined files one by one");
     } else if (cells.fault != null || cells.count != keys.size()) {
       text.truncate(start);
       String code = UNDECODABLE.equals(cells.fault) ? "BAD_ENCODING" : MALFORMED;
       badLines.bad(cells.line, code, cells.fault != null ? cells.fault : wrongLength());
+    } else if (totals.endRow()) {
+      text.truncate(start);
+      badLines.bad(cells.line, MALFORMED, TOTALS);
     } else {
+      cells.addToColumns();
       text.appendCodePoint('}');
       badLines.good();
     }
@@ -195,7 +167,7 @@ final class CsvRows implements Converter {
   /**
    * The library wraps whatever is thrown beneath it. What is no fault of the row is thrown again.
    */
-  private static String causeOf(RuntimeException failure) throws IOException {
+  static String causeOf(RuntimeException failure) throws IOException {
     return switch (failure.getCause()) {
       case KeptLines.TooLong _ -> "a quote isn't closed, or the row has over 16 million characters";
       case IOException e -> throw e;
@@ -213,29 +185,57 @@ final class CsvRows implements Converter {
     long line;
     int count;
     boolean isBlank;
+    boolean areNames;
     @Nullable String fault;
+
+    /** By column: where its value starts in the text, and whether it was in quotes. */
+    private final int[] starts;
+
+    private final boolean[] wasQuoted;
+
+    Cells(int width) {
+      starts = new int[width];
+      wasQuoted = new boolean[width];
+    }
+
+    /** Once the row is known to be good. */
+    void addToColumns() {
+      byte[] json = text.bytes();
+      boolean hasBareNumber = false;
+      for (int at = 0; at < count; at++) {
+        int end = at + 1 < count ? starts[at + 1] - keys.get(at + 1).length : text.length();
+        columns.get(at).add(json, starts[at], end);
+        hasBareNumber |= !wasQuoted[at] && CsvColumn.isScalar(json[starts[at]]);
+      }
+      for (int at = 0; at < count && hasBareNumber; at++) {
+        if (wasQuoted[at] && CsvColumn.isScalar(json[starts[at]])) {
+          columns.get(at).addQuotedNumber();
+        }
+      }
+    }
 
     @Override
     protected void beginRecord(long startingLineNumber) {
       line = linesBefore + startingLineNumber;
       lines.keepFrom(line);
       count = 0;
+      areNames = true;
       fault = null;
     }
 
     @Override
     protected void addField(char[] chars, int offset, int length, boolean quoted) {
-      isBlank =
-          count == 0
-              && length > 0
-              && chars[offset] <= ' '
-              && new String(chars, offset, length).isBlank();
+      boolean isSpace =
+          length > 0 && chars[offset] <= ' ' && new String(chars, offset, length).isBlank();
+      isBlank = count == 0 && isSpace;
       if (count++ >= keys.size()) {
         return;
       }
       byte[] key = keys.get(count - 1);
       text.append(key, 0, key.length);
       int quote = text.length();
+      starts[count - 1] = quote;
+      wasQuoted[count - 1] = quoted;
       if (quoted && separator.equals("\t") && holdsRows(new String(chars, offset, length))) {
         throw new CsvParseException("stray quotes");
       }
@@ -244,7 +244,9 @@ final class CsvRows implements Converter {
         offset++;
         length--;
       }
-      if (length == 0) {
+      areNames = areNames && isName(written.get(count - 1), chars, offset, length);
+      totals.add(count - 1, chars, offset, length);
+      if (length == 0 || (isSpace && !quoted)) {
         text.append(NULL, 0, NULL.length);
       } else if (!JsonText.string(chars, offset, offset + length, text)) {
         fault = UNDECODABLE;
@@ -253,6 +255,19 @@ final class CsvRows implements Converter {
       } else if (hasZero(chars, offset, offset + length)) {
         fault = "the row holds U+0000, as a crash leaves it";
       }
+    }
+
+    /** After a byte-order mark, the parser takes quotes for a part of the cell. */
+    private static boolean isName(String name, char[] chars, int offset, int length) {
+      if (length < name.length() || (length > 0 && isOtherStart(name, chars[offset]))) {
+        return false;
+      }
+      String cell = ColumnNames.trimmed(new String(chars, offset, length));
+      return cell.equals(name) || (cell.startsWith("\"") && cell.equals('"' + name + '"'));
+    }
+
+    private static boolean isOtherStart(String name, char first) {
+      return Character.isLetterOrDigit(first) && (name.isEmpty() || first != name.charAt(0));
     }
 
     /**

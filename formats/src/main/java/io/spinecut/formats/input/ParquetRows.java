@@ -8,6 +8,7 @@ import dev.hardwood.InputFile;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
+import dev.hardwood.schema.SchemaNode;
 import io.spinecut.formats.source.ValueBuffer;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.EOFException;
@@ -20,6 +21,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Parquet as JSON Lines. Its index is at its end, so a stream is first copied to a temporary file.
  */
-final class ParquetRows implements Converter {
+final class ParquetRows implements TableRows {
   private static final byte[] SIGNATURE = {'P', 'A', 'R', '1'};
   private static final long LONGEST_STREAM = 4L << 30;
 
@@ -39,6 +41,7 @@ final class ParquetRows implements Converter {
   private final LongConsumer heap;
   private @Nullable ParquetFileReader file;
   private @Nullable RowReader rows;
+  private List<String> names = List.of();
   private ParquetValues.Writer writer = (_, _) -> {};
 
   /** {@code local} is a file that has the source's bytes, before any unpacking. */
@@ -94,6 +97,11 @@ final class ParquetRows implements Converter {
     return more;
   }
 
+  @Override
+  public List<String> names() {
+    return names;
+  }
+
   private boolean writeRow(ValueBuffer text) throws IOException {
     if (rows == null) {
       file = ParquetFileReader.open(new Ranges(channel));
@@ -103,7 +111,9 @@ final class ParquetRows implements Converter {
               .max()
               .orElse(0);
       heap.accept(Math.min(largest, READ_AHEAD_BYTES));
-      writer = ParquetValues.writer(file.getFileSchema().getRootNode());
+      SchemaNode.GroupNode root = file.getFileSchema().getRootNode();
+      names = root.children().stream().map(SchemaNode::name).toList();
+      writer = ParquetValues.writer(root, ArrowHint.of(file.getFileMetaData().keyValueMetadata()));
       rows = file.rowReader();
     }
     if (!rows.hasNext()) {

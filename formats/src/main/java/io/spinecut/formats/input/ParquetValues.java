@@ -54,27 +54,32 @@ final class ParquetValues {
         && !Arrays.equals(decoded.getBytes(UTF_8), (byte[]) raw.get());
   }
 
-  static Writer writer(SchemaNode node) {
+  static Writer writer(SchemaNode node, ArrowHint hint) {
     return switch (node) {
-      case SchemaNode.PrimitiveNode leaf -> scalar(leaf);
-      case SchemaNode.GroupNode group when group.isList() -> list(writer(group.getListElement()));
+      case SchemaNode.PrimitiveNode leaf -> scalar(leaf, hint);
+      case SchemaNode.GroupNode group when group.isList() ->
+          list(writer(group.getListElement(), hint.child(0)));
       case SchemaNode.GroupNode group when group.isMap() ->
-          map(writer(group.getMapKey()), writer(group.getMapValue()));
+          map(
+              writer(group.getMapKey(), hint.child(0).child(0)),
+              writer(group.getMapValue(), hint.child(0).child(1)));
       case SchemaNode.GroupNode group when group.isVariant() || group.isFile() ->
           throw unsupported(group);
-      case SchemaNode.GroupNode group -> object(group.children());
+      case SchemaNode.GroupNode group -> object(group.children(), hint);
     };
   }
 
-  private static Writer object(List<SchemaNode> fields) {
-    Writer[] writers = fields.stream().map(ParquetValues::field).toArray(Writer[]::new);
+  private static Writer object(List<SchemaNode> fields, ArrowHint hint) {
+    Writer[] writers = new Writer[fields.size()];
+    Arrays.setAll(writers, index -> field(fields.get(index), hint.child(index)));
+    List<String> names = ColumnNames.distinct(fields.stream().map(SchemaNode::name).toList());
     byte[][] keys = new byte[writers.length][];
     Arrays.setAll(
         keys,
         index -> {
           var key = new ValueBuffer();
           ascii(index == 0 ? "" : ",", key);
-          string(fields.get(index).name(), key);
+          string(names.get(index), key);
           key.appendCodePoint(':');
           return Arrays.copyOf(key.bytes(), key.length());
         });
@@ -91,8 +96,9 @@ final class ParquetValues {
   }
 
   /** Older writers repeat a field with no list around it. */
-  private static Writer field(SchemaNode node) {
-    return node.repetitionType() == RepetitionType.REPEATED ? list(writer(node)) : writer(node);
+  private static Writer field(SchemaNode node, ArrowHint hint) {
+    Writer one = writer(node, hint);
+    return node.repetitionType() == RepetitionType.REPEATED ? list(one) : one;
   }
 
   private static Writer list(Writer item) {
@@ -131,7 +137,21 @@ final class ParquetValues {
     };
   }
 
-  private static Writer scalar(SchemaNode.PrimitiveNode leaf) {
+  private static Writer scalar(SchemaNode.PrimitiveNode leaf, ArrowHint hint) {
+    if (hint.isPeriod()) {
+      throw SpinecutException.invalid(
+          "MALFORMED_PARQUET",
+          "the column '%s' has periods of pandas, as bare counters; write it with astype(str)"
+              .formatted(leaf.name()));
+    }
+    if (hint.placesOfSeconds() >= 0) {
+      return (value, text) ->
+          ascii(
+              BigDecimal.valueOf(((Number) value).longValue(), hint.placesOfSeconds())
+                  .stripTrailingZeros()
+                  .toPlainString(),
+              text);
+    }
     if (leaf.logicalType() instanceof LogicalType.IntType type && !type.isSigned()) {
       return (value, text) ->
           ascii(

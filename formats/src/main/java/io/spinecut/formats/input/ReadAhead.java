@@ -43,7 +43,8 @@ public final class ReadAhead implements Inputs, Closeable {
         Input next = inputs.next();
         ended = next == null;
         if (next != null) {
-          started.add(new Input(next.name(), new Buffered(Compression.unpack(next.bytes()))));
+          started.add(
+              new Input(next.name(), new Buffered(Compression.unpack(next.bytes())), next.file()));
         }
       }
     } catch (IOException | RuntimeException e) {

@@ -1,6 +1,7 @@
 package io.spinecut.formats.input;
 
 import io.spinecut.formats.source.Wire;
+import io.spinecut.tree.CsvColumns;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -13,8 +14,9 @@ import java.util.stream.Stream;
  *
  * @param first where the first {@link #LISTED} start
  * @param cause what is wrong with the very first
+ * @param columns what the rows of CSV that were kept have shown. The manifest keeps that
  */
-public record SkippedLines(long count, List<Line> first, String cause) {
+public record SkippedLines(long count, List<Line> first, String cause, CsvColumns columns) {
   public static final int LISTED = 100;
   public static final SkippedLines NONE = new SkippedLines(0, List.of(), "");
 
@@ -38,12 +40,21 @@ public record SkippedLines(long count, List<Line> first, String cause) {
     cause = cause.substring(0, Math.min(cause.length(), CAUSE_LENGTH));
   }
 
+  public SkippedLines(long count, List<Line> first, String cause) {
+    this(count, first, cause, CsvColumns.NONE);
+  }
+
+  public SkippedLines with(CsvColumns found) {
+    return new SkippedLines(count, first, cause, found);
+  }
+
   /** With those of later sources. */
   public SkippedLines plus(SkippedLines later) {
     return new SkippedLines(
         count + later.count,
         Stream.concat(first.stream(), later.first.stream()).toList(),
-        count > 0 ? cause : later.cause);
+        count > 0 ? cause : later.cause,
+        columns.plus(later.columns));
   }
 
   void write(DataOutput out) throws IOException {

@@ -12,6 +12,9 @@ import io.spinecut.formats.source.Compression;
 import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.formats.source.Wire;
 import io.spinecut.formats.xml.XmlSkimmer;
+import io.spinecut.tree.CsvColumns;
+import io.spinecut.tree.bits.ByteReader;
+import io.spinecut.tree.bits.ByteWriter;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -71,19 +74,27 @@ public final class TextRun implements Closeable {
         out.writeBoolean(hasOnlyBadLines);
         skipped.write(out);
         origins.write(out);
+        var columns = new ByteWriter();
+        skipped.columns().write(columns);
+        out.write(columns.toArray());
       });
     }
 
     public static Outcome fromBytes(byte[] bytes) {
       return Wire.decode(
           bytes,
-          in ->
-              new Outcome(
-                  in.readLong(),
-                  Wire.readBytes(in),
-                  in.readBoolean(),
-                  SkippedLines.read(in),
-                  Origins.read(in)));
+          in -> {
+            long end = in.readLong();
+            byte[] ending = Wire.readBytes(in);
+            boolean hasOnlyBadLines = in.readBoolean();
+            SkippedLines skipped = SkippedLines.read(in);
+            Origins origins = Origins.read(in);
+            // A worker of an earlier release ends here.
+            byte[] rest = in.readAllBytes();
+            CsvColumns columns =
+                rest.length == 0 ? CsvColumns.NONE : CsvColumns.read(new ByteReader(rest, 0));
+            return new Outcome(end, ending, hasOnlyBadLines, skipped.with(columns), origins);
+          });
     }
   }
 

@@ -1,6 +1,7 @@
 package io.spinecut.formats.json;
 
 import io.spinecut.formats.source.Output;
+import io.spinecut.tree.Codes;
 import io.spinecut.tree.DocumentVisitor;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
@@ -34,6 +35,7 @@ public final class JsonWriter implements DocumentVisitor {
 
   private final Output out;
   private final boolean lines;
+  private final Codes codes;
 
   /** The depths, in pages, at which the open value is a member whose key is {@code _}. */
   private final Map<Long, BitSet> oddMembers = new HashMap<>();
@@ -44,6 +46,12 @@ public final class JsonWriter implements DocumentVisitor {
   private boolean wroteLine;
 
   public JsonWriter(Output out, boolean lines) {
+    this(out, lines, Codes.NONE);
+  }
+
+  /** For the stored nodes of one document. */
+  public JsonWriter(Output out, boolean lines, Codes codes) {
+    this.codes = codes;
     this.out = out;
     this.lines = lines;
   }
@@ -69,7 +77,7 @@ public final class JsonWriter implements DocumentVisitor {
         oddMembers.computeIfAbsent(depth / PAGE_LEVELS, _ -> new BitSet()).set(levelInPage());
       }
     }
-    switch (label.type()) {
+    switch (codes.read(label).type()) {
       case OBJECT -> out.write('{');
       case ARRAY -> out.write('[');
       case STRING -> out.write('"');
@@ -98,7 +106,7 @@ public final class JsonWriter implements DocumentVisitor {
     if (label.kind() != NodeKind.ELEMENT || (lines && depth == 1)) {
       return;
     }
-    switch (label.type()) {
+    switch (codes.read(label).type()) {
       case OBJECT -> out.write('}');
       case ARRAY -> out.write(']');
       case STRING -> out.write('"');

@@ -5,6 +5,7 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.model.Answer;
 import io.spinecut.results.rows.CellKind;
+import io.spinecut.tree.Codes;
 import io.spinecut.tree.Label;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,13 +52,15 @@ public record Field(List<Case> cases) {
    * @param whole which of the node's values aren't cut short
    * @param narrowed gives a column that is good only on some rows, and may cost far less
    * @param member if the node is an attribute or the text of the row's element, its label
+   * @param codes the columns whose numbers show as strings
    */
   public record NodeCase(
       Operator<long[]> when,
       Operator<Texts> column,
       Whole whole,
       Function<Operator<long[]>, Operator<Texts>> narrowed,
-      @Nullable Label member)
+      @Nullable Label member,
+      Codes codes)
       implements Case {
     public static final int TEXT_CODE_POINTS = 200;
 
@@ -100,7 +103,12 @@ public record Field(List<Case> cases) {
                 switch (each) {
                   case NodeCase it ->
                       new NodeCase(
-                          it.when, it.narrowed.apply(rows), it.whole, it.narrowed, it.member);
+                          it.when,
+                          it.narrowed.apply(rows),
+                          it.whole,
+                          it.narrowed,
+                          it.member,
+                          it.codes);
                   case ReferenceCase it ->
                       new ReferenceCase(it.when, it.narrowed.apply(rows), it.narrowed);
                   default -> each;

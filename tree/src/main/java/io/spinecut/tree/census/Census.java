@@ -1,5 +1,7 @@
 package io.spinecut.tree.census;
 
+import io.spinecut.tree.Codes;
+import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.Description;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
@@ -45,6 +47,8 @@ public final class Census implements Profile {
   /** The hashes of the unlisted names, or null once some have come from another census. */
   private @Nullable BitSet hidden = new BitSet();
 
+  private CsvColumns columns = CsvColumns.NONE;
+
   private record Key(NodeKind kind, String name) {
     int hash() {
       return (int) (Bloom.hash(name.hashCode()) >>> -HASH_BITS);
@@ -58,7 +62,27 @@ public final class Census implements Profile {
     return tally;
   }
 
+  public CsvColumns columns() {
+    return columns;
+  }
+
+  /** A census that shares this one's tallies, which must not change any more. */
+  public Census with(CsvColumns others) {
+    Census same = new Census();
+    same.listed.putAll(listed);
+    same.unlisted.putAll(unlisted);
+    same.hidden = hidden;
+    same.columns = others;
+    return same;
+  }
+
+  @Override
+  public Codes codes(LabelTest test) {
+    return columns.isEmpty() ? Codes.NONE : Codes.of(columns.codes(test));
+  }
+
   public void merge(Census other) {
+    columns = columns.plus(other.columns);
     if (!other.unlisted.isEmpty()) {
       listed.forEach((key, tally) -> tally.incomplete |= other.mayHide(key));
     }
@@ -89,7 +113,11 @@ public final class Census implements Profile {
     if (value != null) {
       Tally tally = counting(new Key(label.kind(), label.name()));
       tally.values = Math.max(0, tally.values + change);
-      tally.numbers = Math.max(0, tally.numbers + (Numeral.parse(value) == null ? 0 : change));
+      BigDecimal number = Numeral.parse(value);
+      tally.numbers = Math.max(0, tally.numbers + (number == null ? 0 : change));
+      if (change > 0) {
+        tally.include(number);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.spinecut.tree.spine;
 
 import io.spinecut.tree.Crown;
+import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.Description;
 import io.spinecut.tree.Extent;
 import io.spinecut.tree.NodeKind;
@@ -92,6 +93,30 @@ public final class Manifest implements IndexedLayout {
         pieces.stream().mapToLong(piece -> piece.extent().before() + piece.extent().after()).sum();
   }
 
+  private Manifest(Manifest other, Census census) {
+    this.census = census;
+    format = other.format;
+    sourceBytes = other.sourceBytes;
+    chunks = other.chunks;
+    skeleton = other.skeleton;
+    pieceChunks = other.pieceChunks;
+    pieceSlots = other.pieceSlots;
+    depths = other.depths;
+    nodes = other.nodes;
+    rim = other.rim;
+    crown = other.crown;
+    ranges = other.ranges;
+  }
+
+  /** The same with these in place of its own. */
+  public Manifest with(CsvColumns columns) {
+    return columns.equals(csvColumns()) ? this : new Manifest(this, census.with(columns));
+  }
+
+  public CsvColumns csvColumns() {
+    return census.columns();
+  }
+
   /** The plan must be of a whole document, and no report may hold a mismatch. */
   public static Manifest of(
       SpinePlan plan, List<ChunkReport> reports, String format, long sourceBytes) {
@@ -133,7 +158,7 @@ public final class Manifest implements IndexedLayout {
     if (!same || converted.elements() != elements()) {
       throw conversionDiffers();
     }
-    return converted;
+    return converted.with(csvColumns());
   }
 
   public static SpinecutException conversionDiffers() {
@@ -194,8 +219,9 @@ public final class Manifest implements IndexedLayout {
     census.readForms(in, 0);
     RangeIndex ranges =
         in.position() < bytes.length ? RangeIndex.read(in, chunks.size()) : RangeIndex.UNKNOWN;
+    CsvColumns columns = in.position() < bytes.length ? CsvColumns.read(in) : CsvColumns.NONE;
     return new Manifest(
-        format, sourceBytes, chunks, pieces, census, depths, rim, _ -> crown, ranges);
+        format, sourceBytes, chunks, pieces, census.with(columns), depths, rim, _ -> crown, ranges);
   }
 
   private static List<StoredChunk> readChunks(ByteReader in) {
@@ -256,11 +282,14 @@ public final class Manifest implements IndexedLayout {
           depths.write(out);
           rim.write(out);
           crown.write(out);
-          if (ranges.equals(RangeIndex.UNKNOWN)) {
+          if (ranges.equals(RangeIndex.UNKNOWN) && csvColumns().isEmpty()) {
             census.writeForms(out);
           } else {
             census.writeAllForms(out);
             ranges.write(out);
+          }
+          if (!csvColumns().isEmpty()) {
+            csvColumns().write(out);
           }
         });
   }

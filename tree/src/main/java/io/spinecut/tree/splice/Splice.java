@@ -64,6 +64,9 @@ public final class Splice {
     Found target = position == ROOT ? root(ofBase) : element(ofBase.place(position));
     Found root = root(ofSource);
     Seam.requireFit(target.site, root.site, () -> root(ofBase).site);
+    if (position == ROOT || target.site.label().name().equals("json")) {
+      new AppendedColumns(base, source).requireHeading();
+    }
 
     List<Stretch> all = ofSource.stretches;
     int start = ofSource.cut(root.piece, root.site.start());
@@ -201,6 +204,6 @@ public final class Splice {
         != base.nodes() + source.nodes() - wrapperNodes - (joinedTo.isEmpty() ? 0 : 1)) {
       throw new IllegalStateException("an append has lost or gained nodes");
     }
-    return manifest;
+    return manifest.with(new AppendedColumns(base, source).merged());
   }
 }

@@ -1,6 +1,5 @@
 package io.spinecut.tree.write;
 
-import io.spinecut.tree.IetfDates;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringKind;
@@ -158,7 +157,7 @@ final class SortedCells {
     if (length == 0) {
       return StringKind.formOf(room.set(inline, 0, spellInline(cell)));
     }
-    return Cells.isWordy(values[cell]) && !IetfDates.mayHaveLength(length)
+    return Cells.isWordy(values[cell]) && StringKind.isSurelyOther(text[textStarts[cell]], length)
         ? StringKind.OTHER.form()
         : StringKind.formOf(room.set(text, textStarts[cell], textStarts[cell] + length));
   }

@@ -61,7 +61,10 @@ public final class FieldReader {
 
   private static String form(Field.Case each) {
     return each.getClass().getSimpleName()
-        + (each instanceof Field.NodeCase node && node.member() != null ? " of a member" : "");
+        + (each instanceof Field.NodeCase node && node.member() != null ? " of a member" : "")
+        + (each instanceof Field.NodeCase node && !node.codes().isEmpty()
+            ? " " + node.codes()
+            : "");
   }
 
   public static List<FieldReader> all(Frame frame, List<Field> fields, long[] rows) {

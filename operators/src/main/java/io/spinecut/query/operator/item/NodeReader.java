@@ -5,6 +5,7 @@ import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Frame;
+import io.spinecut.tree.Codes;
 import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
@@ -34,6 +35,7 @@ final class NodeReader {
   private final Texts texts;
   private final Field.Whole whole;
   private final @Nullable Label member;
+  private final Codes asStrings;
   private final int[] codes;
   private final List<Label> labels;
   private int read;
@@ -43,6 +45,7 @@ final class NodeReader {
     this.texts = frame.get(shown.column());
     this.whole = shown.whole();
     this.member = shown.member();
+    this.asStrings = shown.codes();
 
     rows = frame.owner() instanceof Frame owner ? owner : frame;
     codes = frame.scratch().ints();
@@ -63,7 +66,7 @@ final class NodeReader {
                   : own.size());
       own.clear();
     }
-    Label label = member != null ? member : labels.get(codes[row]);
+    Label label = member != null ? member : asStrings.read(frame::document, labels.get(codes[row]));
     var attributes = new LinkedHashMap<String, String>();
     boolean cut = false;
     for (Map.Entry<String, Slice> attribute : own.entrySet()) {

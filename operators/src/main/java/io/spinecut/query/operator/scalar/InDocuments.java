@@ -21,6 +21,12 @@ public final class InDocuments extends Operator<long[]> {
     documents = list.find(name);
   }
 
+  public InDocuments(List<Integer> indexes) {
+    super(Scope.DOCUMENT, "in", List.of(indexes), List.of());
+    documents = new BitSet();
+    indexes.forEach(documents::set);
+  }
+
   /** The name of each row's document. */
   public static Operator<Texts> names(DocumentList list) {
     return Nodes.stored(

@@ -43,6 +43,8 @@ public final class StringSurvey extends Sink<Sightings> {
     /** The values that can't be ordered as text against one date. */
     UNLIKE_A_DATE,
     NUMERALS,
+    /** Those that begin as ISO dates. */
+    DATES,
     /** The rows hold JSON numbers. */
     NUMBERS
   }
@@ -111,6 +113,7 @@ public final class StringSurvey extends Sink<Sightings> {
     return kind != StringKind.BLANK
         && form != usual
         && switch (aim) {
+          case DATES -> kind.beginsAsIsoDate();
           case NUMERALS -> kind == StringKind.NUMERAL;
           case UNLIKE_A_DATE ->
               kind != StringKind.DATE
@@ -171,7 +174,7 @@ public final class StringSurvey extends Sink<Sightings> {
           return partial;
         }
       }
-      if (aim == Aim.NUMERALS || hasWords(partial)) {
+      if (aim == Aim.NUMERALS || aim == Aim.DATES || hasWords(partial)) {
         texts.retain(UP_TO_DIGITS, left);
       }
       texts.retain(

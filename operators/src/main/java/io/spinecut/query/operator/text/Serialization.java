@@ -9,12 +9,14 @@ import io.spinecut.query.operator.scan.Scans;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.wire.Wire;
+import io.spinecut.tree.Codes;
 import io.spinecut.tree.Recording;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.IntFunction;
 
 /**
@@ -25,15 +27,16 @@ public final class Serialization extends TextScan<byte[], Texts> {
   private static final byte[] NOTHING = {};
 
   private final int mostRecorded;
+  private final Codes codes;
 
   /**
    * @param wanted elements, or the document node
    * @param mostBytes a text that is longer than this is right only so far
    */
-  public Serialization(Operator<long[]> wanted, int mostBytes) {
+  public Serialization(Operator<long[]> wanted, int mostBytes, Codes codes) {
     super(
         "serialization",
-        mostBytes,
+        codes.isEmpty() ? mostBytes : List.of(mostBytes, codes),
         new Source(
             Nodes.labelled(Subtrees.ROWS),
             Strings.EMPTY,
@@ -43,16 +46,21 @@ public final class Serialization extends TextScan<byte[], Texts> {
             /* isWhole= */ false),
         NOTHING);
     this.mostRecorded = Recording.GROWTH * (mostBytes + 1);
+    this.codes = codes;
+  }
+
+  private Subtrees subtrees(Frame frame) {
+    return new Subtrees(frame.tile(), mostRecorded, label -> codes.read(frame::document, label));
   }
 
   @Override
   byte[] summarizeText(Frame frame, long[] rows) {
-    return new Subtrees(frame.tile(), mostRecorded).beforeHole();
+    return subtrees(frame).beforeHole();
   }
 
   @Override
   byte[] summarizeAfterHole(Frame frame, long[] rows) {
-    return new Subtrees(frame.tile(), mostRecorded).afterHole();
+    return subtrees(frame).afterHole();
   }
 
   @Override
@@ -67,7 +75,7 @@ public final class Serialization extends TextScan<byte[], Texts> {
       return nowhere(frame.scratch());
     }
     Frame rows = frame.owner() instanceof Frame owner ? owner : frame;
-    Subtrees subtrees = new Subtrees(rows.tile(), mostRecorded);
+    Subtrees subtrees = subtrees(rows);
     long[] ranks = frame.scratch().longs();
     frame.tile().ranks(ranks);
     byte[] inHole = frame.boundary(this).inside().before();

@@ -13,6 +13,7 @@ import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Makes {@link Recording}s of a tile's nodes, each cut off at one length. */
@@ -23,6 +24,7 @@ final class Subtrees {
 
   private final Tile tile;
   private final int mostBytes;
+  private final UnaryOperator<Label> reading;
   private final char[] depths;
   private final long[] ranks;
   private final int[] codes;
@@ -38,7 +40,9 @@ final class Subtrees {
   /** Where the last recording ended, and so where the next most often starts. */
   private int afterLast;
 
-  Subtrees(Tile view, int mostBytes) {
+  /** {@code reading} gives a stored label as it is to be written. */
+  Subtrees(Tile view, int mostBytes, UnaryOperator<Label> reading) {
+    this.reading = reading;
     this.tile = view.expanded();
     this.mostBytes = mostBytes;
     int room = tile.rows() + SPARE_ROWS;
@@ -95,7 +99,7 @@ final class Subtrees {
       int open = depths[row];
       if (label.kind().isNode()) {
         if (openings[codes[row]] == null) {
-          openings[codes[row]] = Recording.opening(label);
+          openings[codes[row]] = Recording.opening(reading.apply(label));
         }
         recording.open(openings[codes[row]]);
         open++;

@@ -12,6 +12,7 @@ import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.lower.value.Atom.Truth;
 import io.spinecut.query.lower.value.Atoms;
+import io.spinecut.query.lower.value.CodeColumns;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.NodeSets;
@@ -96,7 +97,9 @@ final class NodeFunctions {
         nested,
         "NESTED_SUBTREES",
         "this node is inside another that is serialized, and writing each whole is quadratic: use outermost(...)");
-    var text = new Serialization(asked.and(nested.not()).operator(), Text.MAX_BYTES);
+    var text =
+        new Serialization(
+            asked.and(nested.not()).operator(), Text.MAX_BYTES, CodeColumns.below(context));
     var tooLong = Strings.longerThan(Text.MAX_BYTES, text);
     context.check(
         Mask.of(tooLong),

@@ -27,6 +27,7 @@ import io.spinecut.query.syntax.Parser;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -138,15 +139,24 @@ public final class NumberFunctions {
     }
     Context present = context.where(text.present());
     var start = text.text().use(present, TextUse.head(Numeral.MAX_BYTES + 1));
+    // Parquet's infinities are stored as strings, and pandas writes them so in CSV.
+    Mask infinite =
+        Coercions.ofType(text, JsonType.STRING)
+            .present()
+            .and(Mask.of(Strings.test("spells infinity", start, NumberFunctions::isInfinity)));
     Atoms.refuseValue(
         present,
         text.text(),
         text.text()
             .suspectedNonNumeric(present)
             .and(unread)
-            .and(Mask.of(Strings.test("spells a number", start, SPELLED_NUMBER))),
+            .and(Mask.of(Strings.test("spells a number", start, SPELLED_NUMBER)).or(infinite)),
         "NOT_A_NUMBER",
-        "this number is infinite, or too long to be exact: leave it out first, as in [. != 'INF']");
+        "this number is infinite, or too long to be exact: leave it out first by its text, as in [. != 'INF']");
+  }
+
+  private static boolean isInfinity(Slice text) {
+    return StringKind.of(StringKind.formOf(text)) == StringKind.INFINITY;
   }
 
   private static Numeric cast(Context context, Atom atom) {

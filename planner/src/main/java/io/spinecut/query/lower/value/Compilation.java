@@ -21,6 +21,7 @@ import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Output;
 import io.spinecut.query.physical.Parts;
+import io.spinecut.tree.Codes;
 import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.DocumentName;
 import io.spinecut.tree.JsonType;
@@ -128,6 +129,11 @@ public final class Compilation {
     @Override
     public StringForms stringForms(LabelTest test) {
       return stored.stringForms(test);
+    }
+
+    @Override
+    public Codes codes(LabelTest test) {
+      return stored.codes(test);
     }
 
     @Override

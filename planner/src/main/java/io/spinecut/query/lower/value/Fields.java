@@ -81,7 +81,7 @@ public final class Fields {
                       case BOOLEAN -> Answer.Type.BOOLEAN;
                       default -> Answer.Type.STRING;
                     }))
-        .having(before.forms());
+        .having(before.strings());
   }
 
   /** The way back: values that fields gave, as an atom of the same type as the model. */

@@ -27,9 +27,8 @@ import org.jspecify.annotations.Nullable;
  * nothing.
  *
  * @param masks the rows of each type that may occur
- * @param forms those that its strings may have
  */
-record JsonTypes(Map<JsonType, Mask> masks, StringForms forms) {
+record JsonTypes(Map<JsonType, Mask> masks, StringFacts strings) {
   /** Of a value that doesn't come from JSON. */
   static final JsonTypes NONE = only(JsonType.NONE);
 
@@ -42,7 +41,7 @@ record JsonTypes(Map<JsonType, Mask> masks, StringForms forms) {
           .or(Labels.of(NodeKind.PROCESSING_INSTRUCTION));
 
   static JsonTypes only(JsonType type) {
-    return new JsonTypes(Map.of(type, Mask.ALL), StringForms.ANY);
+    return new JsonTypes(Map.of(type, Mask.ALL), StringFacts.ANY);
   }
 
   /** Values that have one of some types, given the rows of each. */
@@ -52,11 +51,33 @@ record JsonTypes(Map<JsonType, Mask> masks, StringForms forms) {
     }
     Map<JsonType, Mask> masks = new EnumMap<>(JsonType.class);
     EnumSet.copyOf(possible).forEach(type -> masks.put(type, rows.apply(type)));
-    return new JsonTypes(Collections.unmodifiableMap(masks), StringForms.ANY);
+    return new JsonTypes(Collections.unmodifiableMap(masks), StringFacts.ANY);
   }
 
-  JsonTypes having(StringForms known) {
+  JsonTypes having(StringFacts known) {
     return new JsonTypes(masks, known);
+  }
+
+  /** Those that its strings may have. */
+  StringForms forms() {
+    return strings.forms();
+  }
+
+  /** With one type in place of some others, on some rows. */
+  JsonTypes turning(Mask rows, JsonType into, JsonType... from) {
+    if (rows.isNone() || !mayBe(from)) {
+      return this;
+    }
+    Set<JsonType> after = EnumSet.copyOf(possible());
+    after.removeAll(rows.isAll() ? List.of(from) : List.of());
+    after.add(into);
+    return of(
+            after,
+            type ->
+                type == into
+                    ? is(into).or(is(from).and(rows))
+                    : List.of(from).contains(type) ? is(type).and(rows.not()) : is(type))
+        .having(strings);
   }
 
   /**
@@ -86,16 +107,18 @@ record JsonTypes(Map<JsonType, Mask> masks, StringForms forms) {
         && profile.mayHaveType(Labels.ELEMENTS.toTest(), JsonType.NONE)) {
       all.add(JsonType.NONE);
     }
-    return of(
-            all,
-            type -> {
-              Mask any = labelled(null, type);
-              Mask own = elements.isEmpty() ? Mask.NONE : labelled(elements.exactName(), type);
-              own = type == JsonType.NONE ? own.or(Mask.of(untyped)) : own;
-              return own.or(Mask.of(text).and(any.scan(Axis.PARENT)))
-                  .or(Mask.of(document).and(any.scan(Axis.CHILD)));
-            })
-        .having(profile.stringForms(labels.toTest()));
+    JsonTypes stored =
+        of(
+                all,
+                type -> {
+                  Mask any = labelled(null, type);
+                  Mask own = elements.isEmpty() ? Mask.NONE : labelled(elements.exactName(), type);
+                  own = type == JsonType.NONE ? own.or(Mask.of(untyped)) : own;
+                  return own.or(Mask.of(text).and(any.scan(Axis.PARENT)))
+                      .or(Mask.of(document).and(any.scan(Axis.CHILD)));
+                })
+            .having(StringFacts.of(profile.stringForms(labels.toTest())));
+    return CodeColumns.read(stored, labels, profile);
   }
 
   private static Set<JsonType> possible(Labels labels, Profile profile) {
@@ -115,14 +138,14 @@ record JsonTypes(Map<JsonType, Mask> masks, StringForms forms) {
     Set<JsonType> both = EnumSet.copyOf(chosen.possible());
     both.addAll(others.possible());
     return of(both, type -> condition.and(chosen.is(type)).or(condition.not().and(others.is(type))))
-        .having(chosen.forms.or(others.forms));
+        .having(chosen.strings.or(others.strings));
   }
 
   /** The types of the values that have one of some. With no such value, they stay as they are. */
   JsonTypes among(List<JsonType> kept) {
     Set<JsonType> left = EnumSet.copyOf(possible());
     left.retainAll(kept);
-    return left.isEmpty() ? this : of(left, this::is).having(forms);
+    return left.isEmpty() ? this : of(left, this::is).having(strings);
   }
 
   Set<JsonType> possible() {
@@ -150,6 +173,6 @@ record JsonTypes(Map<JsonType, Mask> masks, StringForms forms) {
   JsonTypes via(Route route) {
     return route.moves().isEmpty() || isConstant()
         ? this
-        : of(possible(), type -> route.backward(Gathers.ANY, is(type))).having(forms);
+        : of(possible(), type -> route.backward(Gathers.ANY, is(type))).having(strings);
   }
 }

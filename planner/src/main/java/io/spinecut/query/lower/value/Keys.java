@@ -92,7 +92,7 @@ public final class Keys {
   public static Atom toSortBy(Context context, Value value) {
     List<Atom> each =
         Singles.singleOfEachType(context, value).stream()
-            .map(atom -> checked(context, atom))
+            .map(atom -> (Atom) CodeColumns.asOrdered(context, checked(context, atom)))
             .toList();
     StringChecks.ofSortKey(context, new Items(List.copyOf(each), true));
     each = each.stream().map(atom -> ClockOrder.key(context, atom)).toList();
@@ -107,7 +107,8 @@ public final class Keys {
 
   /** Whether distinct values are to be sorted in the order in which they come. */
   public static boolean sortAsSpelled(Value distinct) {
-    return !distinct.isConstant() || !StringChecks.forms(distinct).mayMixLayouts();
+    StringFacts strings = StringFacts.among(distinct);
+    return !distinct.isConstant() || !(strings.forms().mayMixLayouts() || strings.mayBeAmounts());
   }
 
   /** Fails the query where that order would mislead. */
@@ -194,7 +195,7 @@ public final class Keys {
             text.text(),
             text.present(),
             true,
-            JsonTypes.of(possible, _ -> Mask.NONE).having(StringChecks.forms(atoms)))
+            JsonTypes.of(possible, _ -> Mask.NONE).having(StringFacts.among(atoms)))
         : model;
   }
 

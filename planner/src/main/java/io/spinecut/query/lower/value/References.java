@@ -16,6 +16,7 @@ import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Field.NodeCase;
 import io.spinecut.query.physical.Field.Whole;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.tree.Codes;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
@@ -48,15 +49,17 @@ final class References {
 
   private static NodeCase json(Context context, Mask present) {
     Mask shown = context.live();
+    Codes codes = CodeColumns.below(context);
     if (!context.compilation().showsWholeValues()) {
       Function<Mask, Operator<Texts>> start =
-          rows -> new Serialization(rows.operator(), NodeCase.TEXT_BYTES);
+          rows -> new Serialization(rows.operator(), NodeCase.TEXT_BYTES, codes);
       return new NodeCase(
           present.operator(),
           start.apply(shown),
           Whole.NOTHING,
           few -> start.apply(Mask.of(few).and(shown)),
-          null);
+          null,
+          Codes.NONE);
     }
     Mask nested = Reach.ANCESTOR.gather(Gathers.SUM, Amounts.ONE.where(shown)).atLeast(MOST_NESTED);
     context.check(
@@ -66,8 +69,9 @@ final class References {
                 + MOST_NESTED
                 + " others that are listed, and writing each whole is")
             + " quadratic: list outermost(...), or some members of each, as in [$x/id, $x/text]");
-    Operator<Texts> text = new Serialization(shown.and(nested.not()).operator(), Text.MAX_BYTES);
-    return new NodeCase(present.operator(), text, Whole.EVERYTHING, _ -> text, null);
+    Operator<Texts> text =
+        new Serialization(shown.and(nested.not()).operator(), Text.MAX_BYTES, codes);
+    return new NodeCase(present.operator(), text, Whole.EVERYTHING, _ -> text, null, Codes.NONE);
   }
 
   private static Field withText(Context context, Nodes self, JsonTypes types, Mask scalars) {
@@ -84,7 +88,12 @@ final class References {
     Mask others = scalars.and(leaves.not());
     return Field.of(
         new NodeCase(
-            present.and(leaves).operator(), text, Whole.EVERYTHING, _ -> text, member(self)),
+            present.and(leaves).operator(),
+            text,
+            Whole.EVERYTHING,
+            _ -> text,
+            member(self),
+            CodeColumns.on(context)),
         start(context.where(others), self, present, others, Whole.ATTRIBUTES));
   }
 
@@ -110,7 +119,8 @@ final class References {
         few ->
             Strings.choose(
                 withText.operator(), narrowed == null ? start : narrowed.apply(few), Strings.EMPTY),
-        member(self));
+        member(self),
+        CodeColumns.on(context));
   }
 
   private static @Nullable Label member(Nodes self) {

@@ -1,11 +1,15 @@
 package io.spinecut.query.lower.value;
 
+import static io.spinecut.tree.StringKind.AMOUNT;
 import static io.spinecut.tree.StringKind.DATE;
 import static io.spinecut.tree.StringKind.IETF_DATE;
+import static io.spinecut.tree.StringKind.INFINITY;
 import static io.spinecut.tree.StringKind.LOCAL_DATE;
+import static io.spinecut.tree.StringKind.LOOSE_TIMESTAMP;
 import static io.spinecut.tree.StringKind.NUMERAL;
 import static io.spinecut.tree.StringKind.SIGNED_DATE;
 import static io.spinecut.tree.StringKind.TIMESTAMP;
+import static io.spinecut.tree.StringKind.TIME_OF_DAY;
 
 import io.spinecut.query.operator.sink.Sightings;
 import io.spinecut.query.operator.sink.Sightings.Sighting;
@@ -41,7 +45,105 @@ final class StringVerdicts {
   }
 
   static Optional<String> onSortKey(Sightings strings, Sightings numbers) {
-    return onKey(strings, numbers, false).or(() -> onNodes(strings, strings));
+    return onKey(strings, numbers, false)
+        .or(() -> numbers.all().isEmpty() ? Optional.empty() : besideNumbers(strings))
+        .or(() -> onNodes(strings, strings));
+  }
+
+  /** Strings come after all numbers, whatever they mean. */
+  private static Optional<String> besideNumbers(Sightings strings) {
+    return strings
+        .of(AMOUNT)
+        .findFirst()
+        .map(amount -> amounts(amount, "") + found(List.of(amount)))
+        .or(() ->
+            strings
+                .of(INFINITY)
+                .filter(it -> StringKind.isIrregular(it.form()))
+                .findFirst()
+                .map(StringVerdicts::infinity));
+  }
+
+  private static String infinity(Sighting value) {
+    return ("minus infinity would be ordered as text, after all numbers: write"
+                + " number(replace(%1$s, 'inf(inity)?', '1e999', 'i'))")
+            .formatted(name(value))
+        + found(List.of(value));
+  }
+
+  private static String amounts(Sighting value, String also) {
+    return ("numbers with a unit, grouped digits or a decimal comma would be ordered as text: write"
+            + " number(replace(%1$s, '[^0-9.-]', '')), or for a decimal comma"
+            + " number(translate(replace(%1$s, '[^0-9,-]', ''), ',', '.'))%2$s"
+            + AS_TEXT)
+        .formatted(name(value), also);
+  }
+
+  /**
+   * If both sides have numbers: an amount that is irregular, or one and a number of another form.
+   */
+  private static Optional<List<Sighting>> disagreeingAmounts(Sightings left, Sightings right) {
+    if (!Stream.of(left, right).allMatch(side -> side.has(AMOUNT) || side.has(NUMERAL))) {
+      return Optional.empty();
+    }
+    Sightings both = new Sightings();
+    Stream.concat(left.all().stream(), right.all().stream()).forEach(both::add);
+    return disagreeing(both, both, AMOUNT).or(() -> pair(both, AMOUNT, both, NUMERAL));
+  }
+
+  private static Optional<List<Sighting>> pair(
+      Sightings left, StringKind one, Sightings right, StringKind other) {
+    return left.of(one)
+        .findFirst()
+        .flatMap(a -> right.of(other).findFirst().map(b -> List.of(a, b)));
+  }
+
+  /** A loose timestamp on one side, if the other has any timestamp. */
+  private static Optional<List<Sighting>> loose(Sightings left, Sightings right) {
+    return pair(left, LOOSE_TIMESTAMP, right, TIMESTAMP)
+        .or(() -> pair(left, TIMESTAMP, right, LOOSE_TIMESTAMP))
+        .or(() -> disagreeing(left, right, LOOSE_TIMESTAMP));
+  }
+
+  private static String hours(List<Sighting> values) {
+    String name = name(values.getFirst());
+    if (values.stream().anyMatch(it -> it.text().matches("(?is).*[ap]m"))) {
+      return ("times with AM or PM would be ordered as text: for each, write"
+                  + " replace(replace(replace(upper-case(%1$s), '(\\d+:[0-9:.]+) ?([AP]M)', '$2 $1'),"
+                  + " 'M 12:', 'M 0:'), ' (\\d:)', ' 0$1')"
+                  + AS_TEXT)
+              .formatted(name)
+          + found(values);
+    }
+    return ("times whose hour isn't padded would be compared as text: for each, write"
+                + " replace(replace(%1$s, '(\\d+:.*)', '0$1'), '0(\\d\\d:)', '$1')"
+                + AS_TEXT)
+            .formatted(name)
+        + found(values);
+  }
+
+  /** For an equality, where timestamps of one form compare by their clocks. */
+  static Optional<String> onEquality(Sightings left, Sightings right) {
+    return pair(left, TIMESTAMP, right, DATE)
+        .or(() -> pair(left, DATE, right, TIMESTAMP))
+        .or(() -> pair(left, LOOSE_TIMESTAMP, right, DATE))
+        .or(() -> pair(left, DATE, right, LOOSE_TIMESTAMP))
+        .map(StringVerdicts::timestampAndDate)
+        .or(() ->
+            pair(left, LOOSE_TIMESTAMP, right, TIMESTAMP)
+                .or(() -> pair(left, TIMESTAMP, right, LOOSE_TIMESTAMP))
+                .map(StringVerdicts::hours))
+        .or(() ->
+            disagreeing(left, right, TIMESTAMP)
+                .map(pair -> timestamps(pair, "xs:dateTime", " on both sides")));
+  }
+
+  private static String timestampAndDate(List<Sighting> pair) {
+    return ("as text, a timestamp never equals a date: write xs:date(%1$s) for the day, or"
+                + " xs:dateTime(%1$s) for the instant, on both sides"
+                + AS_TEXT)
+            .formatted(name(pair.getFirst()))
+        + found(pair);
   }
 
   static Optional<String> onNodes(Sightings left, Sightings right) {
@@ -62,7 +164,7 @@ final class StringVerdicts {
               + AS_TEXT.formatted(name(value))
               + found(List.of(value)));
     }
-    if (literal.kind() == StringKind.OTHER || literal.kind() == StringKind.PLACEHOLDER) {
+    if (isWord(literal.kind())) {
       return Optional.empty();
     }
     if (!literal.kind().beginsAsIsoDate()) {
@@ -74,7 +176,16 @@ final class StringVerdicts {
         .filter(it -> !it.kind().beginsAsIsoDate())
         .findFirst()
         .map(value -> noDate(value, text))
-        .or(() -> literal.kind() == DATE ? Optional.empty() : onTimestamp(values, literal));
+        .or(() -> loose(values, other).map(StringVerdicts::hours))
+        .or(() -> literal.kind() == TIMESTAMP ? onTimestamp(values, literal) : Optional.empty());
+  }
+
+  /** Whether text order suits it among strings. */
+  static boolean isWord(StringKind kind) {
+    return switch (kind) {
+      case OTHER, PLACEHOLDER, FALSE, INFINITY, BLANK -> true;
+      default -> false;
+    };
   }
 
   /** Whether a literal may mean a date, but no ISO date begins so. */
@@ -124,11 +235,22 @@ final class StringVerdicts {
           && side.areAll(kind -> kind == LOCAL_DATE || kind.beginsAsIsoDate())
           && !left.all().isEmpty()
           && !right.all().isEmpty()) {
+        if (local.orElseThrow().text().matches("(?s)\\d{4}.\\d\\d.\\d\\d.*")) {
+          return local.map(date -> hours(List.of(date)));
+        }
         return local.map(date ->
             "dates whose year isn't first, or whose parts aren't padded, would be ordered as text: write "
                 + byParts(date, ", which is")
                 + AS_TEXT.formatted(name(date))
                 + found(List.of(date)));
+      }
+      Optional<List<Sighting>> amounts = disagreeingAmounts(left, right);
+      if (amounts.isPresent() && side.areAll(kind -> kind == AMOUNT || kind == NUMERAL)) {
+        return Optional.of(amounts(side.all().getFirst(), also) + found(amounts.get()));
+      }
+      Optional<List<Sighting>> times = disagreeing(left, right, TIME_OF_DAY);
+      if (times.isPresent() && side.areAll(TIME_OF_DAY)) {
+        return times.map(StringVerdicts::hours);
       }
       for (StringKind kind : List.of(NUMERAL, SIGNED_DATE)) {
         Optional<List<Sighting>> pair = disagreeing(left, right, kind);
@@ -140,7 +262,10 @@ final class StringVerdicts {
     }
     String function = left.has(DATE) || right.has(DATE) ? "to-unix-time" : "xs:dateTime";
     String both = left.equals(right) ? "" : " on both sides";
-    return disagreeing(left, right, TIMESTAMP).map(pair -> timestamps(pair, function, both));
+    return loose(left, right)
+        .map(StringVerdicts::hours)
+        .or(() ->
+            disagreeing(left, right, TIMESTAMP).map(pair -> timestamps(pair, function, both)));
   }
 
   /** If both sides have a kind: a value of it that is irregular, or two that differ in form. */
@@ -178,7 +303,7 @@ final class StringVerdicts {
         pair.stream().anyMatch(StringVerdicts::hasOnlyZoneName)
             ? ", with a replace for each zone's name"
             : "";
-    return "timestamps %s would be ordered as text: write %s(%s)%s"
+    return "timestamps %s would be compared as text: write %s(%s)%s"
             .formatted(difference, function, readable(name, pair), each + also)
         + AS_TEXT.formatted(name)
         + found(pair);

@@ -67,7 +67,7 @@ record Tagging(Atom model) {
         JsonTypes.of(
                 like.types().possible(),
                 type -> Mask.of(Strings.startsWith(whole, Strings.constant(tag(type)))))
-            .having(like.types().forms()));
+            .having(like.types().strings()));
   }
 
   private static String tag(JsonType type) {

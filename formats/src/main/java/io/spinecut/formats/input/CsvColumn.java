@@ -1,0 +1,50 @@
+package io.spinecut.formats.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.spinecut.tree.CsvColumns;
+
+/** Learns from a column's cells whether it holds codes. */
+final class CsvColumn {
+  private boolean hasText;
+  private boolean hasNumbers;
+
+  /** Takes a cell as JSON. */
+  void add(byte[] json, int from, int to) {
+    if (isScalar(json[from])) {
+      hasNumbers = true;
+      hasText = hasText || hasOddExponent(json, from, to);
+    } else if (json[from] == '"' && !hasText) {
+      String cell = new String(json, from + 1, to - from - 2, UTF_8).replace("\\\\", "\\");
+      CellKind kind = CellKind.of(cell);
+      hasText = kind != CellKind.MISSING && !kind.isNumber();
+    }
+  }
+
+  /** Whether a JSON value that starts so is a number or a Boolean. */
+  static boolean isScalar(byte first) {
+    return first != '"' && first != 'n';
+  }
+
+  /** For a number in quotes, from a writer that puts none around other numbers. */
+  void addQuotedNumber() {
+    hasText = true;
+  }
+
+  /** Whether a JSON number has an exponent as no program writes one, like 10e2 and 0e77. */
+  private static boolean hasOddExponent(byte[] number, int from, int to) {
+    int at = from;
+    while (at < to && number[at] >= '0' && number[at] <= '9') {
+      at++;
+    }
+    return at > from
+        && at < to
+        && number[at] != '.'
+        && number[at + 1] >= '0'
+        && (at - from > 1 || number[from] == '0' || to - at > "e308".length());
+  }
+
+  CsvColumns.Content content() {
+    return new CsvColumns.Content(hasText, hasNumbers);
+  }
+}

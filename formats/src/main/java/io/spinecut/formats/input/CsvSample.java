@@ -1,0 +1,164 @@
+package io.spinecut.formats.input;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.spinecut.tree.Numeral;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** The first rows of a CSV file, as one separator splits them. They show what its first line is. */
+record CsvSample(String separator, List<String> names, List<List<String>> rows) {
+  /** A name alone, such as 10 or 2020, is more likely a value than one of a series of columns. */
+  private static final int SHORTEST_SERIES = 2;
+
+  private static final int SHORTEST_COUNT = 4;
+
+  /** The rows that have as many cells as the heading. */
+  private List<List<String>> fitting() {
+    return rows.stream().filter(row -> row.size() == names.size()).toList();
+  }
+
+  /**
+   * Above 0 if this reading is likelier than one with a rarer separator, and 0 if there is no
+   * telling. Both split the heading.
+   */
+  int compareToRarer(CsvSample rarer) {
+    int order = Integer.compare(fitting().size(), rarer.fitting().size());
+    order = order != 0 ? order : Boolean.compare(rarer.splitsQuotes(), splitsQuotes());
+    if (order != 0) {
+      return order;
+    }
+    boolean isProse = separator.endsWith(" ") || names.stream().anyMatch(it -> it.startsWith(" "));
+    if (rarer.separator.startsWith("\t") || isProse || rarer.hasOnlyInAmounts(separator)) {
+      return -1;
+    }
+    order = Integer.compare(names.size(), rarer.names.size());
+    return order == 0 && fitting().isEmpty() ? -1 : order;
+  }
+
+  private boolean splitsQuotes() {
+    return names.stream().filter(it -> it.chars().filter(c -> c == '"').count() % 2 == 1).count()
+        > 1;
+  }
+
+  private boolean hasOnlyInAmounts(String mark) {
+    List<String> cells =
+        rows.stream().flatMap(List::stream).filter(it -> it.contains(mark)).toList();
+    // In 1,5;6,3 every cell would be an amount, and the names alone can tell.
+    return !cells.isEmpty()
+        && names.stream().anyMatch(it -> !it.contains(mark))
+        && cells.stream().allMatch(it -> CellKind.of(it) == CellKind.AMOUNT);
+  }
+
+  /** Whether this separator makes a wider table of the rows than another makes of the heading. */
+  boolean showsTableBelow(CsvSample chosen) {
+    long alike =
+        rows.stream()
+            .filter(row -> row.size() > names.size())
+            .collect(groupingBy(List::size, counting()))
+            .values()
+            .stream()
+            .reduce(0L, Math::max);
+    return alike > 1
+        && 2 * alike > rows.size()
+        && (chosen.names.size() == 1
+            || (separator.charAt(0) != chosen.separator.charAt(0)
+                && alike > chosen.fitting().size()));
+  }
+
+  /** Whether it is a title in the first cell, which a spreadsheet pads with empty ones. */
+  boolean startsWithPaddedTitle() {
+    return names.size() > 1 && names.stream().skip(1).allMatch(String::isBlank);
+  }
+
+  /**
+   * Whether the first line has gaps or is prose, and stands alone or above what looks like a
+   * heading.
+   */
+  boolean mayStartWithTitle() {
+    long filled = names.stream().filter(it -> !it.isBlank()).count();
+    List<List<String>> below = fitting();
+    // A title with a comma in it has a space after that, which the rows lack.
+    boolean isProse = names.stream().anyMatch(it -> it.startsWith(" ") || it.endsWith(":"));
+    if ((filled == names.size() && !isProse) || below.isEmpty()) {
+      return false;
+    }
+    var rest = new CsvSample(separator, below.getFirst(), below.subList(1, below.size()));
+    // An index of pandas has no name, so a last name alone may be a heading.
+    return rest.names.stream().allMatch(it -> CellKind.of(it) == CellKind.TEXT)
+        && (rest.hasWordAboveData() || (filled == 1 && names.getLast().isBlank()));
+  }
+
+  /** Whether the first line looks like the rows below it. */
+  boolean mayStartWithRow() {
+    List<String> suspects = columns().filter(this::isLikeItsCells).mapToObj(names::get).toList();
+    if (suspects.isEmpty()) {
+      return false;
+    }
+    List<BigDecimal> numbers = names.stream().map(Numeral::parse).filter(Objects::nonNull).toList();
+    if (!suspects.stream().allMatch(it -> CellKind.of(it).isNumber())) {
+      return !hasWordAboveData();
+    }
+    boolean areYears =
+        columns()
+            .filter(this::isLikeItsCells)
+            .allMatch(at ->
+                CellKind.of(names.get(at)) == CellKind.YEAR && !has(at, it -> it == CellKind.YEAR));
+    if (hasWordAboveData()) {
+      return !areYears && !isSeries(numbers);
+    }
+    return !(areYears && isSeries(numbers)) && !countsColumns(numbers);
+  }
+
+  private static boolean isSeries(List<BigDecimal> numbers) {
+    List<BigDecimal> sorted = numbers.stream().distinct().sorted().toList();
+    return numbers.size() >= SHORTEST_SERIES
+        && (numbers.equals(sorted) || numbers.equals(sorted.reversed()));
+  }
+
+  /** As pandas numbers the columns after its index, and people the days after a name. */
+  private boolean countsColumns(List<BigDecimal> numbers) {
+    int first = !numbers.isEmpty() && numbers.getFirst().signum() == 0 ? 0 : 1;
+    return numbers.size() < names.size()
+        && (numbers.size() >= SHORTEST_COUNT || (first == 0 && names.getFirst().isBlank()))
+        && IntStream.range(0, numbers.size())
+            .allMatch(at -> numbers.get(at).compareTo(BigDecimal.valueOf((long) first + at)) == 0);
+  }
+
+  private boolean isLikeItsCells(int column) {
+    CellKind name = CellKind.of(names.get(column));
+    List<CellKind> cells = kinds(column);
+    if (name.isNumber()) {
+      return rows.isEmpty()
+          || cells.stream().anyMatch(it -> it.isNumber() || it == CellKind.AMOUNT);
+    }
+    return name.isData()
+        && cells.stream().anyMatch(it -> it == name || (name == CellKind.PADDED && it.isNumber()));
+  }
+
+  private boolean hasWordAboveData() {
+    return columns()
+        .anyMatch(at -> CellKind.of(names.get(at)) == CellKind.TEXT && has(at, CellKind::isData));
+  }
+
+  /** Whether a column has values, and only of some kinds. */
+  private boolean has(int column, Predicate<CellKind> kinds) {
+    List<CellKind> cells = kinds(column);
+    return !cells.isEmpty() && cells.stream().allMatch(kinds);
+  }
+
+  private List<CellKind> kinds(int column) {
+    return fitting().stream()
+        .map(row -> CellKind.of(row.get(column)))
+        .filter(kind -> kind != CellKind.MISSING)
+        .toList();
+  }
+
+  private IntStream columns() {
+    return IntStream.range(0, names.size());
+  }
+}

@@ -1,0 +1,100 @@
+package io.spinecut.formats;
+
+import static io.spinecut.formats.input.InputFormat.CSV;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What the first line of a CSV file is taken for. In these sources a slash ends a line. */
+class CsvHeadingTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          k,"load; kg",n/1,2,3 ~ {'k':1,'load; kg':2,'n':3}
+          k,"a;b"/1,"x;y" ~ {'k':1,'a;b':'x;y'}
+          k,P(a|b)/x,2 ~ {'k':'x','P(a|b)':2}
+          k,in|out,n/1,x|y,3 ~ {'k':1,'in|out':'x|y','n':3}
+          k,w;h,n/1,5;6,3 ~ {'k':1,'w;h':'5;6','n':3}
+          net, EUR;gross, EUR/1,5;2,5 ~ {'net, EUR':'1,5','gross, EUR':'2,5'}
+          epoch, score/1,2 ~ {'epoch':1,'score':2}
+          k,\u00a0n\u202f,\u200bm/x, ,2 ~ {'k':'x','n':null,'m':2}
+          n,n,n_2,n/1,2,3,4 ~ {'n':1,'n_3':2,'n_2':3,'n_4':4}
+          k,n,,/x,1,, ~ {'k':'x','n':1,'':null,'_2':null}
+          ,city/0,Oslo/1,Bern ~ {'':0,'city':'Oslo'}{'':1,'city':'Bern'}
+          ,0,1/0,7,8 ~ {'':0,'0':7,'1':8}
+          land,2019,2020/x,5,6 ~ {'land':'x','2019':5,'2020':6}
+          land,2019,2020/x,1950,6/y,3,2000 ~ {'land':'x','2019':1950,'2020':6}{'land':'y','2019':3,'2020':2000}
+          land,2024-01,2024-02/x,5,6 ~ {'land':'x','2024-01':5,'2024-02':6}
+          n,0.5,0.9/1,2,3 ~ {'n':1,'0.5':2,'0.9':3}
+          who,1,2,3,4/x,8,8,0,4 ~ {'who':'x','1':8,'2':8,'3':0,'4':4}
+          sep=,/land,2020/x,5 ~ {'land':'x','2020':5}
+          sep=,/tags/a;b/c;d ~ {'tags':'a;b'}{'tags':'c;d'}
+          sep=,/in|out,n/x|y,3 ~ {'in|out':'x|y','n':3}
+          firm,n/Shell,1/BP,2/Total,4 ~ {'firm':'Shell','n':1}{'firm':'BP','n':2}{'firm':'Total','n':4}
+          """)
+  void isReadAsMeant(String source, String rows) {
+    assertThat(Converted.of(CSV, false, source.replace('/', '\n')).outcome())
+        .isEqualTo(Converted.plain(Format.JSONL, rows.replace('\'', '"')));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          7,0.25,2023-05-01/8,0.5,2023-05-02 ~ needs a heading
+          1,2,3/4,5,6 ~ needs a heading
+          a,1,2/b,3,4 ~ needs a heading
+          ida,2000/max,350 ~ needs a heading
+          K4,10/1001,20 ~ needs a heading
+          ida,2023-05-01/max,2023-05-02 ~ needs a heading
+          ida,ida@example.org/max,max@example.org ~ needs a heading
+          ida,00501/max,10001 ~ needs a heading
+          17/18 ~ needs a heading
+          ida,30 ~ needs a heading
+          Stock in June/part;n/a;1 ~ title
+          Stock/as counted//part|n/a|1/b|2 ~ title
+          Stock, June/part;n/a;1,5/b;2,5 ~ title
+          ,Stock,/part,n,m/a,1,2 ~ title
+          ,Stock,/part,bin,note/a,b,c ~ title
+          ,Stock/part,n/a,1 ~ title
+          Stock,June,/part,n,m/a,1,2 ~ title
+          Stock, June/part,n/a,1/b,2 ~ title
+          in|out,n/x|y,3 ~ two separators
+          """)
+  void isRefusedWithARemedy(String source, String cause) {
+    for (boolean skip : new boolean[] {false, true}) {
+      assertThat(Converted.of(CSV, skip, source.replace('/', '\n')).outcome())
+          .startsWith("!MALFORMED_CSV f1: Line 1: ")
+          .contains(cause, "sep=");
+    }
+  }
+
+  @Test
+  void aLaterFileSpellsItsNamesAsTheFirst() {
+    assertThat(Converted.of(CSV, false, "k,n\nx,1\n", "k,N\ny,2\n").outcome())
+        .startsWith("!MALFORMED_CSV f2: Line 1: the heading has 'N' for");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          \ufeff"k","n" ~ heading is repeated
+          k , n ~ heading is repeated
+          Grand total,3.75 ~ totals
+          """)
+  void isNoRow(String line, String cause) {
+    String rows = "k,n\nx,1.5\ny,2.25\n";
+    assertThat(Converted.of(CSV, false, rows + line).outcome()).contains("Line 4", cause);
+    assertThat(Converted.of(CSV, true, rows + line).outcome())
+        .isEqualTo(Converted.of(CSV, false, rows).outcome());
+  }
+}

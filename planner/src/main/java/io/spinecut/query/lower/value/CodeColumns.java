@@ -1,0 +1,127 @@
+package io.spinecut.query.lower.value;
+
+import static io.spinecut.tree.JsonType.BOOLEAN;
+import static io.spinecut.tree.JsonType.NUMBER;
+import static io.spinecut.tree.JsonType.STRING;
+
+import io.spinecut.query.kernel.Axis;
+import io.spinecut.query.logical.Labels;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom.Textual;
+import io.spinecut.query.operator.scalar.InDocuments;
+import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.tree.Codes;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Profile;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringForms;
+import io.spinecut.tree.StringKind;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Gives the cells of a CSV column that also holds text the type of strings: see {@link Codes}. They
+ * are still ordered as the numbers that they spell, since the text may be a remark among amounts.
+ */
+public final class CodeColumns {
+  private static final StringForms OF_SCALARS =
+      StringForms.NONE
+          .with(StringKind.formOf(Slice.of("-1")))
+          .with(StringKind.formOf(Slice.of("false")));
+
+  private CodeColumns() {}
+
+  /** Those that the rows in hand may be cells of. */
+  static Codes on(Context context) {
+    Labels labels = context.wanted().labels().and(Labels.ELEMENTS);
+    return Codes.storedAsNumbers(profile(context), labels.toTest());
+  }
+
+  /** Those that their subtrees may have cells of. */
+  public static Codes below(Context context) {
+    return Codes.storedAsNumbers(profile(context));
+  }
+
+  private static Profile profile(Context context) {
+    return context.wanted().narrow(context.compilation().profile());
+  }
+
+  /** Whether every number and Boolean with these labels is a code. */
+  public static boolean cover(Labels labels, Profile profile) {
+    return allNames(labels, Codes.storedAsNumbers(profile, labels.toTest())::allHave);
+  }
+
+  private static boolean allNames(Labels labels, Predicate<String> test) {
+    return !labels.isEmpty()
+        && labels.alternatives().stream()
+            .allMatch(it -> it.exactName() instanceof String name && test.test(name));
+  }
+
+  /** The types of the rows with some labels, given those that they are stored with. */
+  static JsonTypes read(JsonTypes stored, Labels labels, Profile profile) {
+    Labels text = labels.and(Labels.of(NodeKind.TEXT));
+    LabelTest holders = (text.isEmpty() ? labels : Labels.ELEMENTS).toTest();
+    Codes all = profile.codes(holders);
+    if (all.isEmpty()) {
+      return stored;
+    }
+    Codes numbers = Codes.storedAsNumbers(profile, holders);
+    StringForms forms = numbers.isEmpty() ? stored.forms() : stored.forms().or(OF_SCALARS);
+    Mask rows = cover(labels, profile) ? Mask.ALL : cells(numbers);
+    if (!text.isEmpty() && !rows.isNone()) {
+      rows = rows.or(Mask.of(text).and(rows.scan(Axis.PARENT)));
+    }
+    return stored
+        .turning(rows, STRING, NUMBER, BOOLEAN)
+        .having(new StringFacts(forms, allNames(labels, all::anyHas), !numbers.isEmpty()));
+  }
+
+  private static Mask cells(Codes codes) {
+    Mask cells = Mask.NONE;
+    for (Codes.Group group : codes.groups()) {
+      if (!group.names().isEmpty()) {
+        Mask named = Mask.of(Nodes.labelled(new LabelTest(Set.of(NodeKind.ELEMENT), null, group)));
+        Mask within =
+            codes.groups().size() == 1 ? Mask.ALL : Mask.of(new InDocuments(group.documents()));
+        cells = cells.or(named.and(within).sealed());
+      }
+    }
+    return cells;
+  }
+
+  /** Whether all of some nodes' values are codes. */
+  static boolean areAll(Value nodes) {
+    return StringFacts.among(nodes).areCodes();
+  }
+
+  /** For an equality with codes, where 42 isn't 0042. */
+  static Value asWritten(Context context, Value nodes) {
+    if (!ItemTypes.anyUntyped(nodes, value -> value.types().mayBe(NUMBER, BOOLEAN))) {
+      return nodes;
+    }
+    return Sequences.convertUntyped(
+        context,
+        nodes,
+        (_, value) -> with(value, value.types().turning(Mask.ALL, STRING, NUMBER, BOOLEAN)));
+  }
+
+  /** For a sort or an ordering, with the codes that spell numbers as numbers. */
+  static Value asOrdered(Context context, Value atoms) {
+    return StringFacts.among(atoms).mayBeAmounts()
+        ? Sequences.convertUntyped(context, atoms, CodeColumns::withNumbers)
+        : atoms;
+  }
+
+  private static Textual withNumbers(Context context, Textual value) {
+    if (!value.types().strings().mayBeAmounts()) {
+      return value;
+    }
+    Mask numerals = Coercions.number(context, Coercions.ofType(value, STRING)).valid();
+    return with(value, value.types().turning(numerals, NUMBER, STRING));
+  }
+
+  private static Textual with(Textual value, JsonTypes types) {
+    return new Textual(value.text(), value.present(), value.untyped(), types);
+  }
+}

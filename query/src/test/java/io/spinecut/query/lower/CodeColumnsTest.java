@@ -1,0 +1,135 @@
+package io.spinecut.query.lower;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.formats.Exporter;
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import io.spinecut.formats.LocalSet;
+import io.spinecut.formats.input.ConvertedText;
+import io.spinecut.formats.input.InputFormat;
+import io.spinecut.formats.input.Inputs;
+import io.spinecut.formats.input.Reading;
+import io.spinecut.query.Query;
+import io.spinecut.query.SerialExecutor;
+import io.spinecut.query.model.Answer;
+import io.spinecut.query.model.Page;
+import io.spinecut.tree.spine.Manifest;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** CSV columns that also hold text, however the table is cut or split into files. */
+class CodeColumnsTest {
+  private static final String HEADING = "key,release,zip,old,price,fee,sure,lot,hash\n";
+  private static final List<String> ROWS =
+      List.of(
+          "2e3,2.1,501,501,12.50,9,true,\"7.1\",20e2\n",
+          "2000,2.10,00501,7,9.5,100,false,\"7.10\",2000\n",
+          "0e5,2.10,7,8,N/A,waived,true,\"7.1\",1e04521\n",
+          "k7,2.10.1,0008,501,12.5,20.0,maybe,\"8\",0e77\n");
+  private static final List<LocalDocument> TABLES = new ArrayList<>();
+
+  @BeforeAll
+  static void ingest() throws IOException {
+    for (int split = 0; split <= ROWS.size(); split++) {
+      TABLES.add(
+          table(
+              split % 2 == 0 ? 16 : 1 << 16,
+              HEADING + String.join("", ROWS.subList(0, split)),
+              HEADING + String.join("", ROWS.subList(split, ROWS.size()))));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          data(/json/_/key) ~ '2e3' '2000' '0e5' 'k7'
+          data(/json/_[2]/*) ~ '2000' '2.10' '00501' 7 9.5 '100' 'false' '7.10' '2000'
+          data(/json/_[1]/key/text()), data((//text())[2]) ~ '2e3' '2.1'
+          /json/_[1]/(key | old) ~ string:2e3 number:501
+          distinct-values(//release) ~ '2.1' '2.10' '2.10.1'
+          distinct-values(//lot) ~ '7.1' '7.10' '8'
+          count(distinct-values(//hash)), count(distinct-values(//zip)) ~ 4 4
+          for $r in /json/_ group by $k := $r/release return count($r) ~ 1 2 1
+          count(for $a in /json/_, $b in /json/_ where $a/zip = $b/zip return $a) ~ 4
+          count(//zip[. = '00501']), count(//zip[. = 501]) ~ 1 2
+          distinct-values(//price) ~ 9.5 12.5 'N/A'
+          sort(//price) ! string() ~ '9.5' '12.50' '12.5' 'N/A'
+          sum(//price[. != 'N/A']), sum(//fee[json-type(.) = 'number']) ~ 34.5 129
+          sort(//fee) ! string() ~ '9' '20.0' '100' 'waived'
+          sort(distinct-values(//fee)) ~ '9' '20.0' '100' 'waived'
+          for $r in /json/_ group by $k := $r/fee order by $k return $k ~ '9' '20.0' '100' 'waived'
+          substring(serialize(/json/_[1]), 1, 13) ~ '{"key":"2e3",'
+          """)
+  void codesAreAsWrittenAndAmountsAreNumbers(String query, String answer) {
+    for (LocalDocument table : TABLES) {
+      Manifest stored = Manifest.fromBytes(table.manifest().toBytes());
+      assertThat(run(query, new LocalSet(stored, table.chunks()))).isEqualTo(answer);
+    }
+  }
+
+  @Test
+  void anotherDocumentKeepsItsNumbers() {
+    LocalDocument json = LocalIngest.inMemory("{\"key\":2e3}", IngestOptions.of(Format.JSONL));
+    var both = LocalSet.of(new TreeMap<>(Map.of("a", TABLES.getFirst(), "b", json)), "a");
+    assertThat(run("data(collection('*')/json/_[1]/key)", both)).isEqualTo("'2e3' 2000");
+    assertThat(run("collection('*')/json/_[1]/key", both)).isEqualTo("string:2e3 number:2e3");
+    assertThat(run("serialize(doc('b')/json/_)", both)).isEqualTo("'{\"key\":2e3}'");
+  }
+
+  @Test
+  void anExportHasThemAsStrings() throws IOException {
+    LocalDocument table = table(16, "key,n\n2e3,1.50\nk7,N/A\n");
+    var out = new ByteArrayOutputStream();
+    Exporter.export(table.manifest(), table.chunks()::get, out);
+    assertThat(out.toString(UTF_8))
+        .isEqualTo("{\"key\":\"2e3\",\"n\":1.50}\n{\"key\":\"k7\",\"n\":\"N/A\"}\n");
+  }
+
+  private static LocalDocument table(int chunkBytes, String... files) throws IOException {
+    Inputs.Input[] inputs =
+        Stream.of(files)
+            .map(file -> new Inputs.Input("", new ByteArrayInputStream(file.getBytes(UTF_8))))
+            .toArray(Inputs.Input[]::new);
+    var text = new ConvertedText(Inputs.of(inputs), new Reading(InputFormat.CSV, false), null);
+    return LocalIngest.inMemory(text, IngestOptions.of(Format.JSONL).withChunkBytes(chunkBytes))
+        .with(text.skipped().columns());
+  }
+
+  private static String run(String query, LocalSet read) {
+    Answer answer =
+        Query.parse(query)
+            .run(read.layout(), Page.FIRST, new SerialExecutor(read.chunks()))
+            .answer();
+    return switch (answer) {
+      case Answer.Scalar(Answer.Atom value) -> shown(value);
+      case Answer.Table table ->
+          table.rows().stream().map(row -> shown(row.getFirst())).collect(Collectors.joining(" "));
+    };
+  }
+
+  private static String shown(Answer.Cell cell) {
+    return switch (cell) {
+      case Answer.Node node -> node.jsonType() + ":" + node.text();
+      case Answer.Atom atom ->
+          atom.type() == Answer.Type.STRING ? "'" + atom.text() + "'" : atom.text();
+    };
+  }
+}
