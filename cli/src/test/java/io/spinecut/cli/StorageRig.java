@@ -109,7 +109,11 @@ final class StorageRig implements AutoCloseable {
       Routes routes = new Routes();
       storage.addRoutes(routes, new Tickets(catalog, view, arrivals(i, view)));
       AuditLog audit = new AuditLog(dir.resolve("audit" + i), InstantSource.system());
-      var guard = new Guard(token -> Optional.of(new Caller(token, Role.WRITE)), audit);
+      // A token that ends in a star is for those documents.
+      var guard =
+          new Guard(
+              token -> Optional.of(new Caller(token, Role.WRITE, token.endsWith("*") ? token : "")),
+              audit);
       ApiServer server =
           new ApiServer(new ApiServer.Listener("127.0.0.1", 0, null), guard, routes, () -> true);
       closers.addAll(List.of(audit::close, storage::close, server::close));

@@ -2,6 +2,7 @@ package io.spinecut.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -18,6 +19,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Queue;
@@ -145,6 +147,32 @@ final class WebSourceTest {
     assertThat(refusal(url + "a.jsonl")).contains("don't trust");
     Files.writeString(settings, "allow = " + url + "\nhush");
     assertThat(refusal(url + "a.jsonl")).contains("unknown key").doesNotContain("hush");
+  }
+
+  @Test
+  void aPrefixEndsWithAWholeName() throws IOException {
+    Files.writeString(settings, "authority = ca.pem\nallow = %1$sday, %1$sweek*".formatted(url));
+    assertThat(refusal(url + "daybook.jsonl")).contains("under no prefix");
+    assertThat(asked).isEmpty();
+    for (String path : List.of("day?signed", "day/1", "weekly")) {
+      var _ = rig.client(StorageRig.TOKEN).ingest(Upload.of("d", "jsonl", Source.at(url + path)));
+    }
+  }
+
+  @Test
+  void aTokenForSomeDocumentsFetchesOnlyTheirSources() throws IOException {
+    SpinecutClient limited = rig.client("d*");
+    assertThatThrownBy(() -> limited.ingest(Upload.of("d", "", Source.at(url + "a.jsonl"))))
+        .hasMessageContaining("under no prefix that 'allow.d*' lists");
+
+    Files.writeString(settings, "allow.d* = " + url + "own/", StandardOpenOption.APPEND);
+    for (String path : List.of("a.jsonl", "own/moved.jsonl?/open/a.jsonl")) {
+      assertThatThrownBy(() -> limited.ingest(Upload.of("d", "", Source.at(url + path))))
+          .hasMessageContaining("under no prefix");
+    }
+    assertThat(asked).doesNotContain("/open/a.jsonl");
+    var _ = limited.ingest(Upload.of("d", "", Source.at(url + "own/a.jsonl")));
+    assertThat(asked).contains("/open/own/a.jsonl");
   }
 
   private String refusal(String source) {

@@ -62,6 +62,7 @@ public final class FetchRoutes {
             : Optional.empty();
     return new Fetches.Order(
         asked,
+        caller.documents(),
         sources,
         format,
         flag(body, "skipBadLines"),

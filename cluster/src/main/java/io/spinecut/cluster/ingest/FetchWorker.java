@@ -88,7 +88,7 @@ public final class FetchWorker {
     }
 
     boolean list() throws IOException {
-      List<RemoteFile> found = files.list(request.getList().getSourcesList(), fetched);
+      List<RemoteFile> found = files.list(request.getList(), fetched);
       found.stream()
           .gather(Gatherers.windowFixed(FILES_PER_REPLY))
           .forEach(some -> replies.accept(FetchReply.newBuilder().addAllFiles(some).build()));

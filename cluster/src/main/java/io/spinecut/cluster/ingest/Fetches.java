@@ -88,10 +88,12 @@ public final class Fetches {
    * A version to make.
    *
    * @param request its format and size mean nothing
+   * @param tokenDocuments the glob of its token, or empty
    * @param format if absent, the files' names give it
    */
   public record Order(
       Uploads.Request request,
+      String tokenDocuments,
       List<String> sources,
       Optional<InputFormat> format,
       boolean skipBadLines,
@@ -151,9 +153,10 @@ public final class Fetches {
   }
 
   /** A worker lists them, so only workers need the settings and a way to the store. */
-  private Listing list(List<String> sources) {
-    var request =
-        FetchRequest.newBuilder().setList(ListTask.newBuilder().addAllSources(sources)).build();
+  private Listing list(Order order) {
+    var task =
+        ListTask.newBuilder().addAllSources(order.sources).setTokenDocuments(order.tokenDocuments);
+    var request = FetchRequest.newBuilder().setList(task).build();
     services.peers().view().refresh();
     if (services.peers().view().members().stream().anyMatch(Backlog::isOlder)) {
       throw SpinecutException.unavailable(
@@ -205,7 +208,7 @@ public final class Fetches {
     Listing listing;
     Reading reading;
     try {
-      listing = list(order.sources);
+      listing = list(order);
       order.onListed.run();
       reading = order.reading(listing);
     } catch (SpinecutException e) {

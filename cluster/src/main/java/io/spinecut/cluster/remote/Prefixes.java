@@ -5,8 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** The URLs that may be fetched. */
-record Prefixes(List<String> allowed) {
+/** The URLs that may be fetched, by the setting {@code key}. */
+record Prefixes(String key, List<String> allowed) {
+  private static final Pattern COMMA = Pattern.compile("\\s*,\\s*");
   private static final Pattern S3 = Pattern.compile("s3://[a-z0-9][a-z0-9.-]{1,62}/\\P{Cc}*");
   private static final Pattern HTTPS =
       Pattern.compile("https://([\\w.-]+|\\[[\\p{XDigit}:.]+])(:\\d{1,5})?/[^\\p{Cc}\\\\]*");
@@ -16,17 +17,25 @@ record Prefixes(List<String> allowed) {
       Pattern.compile("(?i)([/\\\\]|%(25)*+(2f|5c))(\\.|%(25)*+2e){2}($|[/\\\\;%])");
 
   /** A prefix without a path gets a slash, so that it allows no longer name of a host or bucket. */
-  static Prefixes parse(String list) {
+  static Prefixes parse(String key, List<String> lists) {
     List<String> prefixes = new ArrayList<>();
-    for (String entry : list.isBlank() ? new String[0] : list.strip().split("\\s*,\\s*")) {
+    for (String entry : lists.stream().flatMap(COMMA::splitAsStream).toList()) {
       String prefix = entry.matches("\\w+://[^/]+") ? entry + "/" : entry;
-      if (!isUrl(prefix) || prefix.contains("*") || prefix.contains("?")) {
+      if (!isUrl(prefix) || !prefix.matches("[^*?]*\\*?")) {
         throw RemoteSettings.bad(
-            "'allow' lists prefixes such as s3://BUCKET/ or https://HOST/dumps/, without wildcards");
+            "'allow' lists prefixes such as s3://BUCKET/ or https://HOST/dumps/, without wildcards but for a last *");
       }
       prefixes.add(prefix);
     }
-    return new Prefixes(prefixes);
+    return new Prefixes(key, prefixes);
+  }
+
+  /** A prefix ends with a whole name, unless a star says otherwise. */
+  private static boolean covers(String prefix, String name) {
+    if (prefix.endsWith("*")) {
+      return name.startsWith(prefix.substring(0, prefix.length() - 1));
+    }
+    return name.equals(prefix) || name.startsWith(prefix.endsWith("/") ? prefix : prefix + "/");
   }
 
   private static boolean isUrl(String url) {
@@ -36,7 +45,7 @@ record Prefixes(List<String> allowed) {
   boolean allows(String url) {
     return isUrl(url)
         && !CLIMB.matcher(RemoteFiles.name(url)).find()
-        && allowed.stream().anyMatch(url::startsWith);
+        && allowed.stream().anyMatch(prefix -> covers(prefix, RemoteFiles.name(url)));
   }
 
   void require(String url) {
@@ -50,12 +59,14 @@ record Prefixes(List<String> allowed) {
     }
   }
 
-  static SpinecutException refusal(String subject) {
+  SpinecutException refusal(String subject) {
     return new SpinecutException(
         SpinecutException.Kind.FORBIDDEN,
         "SOURCE_NOT_ALLOWED",
         subject
-            + " under no prefix that 'allow' lists in "
+            + " under no prefix that '"
+            + key
+            + "' lists in "
             + RemoteSettings.FILE
             + ", in the workers' secrets folder");
   }

@@ -1,12 +1,15 @@
 package io.spinecut.cluster.remote;
 
+import io.spinecut.cluster.ingest.proto.ListTask;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +29,7 @@ public final class RemoteFiles {
   private final Duration timeout;
   private @Nullable RemoteSettings settings;
   private @Nullable Server store;
-  private @Nullable Server web;
+  private final Map<Prefixes, Server> web = new HashMap<>();
 
   /** A server may be silent, or fail on end, for {@code timeout}. */
   public RemoteFiles(Path settingsFile, Duration timeout) {
@@ -40,19 +43,22 @@ public final class RemoteFiles {
   }
 
   /** The files of each source in turn. {@code fetched} is as for {@link #open}. */
-  public List<RemoteFile> list(List<String> sources, LongConsumer fetched) {
-    sources.forEach(this::server);
+  public List<RemoteFile> list(ListTask task, LongConsumer fetched) {
+    List<String> sources = task.getSourcesList();
+    String documents = task.getTokenDocuments();
+    sources.forEach(source -> server(source, documents));
     var room = new AtomicInteger(MOST_FILES);
     return Concurrency.system()
-        .map(sources, LISTS_AT_ONCE, source -> list(source, room, fetched))
+        .map(sources, LISTS_AT_ONCE, source -> list(source, documents, room, fetched))
         .stream()
         .flatMap(List::stream)
         .toList();
   }
 
-  private List<RemoteFile> list(String source, AtomicInteger room, LongConsumer fetched) {
+  private List<RemoteFile> list(
+      String source, String documents, AtomicInteger room, LongConsumer fetched) {
     List<RemoteFile> found =
-        server(source).list(source, Math.max(0, room.get()), patience(fetched));
+        server(source, documents).list(source, Math.max(0, room.get()), patience(fetched));
     if (found.isEmpty()) {
       throw new SpinecutException(
           SpinecutException.Kind.NOT_FOUND, "NO_SUCH_SOURCE", "nothing matches " + source);
@@ -61,7 +67,9 @@ public final class RemoteFiles {
       throw SpinecutException.invalid(
           "TOO_MANY_SOURCES", "an ingest takes at most 100,000 files; add the rest with --append");
     }
-    return found;
+    return found.stream()
+        .map(file -> file.toBuilder().setTokenDocuments(documents).build())
+        .toList();
   }
 
   /** Whether the file can be read from any byte without reading what comes before. */
@@ -73,7 +81,8 @@ public final class RemoteFiles {
             .persist(
                 url,
                 () -> {
-                  Reply reply = server(url).open(url, file.getBytes() - 1);
+                  Reply reply =
+                      server(url, file.getTokenDocuments()).open(url, file.getBytes() - 1);
                   reply.body().close();
                   return reply.start() > 0;
                 });
@@ -85,27 +94,32 @@ public final class RemoteFiles {
    * @param fetched hears the length of each read, and 0 before each try; it may throw
    */
   public InputStream open(RemoteFile file, long offset, LongConsumer fetched) {
-    return new PinnedStream(() -> server(file.getUrl()), file, offset, patience(fetched), fetched);
+    return new PinnedStream(
+        () -> server(file.getUrl(), file.getTokenDocuments()),
+        file,
+        offset,
+        patience(fetched),
+        fetched);
   }
 
   private Patience patience(LongConsumer fetched) {
     return new Patience(timeout, () -> fetched.accept(0));
   }
 
-  private synchronized Server server(String url) {
+  private synchronized Server server(String url, String tokenDocuments) {
     var now = new RemoteSettings(settingsFile);
-    now.prefixes().require(url);
+    Prefixes prefixes = now.prefixes(tokenDocuments);
+    prefixes.require(url);
     if (settings == null || !settings.isSameAs(now)) {
       settings = now;
       store = null;
-      web = null;
+      web.clear();
     }
     if (url.startsWith("s3:")) {
       store = store != null ? store : new ObjectStore(now, timeout);
       return store;
     }
-    web = web != null ? web : new WebServer(now, timeout);
-    return web;
+    return web.computeIfAbsent(prefixes, _ -> new WebServer(now, prefixes, timeout));
   }
 
   static SpinecutException changed(String url) {

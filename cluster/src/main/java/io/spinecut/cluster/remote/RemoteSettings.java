@@ -47,7 +47,8 @@ public final class RemoteSettings {
     } catch (IOException | IllegalArgumentException e) {
       throw bad("it can't be read: " + e.getClass().getSimpleName());
     }
-    if (!KEYS.containsAll(values.stringPropertyNames())) {
+    if (!values.stringPropertyNames().stream()
+        .allMatch(key -> KEYS.contains(key) || isAllowance(key))) {
       throw bad("it has an unknown key; the keys are " + String.join(", ", KEYS));
     }
     if (get("s3.accessKey").isPresent() != get("s3.secretKey").isPresent()) {
@@ -66,8 +67,26 @@ public final class RemoteSettings {
     return values.equals(other.values);
   }
 
-  Prefixes prefixes() {
-    return Prefixes.parse(get("allow").orElse(""));
+  private static boolean isAllowance(String key) {
+    return key.equals("allow") || key.startsWith("allow.");
+  }
+
+  /**
+   * What a token for these documents may fetch. Sources are as secret as the documents made of
+   * them, so a token for only some has only what is listed for its very glob.
+   */
+  Prefixes prefixes(String tokenDocuments) {
+    if (!tokenDocuments.isEmpty()) {
+      String key = "allow." + tokenDocuments;
+      return Prefixes.parse(key, get(key).stream().toList());
+    }
+    return Prefixes.parse(
+        "allow",
+        values.stringPropertyNames().stream()
+            .filter(RemoteSettings::isAllowance)
+            .sorted()
+            .flatMap(key -> get(key).stream())
+            .toList());
   }
 
   /** Null stands for the JDK's authorities. */

@@ -26,8 +26,8 @@ final class WebServer implements Server {
   private final SSLSocketFactory sockets;
   private final int timeoutMillis;
 
-  WebServer(RemoteSettings settings, Duration timeout) {
-    prefixes = settings.prefixes();
+  WebServer(RemoteSettings settings, Prefixes prefixes, Duration timeout) {
+    this.prefixes = prefixes;
     timeoutMillis = (int) timeout.toMillis();
     try {
       SSLContext context = SSLContext.getInstance("TLS");
@@ -75,7 +75,7 @@ final class WebServer implements Server {
       target = Urls.resolve(target, Urls.parse(location.getBytes(ISO_8859_1)));
       if (!prefixes.allows(target.toString())) {
         String shown = target.getScheme() + "://" + target.getHost() + target.getRawPath();
-        throw Prefixes.refusal(RemoteFiles.name(url) + " redirects to " + shown + ", which is");
+        throw prefixes.refusal(RemoteFiles.name(url) + " redirects to " + shown + ", which is");
       }
     }
   }

@@ -3,6 +3,7 @@ package io.spinecut.cluster.remote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.cluster.ingest.proto.ListTask;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
 import io.spinecut.cluster.remote.RawServer.Request;
 import io.spinecut.tree.error.SpinecutException;
@@ -221,7 +222,7 @@ final class RemoteFilesTest {
   }
 
   private List<RemoteFile> list(String source) {
-    return files.list(List.of(source), _ -> {});
+    return files.list(ListTask.newBuilder().addSources(source).build(), _ -> {});
   }
 
   /** The text of its files, or the code and message of their failure. */
