@@ -44,3 +44,26 @@ pq.write_table(pa.table(waits), "durations.parquet")
 period = pa.field("month", pa.int64(), metadata={"ARROW:extension:name": "pandas.period"})
 pq.write_table(pa.table([[648]], schema=pa.schema([period])), "periods.parquet")
 pq.write_table(pa.table([[1], [2]], names=["n", "n"]), "repeated.parquet", store_schema=False)
+
+# For ParquetMemoryTest: small files that unpack to much.
+texts = [pa.array([f"{row % 10} " + "x" * 16_500 for row in range(1_000)])] * 20
+blanks = [pa.array([""] * 200_000)]
+lists = [pa.array([[]] * 50_000, pa.list_(pa.int64()))] + [pa.array([[1] * 20_000] * 50)] * 8
+repeats = pa.DictionaryArray.from_arrays([0] * 500, ["x" * 1_000_000])
+for name, chunks, more in (
+    ("texts", texts, {}),
+    ("texts-in-small-groups", texts, {"row_group_size": 1_000}),
+    ("texts-after-blanks", blanks + texts, {}),
+    (
+        "texts-with-one-beginning",
+        [pa.array(["x" * 16_500] * 4_000)],
+        {"column_encoding": "DELTA_BYTE_ARRAY"},
+    ),
+    ("lists-after-blanks", lists, {}),
+    ("one-long-row", [pa.ListArray.from_arrays([0, 500], repeats)], {"use_dictionary": True}),
+):
+    options = {"compression": "zstd", "use_dictionary": False, "write_statistics": False, **more}
+    pq.write_table(pa.table({"v": pa.chunked_array(chunks)}), f"{name}.parquet", **options)
+numbers = pa.table({"v": range(250_000)})
+options = {"use_dictionary": False, "column_encoding": "DELTA_BINARY_PACKED"}
+pq.write_table(numbers, "numbers.parquet", row_group_size=30_001, **options)

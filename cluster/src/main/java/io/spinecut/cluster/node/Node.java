@@ -17,6 +17,7 @@ import io.spinecut.cluster.security.ClusterSecrets;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.WorkerStore;
+import io.spinecut.formats.input.SnappyCodec;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.file.NativeCodecs;
 import java.io.IOException;
@@ -241,6 +242,7 @@ public final class Node implements AutoCloseable {
         throw new OverlappingFileLockException();
       }
       NativeCodecs.load(dir.resolve("native"));
+      SnappyCodec.load(dir.resolve("native"));
     } catch (OverlappingFileLockException e) {
       throw NodeConfig.bad("another node is running in " + dir);
     } catch (IOException e) {

@@ -1,29 +1,17 @@
 package io.spinecut.formats.input;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import dev.hardwood.InputFile;
-import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.SchemaNode;
 import io.spinecut.formats.source.ValueBuffer;
 import io.spinecut.tree.error.SpinecutException;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
-import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,16 +19,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParquetRows implements TableRows {
   private static final byte[] SIGNATURE = {'P', 'A', 'R', '1'};
-  private static final long LONGEST_STREAM = 4L << 30;
 
-  /** About what the library reads ahead. */
-  static final long READ_AHEAD_BYTES = 128 << 20;
+  /** What most files take at most. */
+  static final long USUAL_HEAP_BYTES = 128 << 20;
+
+  /** A row's text is copied once, and its strings are decoded on the way. */
+  private static final int HEAP_PER_ROW_BYTE = 5;
 
   private final InputStream source;
-  private final FileChannel channel;
+  private final ParquetBytes bytes;
   private final LongConsumer heap;
-  private @Nullable ParquetFileReader file;
-  private @Nullable RowReader rows;
+  private final ValueBuffer line = new ValueBuffer(this::holdForRow);
+  private long fileHeap;
+  private long rowHeap;
+  private @Nullable ParquetCursor rows;
   private List<String> names = List.of();
   private ParquetValues.Writer writer = (_, _) -> {};
 
@@ -51,31 +43,15 @@ final class ParquetRows implements TableRows {
     if (!Arrays.equals(source.readNBytes(SIGNATURE.length), SIGNATURE)) {
       throw malformed("it doesn't start with PAR1");
     }
-    channel = local != null && isPlain(local) ? FileChannel.open(local) : copy(source);
+    bytes =
+        local != null && isPlain(local)
+            ? ParquetBytes.of(local)
+            : ParquetBytes.copyOf(SIGNATURE, source);
   }
 
   private static boolean isPlain(Path file) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       return Arrays.equals(in.readNBytes(SIGNATURE.length), SIGNATURE);
-    }
-  }
-
-  private static FileChannel copy(InputStream rest) throws IOException {
-    var copy =
-        FileChannel.open(Files.createTempFile("spinecut", ".tmp"), READ, WRITE, DELETE_ON_CLOSE);
-    try {
-      OutputStream out = Channels.newOutputStream(copy);
-      out.write(SIGNATURE);
-      IOUtils.copyLarge(rest, out, 0, LONGEST_STREAM, new byte[256 << 10]);
-      if (rest.read() >= 0) {
-        throw SpinecutException.invalid(
-            "TOO_LONG",
-            "a stream of Parquet has at most 4 GiB; give the file to 'spinecut ingest'");
-      }
-      return copy;
-    } catch (IOException | RuntimeException e) {
-      copy.close();
-      throw e;
     }
   }
 
@@ -87,14 +63,19 @@ final class ParquetRows implements TableRows {
     } catch (SpinecutException e) {
       throw e;
     } catch (IOException | RuntimeException e) {
+      requireUnchanged();
       throw malformed(String.valueOf(e.getMessage()));
     }
     text.appendCodePoint('\n');
     if (!more) {
-      // A source can notice that its file has changed only while it is read.
-      source.transferTo(OutputStream.nullOutputStream());
+      requireUnchanged();
     }
     return more;
+  }
+
+  /** A source can notice that its file has changed only while it is read. */
+  private void requireUnchanged() throws IOException {
+    source.transferTo(OutputStream.nullOutputStream());
   }
 
   @Override
@@ -104,24 +85,50 @@ final class ParquetRows implements TableRows {
 
   private boolean writeRow(ValueBuffer text) throws IOException {
     if (rows == null) {
-      file = ParquetFileReader.open(new Ranges(channel));
-      long largest =
-          file.getFileMetaData().rowGroups().stream()
-              .mapToLong(RowGroup::totalByteSize)
-              .max()
-              .orElse(0);
-      heap.accept(Math.min(largest, READ_AHEAD_BYTES));
-      SchemaNode.GroupNode root = file.getFileSchema().getRootNode();
+      rows = new ParquetCursor(bytes, this::holdForFile);
+      SchemaNode.GroupNode root = rows.file().schema().getRootNode();
       names = root.children().stream().map(SchemaNode::name).toList();
-      writer = ParquetValues.writer(root, ArrowHint.of(file.getFileMetaData().keyValueMetadata()));
-      rows = file.rowReader();
+      writer = ParquetValues.writer(root, ArrowHint.of(rows.file().footer().keyValueMetadata()));
     }
-    if (!rows.hasNext()) {
+    RowReader row = rows.next();
+    if (row == null) {
       return false;
     }
-    rows.next();
-    writer.write(rows, text);
+    line.truncate(0);
+    writer.write(row, line);
+    text.append(line.bytes(), 0, line.length());
     return true;
+  }
+
+  private void holdForFile(long heapBytes) {
+    fileHeap = heapBytes;
+    hold();
+  }
+
+  private void holdForRow(long textBytes) {
+    rowHeap = HEAP_PER_ROW_BYTE * textBytes;
+    hold();
+  }
+
+  private void hold() {
+    long needed = fileHeap + rowHeap;
+    if (fileHeap > Runtime.getRuntime().maxMemory() - rowHeap) {
+      throw tooLong(needed);
+    }
+    try {
+      heap.accept(needed);
+    } catch (SpinecutException e) {
+      throw e.code().equals("TOO_LONG") ? tooLong(needed) : e;
+    }
+  }
+
+  private static SpinecutException tooLong(long needed) {
+    return SpinecutException.invalid(
+        "TOO_LONG",
+        "reading this file takes at least "
+            + (needed >> 20)
+            + " MiB of memory, which is more than can be spared here; write it with smaller pages"
+            + " and rows, or give it to 'spinecut ingest' on a machine with more");
   }
 
   private static SpinecutException malformed(String cause) {
@@ -131,37 +138,10 @@ final class ParquetRows implements TableRows {
 
   @Override
   public void close() throws IOException {
-    try (channel;
-        var _ = file) {
+    try (bytes) {
       if (rows != null) {
         rows.close();
       }
     }
-  }
-
-  private record Ranges(FileChannel channel) implements InputFile {
-    @Override
-    public void open() {}
-
-    @Override
-    public ByteBuffer readRange(long offset, int length) throws IOException {
-      if (offset < 0 || offset + length > channel.size()) {
-        throw new EOFException("it ends too soon");
-      }
-      return channel.map(FileChannel.MapMode.READ_ONLY, offset, length);
-    }
-
-    @Override
-    public long length() throws IOException {
-      return channel.size();
-    }
-
-    @Override
-    public String name() {
-      return "source";
-    }
-
-    @Override
-    public void close() {}
   }
 }

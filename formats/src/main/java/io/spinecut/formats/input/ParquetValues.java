@@ -177,6 +177,7 @@ final class ParquetValues {
 
   /** It was decoded from UTF-8, so it has no half of a character. */
   private static void string(String value, ValueBuffer text) {
+    text.reserve(value.length()); // A long one is refused before it is copied.
     var _ = JsonText.string(value.toCharArray(), 0, value.length(), text);
   }
 

@@ -18,7 +18,7 @@ public record Reading(InputFormat format, boolean skipBadLines) {
 
   /** The heap that reading usually takes, where that is more than a few buffers. */
   public long heapBytes() {
-    return format == InputFormat.PARQUET ? ParquetRows.READ_AHEAD_BYTES : 0;
+    return format == InputFormat.PARQUET ? ParquetRows.USUAL_HEAP_BYTES : 0;
   }
 
   /** Whether even a single source has to go through {@link ConvertedText}. */

@@ -1,11 +1,22 @@
 package io.spinecut.formats.source;
 
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** A growing UTF-8 buffer for values that differ from their source bytes. */
 public final class ValueBuffer {
   private byte[] bytes = new byte[2 * Bytes.PADDING];
   private int length;
+  private final LongConsumer beforeGrowing;
+
+  public ValueBuffer() {
+    this(_ -> {});
+  }
+
+  /** {@code beforeGrowing} hears each new capacity, and may throw. */
+  public ValueBuffer(LongConsumer beforeGrowing) {
+    this.beforeGrowing = beforeGrowing;
+  }
 
   /** The content, followed by at least {@link Bytes#PADDING} spare bytes. */
   public byte[] bytes() {
@@ -33,9 +44,11 @@ public final class ValueBuffer {
 
   /** Makes room for so many more bytes, which a caller may write and then {@link #truncate} to. */
   public void reserve(int more) {
-    int needed = length + more + Bytes.PADDING;
+    long needed = (long) length + more + Bytes.PADDING;
     if (needed > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(needed, bytes.length + bytes.length / 2));
+      long capacity = Math.max(needed, (long) bytes.length + bytes.length / 2);
+      beforeGrowing.accept(capacity);
+      bytes = Arrays.copyOf(bytes, Math.toIntExact(capacity));
     }
   }
 }

@@ -45,8 +45,14 @@ public final class NativeCodecs {
       throws IOException, ReflectiveOperationException {
     Method resourceName = loader.getDeclaredMethod("resourceName");
     resourceName.setAccessible(true);
+    System.load(unpack(loader, (String) resourceName.invoke(null), folder, library).toString());
+  }
+
+  /** Returns the file that has the library, which is written only if it differs. */
+  public static Path unpack(Class<?> owner, String resource, Path folder, String library)
+      throws IOException {
     byte[] code;
-    try (InputStream in = loader.getResourceAsStream((String) resourceName.invoke(null))) {
+    try (InputStream in = owner.getResourceAsStream(resource)) {
       code = Objects.requireNonNull(in).readAllBytes();
     }
     Path file = folder.resolve(System.mapLibraryName(library)).toAbsolutePath();
@@ -55,6 +61,6 @@ public final class NativeCodecs {
       Files.deleteIfExists(file);
       Files.write(file, code);
     }
-    System.load(file.toString());
+    return file;
   }
 }

@@ -1,0 +1,117 @@
+package io.spinecut.formats.input;
+
+import dev.hardwood.InputFile;
+import dev.hardwood.internal.HardwoodContextImpl;
+import dev.hardwood.internal.reader.batch.BatchExchange;
+import dev.hardwood.internal.reader.batch.NestedLevelComputer;
+import dev.hardwood.internal.reader.engine.PreparedRead;
+import dev.hardwood.internal.reader.engine.ReadEngine;
+import dev.hardwood.internal.reader.fetch.CoalescingPolicy;
+import dev.hardwood.internal.reader.memory.WorkingSet;
+import dev.hardwood.internal.reader.plan.FileMetadataCache;
+import dev.hardwood.internal.reader.row.RowReaderImpl;
+import dev.hardwood.internal.schema.ProjectedSchema;
+import dev.hardwood.internal.schema.ReadProjection;
+import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.reader.ParquetReadException;
+import dev.hardwood.reader.RowReader;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.FileSchema;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A file that is open in Hardwood. It uses the library's inner classes, since its public row reader
+ * takes no limit on its batches, or on how far it decodes ahead.
+ */
+final class ParquetLibrary implements AutoCloseable {
+  /** {@link ParquetMemory} explains these. */
+  record Limits(long decodedBytes, int batchRows, int rangeBytes) {}
+
+  /** Hears of each read. The caller of {@link #rows} closes it. */
+  private final class Reads implements PreparedRead.Tracking {
+    @Override
+    public void started(PreparedRead read, ReadEngine engine) {
+      columns = engine.exchanges();
+    }
+
+    @Override
+    public void closed(PreparedRead read) {
+      columns = List.of();
+    }
+  }
+
+  /** Each thread would have buffers of its own, so the reader's does the decoding. */
+  private final HardwoodContextImpl context = HardwoodContextImpl.create(0);
+
+  private final FileMetadataCache footer;
+  private List<BatchExchange> columns = List.of();
+
+  ParquetLibrary(InputFile bytes) {
+    footer = new FileMetadataCache(List.of(bytes), context);
+  }
+
+  FileMetaData footer() throws IOException {
+    return footer.getFileMetaData(0);
+  }
+
+  FileSchema schema() throws IOException {
+    return footer.getFile(0).schema();
+  }
+
+  RowReader rows(long first, long count, Limits limits) throws IOException {
+    FileSchema schema = schema();
+    var all = ReadProjection.of(ProjectedSchema.create(schema, ColumnProjection.all()));
+    var layers = NestedLevelComputer.computeLayers(schema);
+    // It has these only as system properties, which it reads as a read begins.
+    Map<String, Number> properties =
+        Map.of(
+            WorkingSet.MAX_WORKING_SET_BYTES_PROPERTY, limits.decodedBytes,
+            ReadEngine.FETCH_AHEAD_BYTES_PROPERTY, 0,
+            CoalescingPolicy.MAX_SPAN_BYTES_PROPERTY, limits.rangeBytes);
+    synchronized (ParquetLibrary.class) {
+      properties.forEach((name, value) -> System.setProperty(name, value.toString()));
+      try {
+        var read =
+            PreparedRead.prepare(
+                footer, context, new Reads(), schema, null, all, null, true, count, first);
+        return RowReaderImpl.create(
+            read,
+            schema,
+            layers,
+            all,
+            true,
+            null,
+            read.leadingRows(),
+            Long.MAX_VALUE,
+            limits.batchRows,
+            1);
+      } finally {
+        properties.keySet().forEach(System::clearProperty);
+      }
+    }
+  }
+
+  /**
+   * Takes one used batch of each column away. The library keeps them all for reuse, each with the
+   * most bytes that it ever held.
+   */
+  void dropUsedBatches() {
+    for (BatchExchange column : columns) {
+      var _ = column.newBatch();
+    }
+  }
+
+  /** Whether a read failed for want of {@link Limits#decodedBytes}. */
+  static boolean needsMore(ParquetReadException failure) {
+    return String.valueOf(failure.getMessage()).contains(WorkingSet.MAX_WORKING_SET_BYTES_PROPERTY);
+  }
+
+  @Override
+  public void close() {
+    try (context) {
+      footer.close();
+    }
+  }
+}
