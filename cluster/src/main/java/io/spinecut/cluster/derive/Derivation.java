@@ -6,6 +6,7 @@ import io.spinecut.cluster.storage.proto.Origin;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
 import io.spinecut.results.store.Shelf;
+import io.spinecut.tree.DocumentName;
 import java.util.List;
 
 /** A way to make a document from another. */
@@ -15,8 +16,8 @@ public interface Derivation {
     /** Of the document that the query is sent to. */
     boolean isXml();
 
-    /** The same for any that it reads. */
-    boolean readsXml();
+    /** The same for each that a name in the query stands for. */
+    List<Boolean> areXml(DocumentName name);
 
     /** The tags of the new root, if the rows are XML. */
     Frame root();
@@ -24,7 +25,7 @@ public interface Derivation {
     /** The query's first row, if it has one. */
     Answer first(Query query);
 
-    /** Has every row of the query stored on the {@link #shelf}. */
+    /** Has every row of the query stored on the {@link #shelf}, in place of any before. */
     Query.Result store(Query query);
 
     Shelf shelf();

@@ -12,13 +12,15 @@ import io.spinecut.cluster.storage.proto.Origin;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.Passage;
 import io.spinecut.formats.table.JsonLinesFormat;
+import io.spinecut.query.ListedItems.Kind;
 import io.spinecut.query.Query;
-import io.spinecut.query.Subtrees;
+import io.spinecut.query.WholeNodes;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.results.rows.Buffer;
 import io.spinecut.results.rows.Cells;
+import io.spinecut.results.rows.Column;
 import io.spinecut.results.store.Block;
 import io.spinecut.results.store.Blocks;
 import io.spinecut.results.store.StoredTable;
@@ -26,7 +28,10 @@ import io.spinecut.tree.error.SpinecutException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query's rows as a document: JSON Lines. A list of XML elements stays XML, under a copy of its
@@ -39,12 +44,6 @@ public final class Listing implements Derivation {
           .setFormat(Format.JSONL.toString())
           .setTail(ByteString.copyFromUtf8("\n"))
           .build();
-
-  private enum Items {
-    ROWS,
-    XML_ELEMENTS,
-    OTHER_XML_NODES
-  }
 
   private final Query query;
   private final Parameters parameters;
@@ -71,9 +70,23 @@ public final class Listing implements Derivation {
 
   @Override
   public Outcome draft(Source source, Crew crew) {
-    Items items = source.readsXml() ? itemsOf((Answer.Table) source.first(query)) : Items.ROWS;
-    Frame frame = items == Items.XML_ELEMENTS ? source.root() : LINES;
-    Query.Result result = source.store(reading(items));
+    var nodes =
+        new WholeNodes(
+            query,
+            parameters,
+            documentNode(source.isXml()),
+            name ->
+                source.areXml(name).stream()
+                    .map(Listing::documentNode)
+                    .collect(Collectors.toSet()));
+    if (startsAsXml(nodes.kinds(), source)
+        && storeElements(nodes, source) instanceof Query.Result xml) {
+      return draft(xml, source.root(), source, crew);
+    }
+    return draft(storeValues(nodes, source), LINES, source, crew);
+  }
+
+  private static Outcome draft(Query.Result result, Frame frame, Source source, Crew crew) {
     StoredTable table = Objects.requireNonNull(result.table());
     long marks = table.columns().stream().mapToLong(it -> it.name().length() + 4L).sum();
     ToLongFunction<Block> textBytes =
@@ -94,39 +107,51 @@ public final class Listing implements Derivation {
     return new Outcome(Origin.newBuilder().setRows(table.rows()), result.hints());
   }
 
-  private Items itemsOf(Answer.Table first) {
-    if (first.columns().size() > 1) {
-      return Items.ROWS;
-    }
-    if (first.rows().isEmpty()) {
-      return mayListElements() ? Items.XML_ELEMENTS : Items.ROWS;
-    }
-    if (first.rows().getFirst().getFirst() instanceof Answer.Node node
-        && node.jsonType().isEmpty()) {
-      return node.kind().equals("element") || node.depth() == 0
-          ? Items.XML_ELEMENTS
-          : Items.OTHER_XML_NODES;
-    }
-    return Items.ROWS;
+  private static Kind documentNode(boolean isXml) {
+    return isXml ? Kind.XML_ELEMENT : Kind.JSON_DOCUMENT;
   }
 
-  private boolean mayListElements() {
-    try {
-      return !reading(Items.XML_ELEMENTS).givesScalar();
-    } catch (SpinecutException givesValues) {
-      if (givesValues.retryable()) {
-        throw givesValues;
-      }
+  /** The rows decide only where the query may give XML elements as well as other nodes. */
+  private boolean startsAsXml(Set<Kind> kinds, Source source) {
+    if (!kinds.contains(Kind.XML_ELEMENT) || kinds.contains(Kind.VALUE)) {
       return false;
     }
+    if (kinds.size() == 1) {
+      return true;
+    }
+    var rows = ((Answer.Table) source.first(query)).rows();
+    if (rows.isEmpty()) {
+      return source.isXml() || Set.of(Kind.XML_ELEMENT, Kind.OTHER_XML_NODE).containsAll(kinds);
+    }
+    return rows.getFirst().getFirst() instanceof Answer.Node node
+        && node.jsonType().isEmpty()
+        && (node.kind().equals("element") || node.depth() == 0);
   }
 
-  private Query reading(Items items) {
-    return switch (items) {
-      case ROWS -> query;
-      case XML_ELEMENTS -> Subtrees.mapped(query, "serialize");
-      case OTHER_XML_NODES -> Subtrees.mapped(query, "string");
-    };
+  /** Null if other nodes turn out to be among them. */
+  private static Query.@Nullable Result storeElements(WholeNodes nodes, Source source) {
+    try {
+      return source.store(nodes.serialized());
+    } catch (SpinecutException e) {
+      if (nodes.kinds().size() == 1 || !e.code().equals("TYPE_ERROR")) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  /** Most cells of a row show a value, so only the stored table tells which have kept a node. */
+  private Query.Result storeValues(WholeNodes nodes, Source source) {
+    Query.Result plain = source.store(query);
+    List<Column> columns = Objects.requireNonNull(plain.table()).columns();
+    return nodes
+        .inColumns(at -> at < columns.size() && mayDescribeNodes(columns.get(at)))
+        .map(source::store)
+        .orElse(plain);
+  }
+
+  private static boolean mayDescribeNodes(Column column) {
+    return column.hasNodes() && Set.of(Column.Type.NODE, Column.Type.MIXED).contains(column.type());
   }
 
   private static Cells element(Cells serialized) {

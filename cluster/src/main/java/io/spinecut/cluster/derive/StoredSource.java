@@ -13,12 +13,14 @@ import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.operator.sink.Vocabulary;
 import io.spinecut.results.store.Shelf;
+import io.spinecut.tree.DocumentName;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The versions that a derivation reads. Closing it frees the rows that it has stored. */
+/** The versions that a derivation reads. It holds them, and its stored rows, until it is closed. */
 final class StoredSource implements Derivation.Source, AutoCloseable {
   /** Answers a query on some of the versions. */
   interface Runner {
@@ -28,13 +30,16 @@ final class StoredSource implements Derivation.Source, AutoCloseable {
   private final QueryVersions versions;
   private final Exports exports;
   private final Runner runner;
-  private final StoredResults.Temporary rows;
+  private final Crew crew;
+  private final Runnable letGo;
+  private StoredResults.@Nullable Temporary rows;
 
   StoredSource(QueryVersions versions, Exports exports, Crew crew, Runner runner) {
     this.versions = versions;
     this.exports = exports;
     this.runner = runner;
-    this.rows = crew.newShelf();
+    this.crew = crew;
+    this.letGo = exports.keepHeld(versions.all());
   }
 
   private static boolean isXml(Version version) {
@@ -47,8 +52,10 @@ final class StoredSource implements Derivation.Source, AutoCloseable {
   }
 
   @Override
-  public boolean readsXml() {
-    return !inXml().isEmpty();
+  public List<Boolean> areXml(DocumentName name) {
+    return versions.list().find(name).stream()
+        .mapToObj(at -> isXml(versions.all().get(at)))
+        .toList();
   }
 
   /** The query's own comes first. */
@@ -81,16 +88,26 @@ final class StoredSource implements Derivation.Source, AutoCloseable {
 
   @Override
   public Query.Result store(Query query) {
+    freeRows();
+    rows = crew.newShelf();
     return runner.run(versions, query, new Page(0, 0, true).storingOn(shelf()));
   }
 
   @Override
   public Shelf shelf() {
-    return rows.shelf();
+    return Objects.requireNonNull(rows).shelf();
   }
 
   @Override
   public void close() {
-    rows.close();
+    letGo.run();
+    freeRows();
+  }
+
+  private void freeRows() {
+    if (rows != null) {
+      rows.close();
+      rows = null;
+    }
   }
 }

@@ -27,6 +27,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.PrimitiveIterator;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -128,6 +129,11 @@ public final class Exports {
       return checksumOfExport(reader(held, manifests.load(held)))
           == checksumOfExport(new Reader(sealed, _ -> placement));
     }
+  }
+
+  /** Keeps versions held that the caller has just held, until it runs the result. */
+  public Runnable keepHeld(List<Version> versions) {
+    return renewing(() -> peers.catalog().holdAll(versions, HOLD))::close;
   }
 
   private SliceMemory.Held hold(Version version) {

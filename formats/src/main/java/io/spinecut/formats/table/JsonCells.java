@@ -6,6 +6,7 @@ import io.spinecut.results.rows.Buffer;
 import io.spinecut.results.rows.CellKind;
 import io.spinecut.results.rows.Cells;
 import io.spinecut.results.rows.NodeParts;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.HexFormat;
 import java.util.stream.IntStream;
 
@@ -49,6 +50,22 @@ public final class JsonCells {
       writeAtom(out, node.valueKind(), node.text.bytes(), node.text.start(), node.text.end());
     } else {
       write(out, cell);
+    }
+  }
+
+  /** The same for data that is to be stored, where a node is its whole value or is refused. */
+  public void writeData(Buffer out, Cells cell) {
+    if (cell.kind() != CellKind.NODE
+        || node.open(cell).isJsonText()
+        || node.valueKind() != CellKind.NODE) {
+      writeValue(out, cell);
+    } else if (node.wholeLeaf.isTrue() && !node.isElement() && !node.depth.text().equals("0")) {
+      writeString(out, node.text);
+    } else {
+      throw SpinecutException.invalid(
+          "TYPE_ERROR",
+          "this %s node can't be stored whole in a row: write serialize(...) or string(...) around it"
+              .formatted(node.kind.text()));
     }
   }
 

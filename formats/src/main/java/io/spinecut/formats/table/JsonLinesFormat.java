@@ -16,7 +16,14 @@ public final class JsonLinesFormat implements TableFormat {
 
   private final List<Column> columns;
 
+  private final boolean isData;
+
   public JsonLinesFormat(List<Column> columns) {
+    this(columns, false);
+  }
+
+  private JsonLinesFormat(List<Column> columns, boolean isData) {
+    this.isData = isData;
     this.columns = columns;
     boolean bare = columns.size() == 1;
     marks = new byte[columns.size() + 1][];
@@ -27,10 +34,9 @@ public final class JsonLinesFormat implements TableFormat {
     marks[columns.size()] = (bare ? "\n" : "}\n").getBytes(UTF_8);
   }
 
-  /** The same, but a JSON node is always written as its value. */
+  /** The same, but no node is ever described: it is written as its value, or is refused. */
   public static JsonLinesFormat ofValues(List<Column> columns) {
-    return new JsonLinesFormat(
-        columns.stream().map(it -> new Column(it.name(), Column.Type.JSON, 0, 0, true)).toList());
+    return new JsonLinesFormat(columns, true);
   }
 
   @Override
@@ -47,7 +53,9 @@ public final class JsonLinesFormat implements TableFormat {
       rows.next().cells(cells);
       for (int at = 0; at < columns.size(); at++) {
         out.put(marks[at]);
-        if (columns.get(at).type() == Column.Type.JSON) {
+        if (isData) {
+          json.writeData(out, cells.next());
+        } else if (columns.get(at).type() == Column.Type.JSON) {
           json.writeValue(out, cells.next());
         } else {
           json.write(out, cells.next());

@@ -1,0 +1,90 @@
+package io.spinecut.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What is stored for each kind of item. LONG stands for more text than a page shows. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ClusterIntoTest {
+  private static final String LONG = "word".repeat(100);
+
+  private TestCluster cluster;
+  private ApiUser admin;
+
+  @BeforeAll
+  void start(@TempDir Path dir) {
+    cluster = new TestCluster(dir);
+    admin = cluster.admin("c1");
+    store("x", "xml", "<r><p id='0'/><p id='1'><b>LONG</b>LONG<!--LONG--><?i LONG?></p></r>");
+    store("j", "jsonl", "{\"a\":\"LONG\",\"n\":1}\n{\"a\":\"b\",\"n\":[2]}");
+    store("j-number", "json", "1.50");
+    store("j-text", "json", "\"LONG\"");
+  }
+
+  @AfterAll
+  void stop() {
+    cluster.close();
+  }
+
+  private void store(String name, String format, String text) {
+    admin
+        .send("PUT", "/v1/documents/" + name + "?format=" + format, text.replace("LONG", LONG))
+        .expect(201);
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          x => for $p in //p return [$p/@id, $p] => {"id":"0","p":"<p id=\\"0\\"/>"} {"id":"1","p":"<p id=\\"1\\"><b>LONG</b>LONG<!--LONG--><?i LONG?></p>"}
+          x => for $p in //p return if ($p/b) then $p else 'none' => "none" "<p id=\\"1\\"><b>LONG</b>LONG<!--LONG--><?i LONG?></p>"
+          x => for $p in //p return if ($p/b) then 'some' else $p => "<p id=\\"0\\"/>" "some"
+          x => for $p in //p order by $p/@id descending return [$p/b, 1] => {"b":"LONG","value":1} {"b":null,"value":1}
+          x => //b/[., 1] => {"node":"<b>LONG</b>","value":1}
+          x => for $b in //b return [$b] => "<b>LONG</b>"
+          x => for $i in //@id return [$i, 1] => {"i":"0","value":1} {"i":"1","value":1}
+          x => for $t in //b/text() return [$t, 1] => {"t":"LONG","value":1}
+          x => for $b in //b, $r in doc('j')/json/_ where $b = $r/a return [$b, $r] => {"b":"LONG","r":{"a":"LONG","n":1}}
+          x => //p/node() => "<b>LONG</b>" "LONG" "LONG" "LONG"
+          x => //@id | //b => "0" "1" "<b>LONG</b>"
+          x => //p/node()[1] => <r><b>LONG</b></r>
+          x => (//p)[1] => <r><p id="0"/></r>
+          x => (//p/@id)[last()] => "1"
+          x => /r/p[9] => <r/>
+          x => //p[@id = 9]/@id => ``
+          x => doc('j')/json/_[a = 'none'] => ``
+          x => (doc('j') | doc('x'))//b => <r><b>LONG</b></r>
+          x => (doc('j') | doc('x'))//n => 1 [2]
+          x => doc('j')//n | //b => 1 [2] "<b>LONG</b>"
+          j => /json/_[a = doc('x')//@id] => ``
+          j => doc('x')//none => <r/>
+          j => /json/_/a/text() => "LONG" "b"
+          j => /json/_/n/node() => "1" 2
+          j => / => [{"a":"LONG","n":1},{"a":"b","n":[2]}]
+          j => collection('j-*') => 1.50 "LONG"
+          j => for $d in collection('j-*') order by document-uri($d) descending return $d => "LONG" 1.50
+          j => for $d in collection('j*') return [$d, 1] => {"d":[{"a":"LONG","n":1},{"a":"b","n":[2]}],"value":1} {"d":1.5,"value":1} {"d":"LONG","value":1}
+          j-number => /*/ancestor-or-self::node() => 1.50 1.50
+          """)
+  void everyItemIsStoredWhole(String source, String query, String content) {
+    admin.query(UUID.randomUUID().toString(), source, query).expect(200);
+    admin
+        .post("/v1/documents/out/from-query", Map.of("document", source, "query", query))
+        .expect(201);
+    String stored = admin.get("/v1/documents/out/content").body();
+    assertThat(stored.strip().replace(LONG, "LONG").replace('\n', ' '))
+        .as(query)
+        .isEqualTo(content);
+  }
+}
