@@ -12,6 +12,8 @@ import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.splice.Splice;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Function;
 
 /** Makes an upload's complete drafts into the next version, by a {@link Splice} on the latest. */
 record Appender(Services services, Manifests manifests, Targets targets, Turns turns) {
@@ -22,26 +24,52 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
 
   /** Refuses an append before its source is sent. Returns the size to cut its slices for. */
   long admit(Uploads.Request request) {
-    VersionInfo base = VersionInfo.of(base(request.document(), request.format()));
-    return request.sizeHint() + Math.min(base.sourceBytes(), LARGEST_SIZE_HINT);
+    return onLatest(
+        request.document(),
+        base -> {
+          // Otherwise the catalog refuses it for its condition.
+          if (meets(base, request.ifMatch())) {
+            checkFit(base, request.format());
+          }
+          requireUpgraded();
+          return request.sizeHint()
+              + Math.min(VersionInfo.of(base).sourceBytes(), LARGEST_SIZE_HINT);
+        });
   }
 
   Version finish(OpenUpload upload, SavedWork work, SkippedLines skipped) {
     var finisher = new Finisher(services, manifests, upload, work);
     try (var _ = turns.take(upload.document(), upload.id(), finisher::heartbeat)) {
-      for (int tries = 0; tries < TRIES; tries++) {
-        Version base = base(upload.document(), upload.format());
-        // Another request may have committed this upload, whose folders must then get no more
-        // files.
-        upload.renew();
-        try {
-          return new Splicing(services, finisher, upload, base, manifests.load(base))
-              .run(target(upload, base), skipped);
-        } catch (SpinecutException e) {
-          if (!mayBeOvertaken(e)
-              || latest(upload.document()).getUploadId().equals(base.getUploadId())) {
-            throw e;
-          }
+      return onLatest(
+          upload.document(),
+          base -> {
+            // Another request may have committed this upload, whose folders must then get no more
+            // files.
+            upload.renew();
+            if (!meets(base, upload.ifMatch())) {
+              throw OpenUpload.outrun(upload.document(), upload.ifMatch().orElseThrow());
+            }
+            checkFit(base, upload.format());
+            requireUpgraded();
+            return new Splicing(services, finisher, upload, base, manifests.load(base))
+                .run(target(upload, base), skipped);
+          });
+    }
+  }
+
+  private static boolean meets(Version latest, OptionalLong ifMatch) {
+    return ifMatch.orElse(latest.getNumber()) == latest.getNumber();
+  }
+
+  /** Starts over whenever the work may have failed because another version came first. */
+  private <T> T onLatest(String document, Function<Version, T> work) {
+    for (int tries = 0; tries < TRIES; tries++) {
+      Version base = latest(document);
+      try {
+        return work.apply(base);
+      } catch (SpinecutException e) {
+        if (!mayBeOvertaken(e) || latest(document).getUploadId().equals(base.getUploadId())) {
+          throw e;
         }
       }
     }
@@ -65,8 +93,7 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
     return services.peers().catalog().resolve(document, Conventions.LATEST, Duration.ZERO);
   }
 
-  private Version base(String document, Format format) {
-    Version base = latest(document);
+  private void checkFit(Version base, Format format) {
     String stored = VersionInfo.of(base).format();
     if ((format == Format.XML) != (Format.parse(stored) == Format.XML)) {
       throw SpinecutException.invalid(
@@ -83,8 +110,6 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
         && ConvertedFiles.isRestored(services.peers(), base)) {
       ConvertedFiles.survey(services.peers(), List.of(placement)).requireNoForgottenSwitch(base);
     }
-    requireUpgraded();
-    return base;
   }
 
   /** A coordinator of an earlier release would commit an append's upload as a whole version. */

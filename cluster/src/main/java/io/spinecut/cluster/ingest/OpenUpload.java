@@ -8,6 +8,7 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.ingest.proto.SourceDescription;
 import io.spinecut.cluster.scheduler.Failures;
 import io.spinecut.cluster.scheduler.proto.Failure;
@@ -18,6 +19,7 @@ import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.formats.Format;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 
@@ -33,6 +35,7 @@ final class OpenUpload {
   private final String user;
   private final String document;
   private final SourceDescription source;
+  private final OptionalLong ifMatch;
   private final long leaseNanos;
   private final int ownAttempt;
   private volatile int attempt;
@@ -43,6 +46,8 @@ final class OpenUpload {
     this.user = upload.getUser();
     this.document = upload.getDocument();
     this.source = Envelope.unwrap(upload.getSource().toByteArray(), SourceDescription.parser());
+    this.ifMatch =
+        upload.hasIfMatch() ? OptionalLong.of(upload.getIfMatch()) : OptionalLong.empty();
     this.leaseNanos = MILLISECONDS.toNanos(upload.getLeaseMillis());
     this.ownAttempt = upload.getAttempt();
     this.attempt = ownAttempt;
@@ -58,6 +63,10 @@ final class OpenUpload {
 
   String document() {
     return document;
+  }
+
+  OptionalLong ifMatch() {
+    return ifMatch;
   }
 
   /** See {@link Uploads.Request}. */
@@ -185,15 +194,17 @@ final class OpenUpload {
   /** The error with which an upload was refused, if it was. */
   static Optional<SpinecutException> refusal(Upload upload) {
     if (upload.getOutrun()) {
-      String message =
-          "Version %s of '%s' is no longer the latest."
-              .formatted(upload.getIfMatch(), upload.getDocument());
-      return Optional.of(
-          new SpinecutException(SpinecutException.Kind.CONFLICT, "VERSION_MISMATCH", message));
+      return Optional.of(outrun(upload.getDocument(), upload.getIfMatch()));
     }
     return Optional.of(upload.getReason())
         .filter(reason -> !reason.isEmpty())
         .map(reason -> Failures.decode(Envelope.unwrap(reason.toByteArray(), Failure.parser())));
+  }
+
+  static SpinecutException outrun(String document, long ifMatch) {
+    return Refusals.conflict(
+        "VERSION_MISMATCH",
+        "Version %s of '%s' is no longer the latest.".formatted(ifMatch, document));
   }
 
   private void abort(ByteString reason) {

@@ -88,6 +88,9 @@ public final class SimulatedCluster implements AutoCloseable {
   /** Called when a commit or a deletion has just taken effect. */
   Runnable check = () -> {};
 
+  /** Is given the name of each call of a coordinator's that the catalog has just carried out. */
+  Consumer<String> afterCatalogCall = _ -> {};
+
   public SimulatedCluster(long seed) {
     scheduler = new Scheduler(seed);
     catalog = InProcessCatalog.create(() -> scheduler.nanos() / 1_000_000, seed, state::apply);
@@ -357,6 +360,7 @@ public final class SimulatedCluster implements AutoCloseable {
           fails = true;
         }
         count(method.getName() + (fails ? " with a lost reply" : ""));
+        afterCatalogCall.accept(method.getName());
         if (method.getName().matches("commit|convert")) {
           check.run();
         }
