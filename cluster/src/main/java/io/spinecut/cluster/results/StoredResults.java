@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -310,7 +311,7 @@ public final class StoredResults {
     known.invalidateAll(names);
     List<String> lastUsedFirst =
         names.stream()
-            .map(this::uploadsOf)
+            .gather(Gatherers.mapConcurrent(names.size(), this::uploadsOf))
             .sorted(Comparator.comparingLong(StoredResults::lastUse).reversed())
             .flatMap(List::stream)
             .map(Upload::getId)
@@ -321,6 +322,9 @@ public final class StoredResults {
 
   /** Its attempts, the last used first. Their list comes last, so that a retry still finds it. */
   private List<Upload> uploadsOf(ResultName name) {
+    if (catalog.upload(name.upload(0)).isEmpty()) {
+      return List.of();
+    }
     String upload = present(name);
     Stream<Upload> attempts =
         catalog.progress(upload).keySet().stream()

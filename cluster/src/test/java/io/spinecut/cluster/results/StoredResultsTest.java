@@ -166,6 +166,23 @@ class StoredResultsTest {
   }
 
   @Test
+  void aFormThatWasNeverStoredCostsItsDeletionOneCall() {
+    AtomicLong calls = new AtomicLong();
+    Catalog counting =
+        (Catalog)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Catalog.class},
+                (_, method, arguments) -> {
+                  calls.incrementAndGet();
+                  return method.invoke(catalog, arguments);
+                });
+    var absent = new ResultName(USER, "q", "pin", 0, true);
+    new StoredResults(counting, view, channels::get).release(List.of(absent), catalog);
+    assertThat(calls).hasValue(1);
+  }
+
+  @Test
   void aVoterThatLagsNeitherHidesAResultThatWasStoredAgainNorKeepsIt() {
     results.release(List.of(NAME), catalog);
     store();
