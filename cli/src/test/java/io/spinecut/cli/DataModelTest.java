@@ -104,6 +104,13 @@ class DataModelTest {
         .contains("no version of 'dated'");
     assertThat(shell().error(2, "query", "dated", sum, "--as-of", "yesterday"))
         .contains("takes a date");
+
+    String[] again = {"query", "dated", sum, "--as-of", "2999-01-01", "--id", "dated"};
+    assertThat(shell().output(again).strip()).isEqualTo("6");
+    shell().output("ingest", "dated", file, file, file);
+    assertThat(shell().output(again).strip()).isEqualTo("6");
+    shell().output("query", "dated", "doc('dated')/json/_", "--as-of", between, "--into", "then");
+    assertThat(shell().output("query", "then", sum).strip()).isEqualTo("3");
   }
 
   private static void check(Path table, BiFunction<Path, String, Shell.Result> ask)

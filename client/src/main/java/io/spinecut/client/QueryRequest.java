@@ -1,5 +1,6 @@
 package io.spinecut.client;
 
+import java.time.Instant;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters the values of the external variables: strings, numbers, Booleans or lists of
  *     them
  * @param reuse whether the answer may come from an equal query on the same version
+ * @param asOf null for now; otherwise "latest" means, for every document, what it did at this time
  */
 public record QueryRequest(
     String id,
@@ -20,7 +22,20 @@ public record QueryRequest(
     @Nullable Long version,
     @Nullable Integer limit,
     Map<String, ?> parameters,
-    boolean reuse) {
+    boolean reuse,
+    @Nullable Instant asOf) {
+  /** A query as of now. */
+  public QueryRequest(
+      String id,
+      String document,
+      String query,
+      @Nullable Long version,
+      @Nullable Integer limit,
+      Map<String, ?> parameters,
+      boolean reuse) {
+    this(id, document, query, version, limit, parameters, reuse, null);
+  }
+
   /** A query whose answer may be reused. */
   public QueryRequest(
       String id,
@@ -44,22 +59,22 @@ public record QueryRequest(
   }
 
   public QueryRequest withId(String newId) {
-    return new QueryRequest(newId, document, query, version, limit, parameters, reuse);
+    return new QueryRequest(newId, document, query, version, limit, parameters, reuse, asOf);
   }
 
   public QueryRequest withVersion(long newVersion) {
-    return new QueryRequest(id, document, query, newVersion, limit, parameters, reuse);
+    return new QueryRequest(id, document, query, newVersion, limit, parameters, reuse, asOf);
   }
 
   public QueryRequest withLimit(int newLimit) {
-    return new QueryRequest(id, document, query, version, newLimit, parameters, reuse);
+    return new QueryRequest(id, document, query, version, newLimit, parameters, reuse, asOf);
   }
 
   public QueryRequest withParameters(Map<String, ?> values) {
-    return new QueryRequest(id, document, query, version, limit, values, reuse);
+    return new QueryRequest(id, document, query, version, limit, values, reuse, asOf);
   }
 
   public QueryRequest withReuse(boolean allowed) {
-    return new QueryRequest(id, document, query, version, limit, parameters, allowed);
+    return new QueryRequest(id, document, query, version, limit, parameters, allowed, asOf);
   }
 }

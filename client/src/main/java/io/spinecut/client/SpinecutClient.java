@@ -2,6 +2,7 @@ package io.spinecut.client;
 
 import java.io.InputStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,6 +76,9 @@ public final class SpinecutClient {
     body.put("query", query.query());
     if (query.version() != null) {
       body.put("version", query.version());
+    }
+    if (query.asOf() instanceof Instant time) {
+      body.put("asOf", time.toString());
     }
     if (!query.parameters().isEmpty()) {
       body.put("parameters", ParameterValues.checked(query.parameters()));

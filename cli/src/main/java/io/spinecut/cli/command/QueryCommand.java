@@ -49,7 +49,7 @@ final class QueryCommand extends ClientCommand {
   @Option(
       names = "--as-of",
       paramLabel = "TIME",
-      description = "The newest version that was saved by a time, or by the end of a day in UTC.")
+      description = "Read each document as it was at a time, or at the end of a day in UTC.")
   @Nullable String asOf;
 
   @Mixin ParameterOptions parameters = new ParameterOptions();
@@ -77,30 +77,34 @@ final class QueryCommand extends ClientCommand {
 
   @Override
   protected void run() throws IOException {
-    if (asOf != null) {
-      if (version != null) {
-        throw new UsageException("give --version or --as-of, not both");
-      }
-      Instant time = AsOf.parse(asOf);
-      version = AsOf.version(new SpinecutClient(settings()), document, time);
+    if (asOf != null && version != null) {
+      throw new UsageException("give --version or --as-of, not both");
     }
+    Instant time = asOf == null ? null : AsOf.parse(asOf);
     if (into != null) {
-      store(into);
+      store(into, time);
     } else if (ifVersion != null) {
       throw new UsageException("--if-version needs --into");
     } else {
-      answer();
+      answer(time);
     }
   }
 
-  private void store(String target) throws IOException {
+  private void store(String target, @Nullable Instant time) throws IOException {
     if (!rows.areDefaults()) {
       throw new UsageException(
           "--into stores every row, so it takes no --limit, --offset or --output");
     }
     var request =
         new QueryRequest(
-            "", document, QueryText.resolve(query, terminal), version, null, parameters.values());
+            "",
+            document,
+            QueryText.resolve(query, terminal),
+            version,
+            null,
+            parameters.values(),
+            true,
+            time);
     new Deriving(terminal, settings(), json)
         .run(
             id,
@@ -108,7 +112,7 @@ final class QueryCommand extends ClientCommand {
                 client.queryInto(request.withId(key), target, ifVersion, progress));
   }
 
-  private void answer() throws IOException {
+  private void answer(@Nullable Instant time) throws IOException {
     int pageRows = rows.firstPageRows();
     String text = QueryText.resolve(query, terminal);
     var values = parameters.values();
@@ -118,7 +122,7 @@ final class QueryCommand extends ClientCommand {
     Function<String, QueryResult> ask =
         queryId -> {
           var request =
-              new QueryRequest(queryId, document, text, version, pageRows, values, !noReuse);
+              new QueryRequest(queryId, document, text, version, pageRows, values, !noReuse, time);
           return await(
               progress ->
                   storing ? client.queryAll(request, progress) : client.query(request, progress),

@@ -58,7 +58,8 @@ public final class DerivationRoutes {
   }
 
   private Derivations.Request query(Context context, Caller caller) throws IOException {
-    JsonNode body = Requests.body(context, "document", "version", "query", Requests.PARAMETERS);
+    JsonNode body =
+        Requests.body(context, "document", "version", "asOf", "query", Requests.PARAMETERS);
     String text = QueryRoutes.text(body);
     Guard.audit(context, "query", text);
     return request(context, caller, body, new Listing(text, Requests.queryParameters(body)));
@@ -77,6 +78,7 @@ public final class DerivationRoutes {
             caller.documents(),
             QueryRoutes.document(body, caller),
             Requests.versionOrLatest(context, body),
+            QueryRoutes.asOf(body),
             derivation,
             tickets.delivery(context));
     Guard.audit(context, "document", request.document());

@@ -25,8 +25,10 @@ import io.spinecut.tree.memory.MemoryUse;
 import io.spinecut.tree.memory.Room;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 
@@ -82,11 +84,19 @@ public final class QueryRoutes {
   private void submit(Context context, Caller caller) throws IOException {
     JsonNode body =
         Requests.body(
-            context, "document", "query", "version", "limit", "timeoutMillis", Requests.PARAMETERS);
+            context,
+            "document",
+            "query",
+            "version",
+            "asOf",
+            "limit",
+            "timeoutMillis",
+            Requests.PARAMETERS);
     QueryService.Request request =
         new QueryService.Request(
             document(body, caller),
             Requests.versionOrLatest(context, body),
+            asOf(body),
             text(body),
             Requests.queryParameters(body),
             (int) Requests.number(body, "limit", 0, Page.MAX_LIMIT).orElse(Page.FIRST.limit()),
@@ -165,6 +175,23 @@ public final class QueryRoutes {
 
   static String document(JsonNode body, Caller caller) {
     return Requests.document(Requests.text(body, "document"), caller);
+  }
+
+  /** In epoch milliseconds. */
+  static OptionalLong asOf(JsonNode body) {
+    if (!body.hasNonNull("asOf")) {
+      return OptionalLong.empty();
+    }
+    if (body.hasNonNull("version")) {
+      throw SpinecutException.invalid("BAD_REQUEST", "give 'version' or 'asOf', not both");
+    }
+    try {
+      return OptionalLong.of(
+          OffsetDateTime.parse(Requests.text(body, "asOf")).toInstant().toEpochMilli());
+    } catch (DateTimeException | ArithmeticException _) {
+      throw SpinecutException.invalid(
+          "BAD_REQUEST", "'asOf' takes a time with its zone, such as 2026-01-31T09:00:00Z");
+    }
   }
 
   private void reply(Context context, QueryState state) {

@@ -53,6 +53,7 @@ public final class Derivations implements AutoCloseable {
    * @param key may be empty, and then the request waits until the end
    * @param visible a glob of the documents that the query may name, or empty for all
    * @param version of the source, or {@code Conventions.LATEST}
+   * @param asOf the time whose versions count as the latest, in epoch milliseconds
    */
   public record Request(
       String user,
@@ -62,6 +63,7 @@ public final class Derivations implements AutoCloseable {
       String visible,
       String source,
       long version,
+      OptionalLong asOf,
       Derivation derivation,
       Delivery delivery) {}
 
@@ -169,10 +171,10 @@ public final class Derivations implements AutoCloseable {
   }
 
   private static String recipe(Request request) {
+    Object version =
+        request.asOf().isPresent() ? "as of " + request.asOf().getAsLong() : request.version();
     MessageDigest digest = SourceDigest.sha256();
-    Stream.concat(
-            Stream.of(request.source(), request.version()),
-            request.derivation().identity().stream())
+    Stream.concat(Stream.of(request.source(), version), request.derivation().identity().stream())
         .map(Object::toString)
         .forEach(part -> digest.update((part.length() + ":" + part).getBytes(UTF_8)));
     return HexFormat.of().formatHex(digest.digest());
@@ -235,14 +237,16 @@ public final class Derivations implements AutoCloseable {
   }
 
   private List<String> make(Request request, Job job) {
-    QueryEntry asked =
+    QueryEntry.Builder asked =
         QueryEntry.newBuilder()
+            .setUser(request.user())
             .setDocument(request.source())
             .setRequestedVersion(request.version())
-            .setVisible(request.visible())
-            .build();
+            .setVisible(request.visible());
+    request.asOf().ifPresent(asked::setAsOf);
     QueryVersions versions =
-        NamedDocuments.hold(catalog, NamedDocuments.addTo(asked, request.derivation().query()));
+        NamedDocuments.hold(
+            catalog, NamedDocuments.addTo(asked.build(), request.derivation().query()));
     StoredSource.Runner runner =
         (read, query, page) ->
             queries.answerUnrecorded(request.user(), read, query, page, job.assembly::isStopped);

@@ -13,6 +13,7 @@ import io.spinecut.query.model.Page;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
+import java.util.OptionalLong;
 
 /** Writes and reads the parts of a ledger entry that the catalog treats as opaque. */
 final class Outcomes {
@@ -27,6 +28,15 @@ final class Outcomes {
         .setParameters(ByteString.copyFrom(parameters.bytes()))
         .build()
         .toByteString();
+  }
+
+  /** Has a request read the versions of a time, which then tells it from other requests. */
+  static QueryEntry asOf(QueryEntry asked, OptionalLong millis) {
+    if (millis.isEmpty()) {
+      return asked;
+    }
+    QueryOptions options = optionsOf(asked).toBuilder().setAsOf(millis.getAsLong()).build();
+    return asked.toBuilder().setAsOf(options.getAsOf()).setOptions(options.toByteString()).build();
   }
 
   static boolean isTable(QueryOutcome outcome) {

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryService implements AutoCloseable {
   /**
    * @param version may be {@link Conventions#LATEST}
+   * @param asOf the time whose versions count as the latest, in epoch milliseconds
    * @param limit the size of the first page
    * @param storing has a table that takes long stored by the run that gives its first page
    * @param reuse whether the answer may be that of an equal query
@@ -49,6 +51,7 @@ public final class QueryService implements AutoCloseable {
   public record Request(
       String document,
       long version,
+      OptionalLong asOf,
       String text,
       Parameters parameters,
       int limit,
@@ -125,7 +128,7 @@ public final class QueryService implements AutoCloseable {
 
   /** Runs the query, or joins it, and waits up to {@code wait}. A refused text uses up no ID. */
   public QueryState submit(String user, String id, Request request, Duration wait) {
-    QueryEntry asked =
+    QueryEntry undated =
         QueryEntry.newBuilder()
             .setUser(user)
             .setId(id)
@@ -135,6 +138,7 @@ public final class QueryService implements AutoCloseable {
             .setVisible(request.visible())
             .setOptions(Outcomes.options(request.limit(), request.parameters()))
             .build();
+    QueryEntry asked = Outcomes.asOf(undated, request.asOf());
     Key key = new Key(user, id, null);
     Execution known = executions.get(key);
     return known != null && asksTheSame(known.entry, asked)

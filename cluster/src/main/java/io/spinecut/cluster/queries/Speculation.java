@@ -32,9 +32,10 @@ final class Speculation {
   /** How long the pin waits for an answer to take along. It is what a wrong guess can cost. */
   static final Duration LONGEST = Duration.ofMillis(50);
 
-  private record Name(String document, long version, List<QueryEntry.Name> others, String visible) {
+  private record Name(
+      String document, long version, long asOf, List<QueryEntry.Name> others, String visible) {
     Name(String document, long version) {
-      this(document, version, List.of(), "");
+      this(document, version, Long.MAX_VALUE, List.of(), "");
     }
   }
 
@@ -123,6 +124,7 @@ final class Speculation {
     return new Name(
         asked.getDocument(),
         asked.getRequestedVersion(),
+        asked.hasAsOf() ? asked.getAsOf() : Long.MAX_VALUE,
         asked.getNamesList(),
         asked.getNamesCount() == 0 ? "" : asked.getVisible());
   }

@@ -34,6 +34,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -445,7 +446,17 @@ class QueryServiceTest {
     meanwhile = over::join;
     var request =
         new QueryService.Request(
-            "doc", Conventions.LATEST, TEXT, Parameters.NONE, 10, WAIT, null, false, 0, "");
+            "doc",
+            Conventions.LATEST,
+            OptionalLong.empty(),
+            TEXT,
+            Parameters.NONE,
+            10,
+            WAIT,
+            null,
+            false,
+            0,
+            "");
     for (int id = 0; id < 7; id++) {
       queries.submit(USER, "q" + id, request, Duration.ZERO);
     }
@@ -466,7 +477,17 @@ class QueryServiceTest {
   private QueryState submit(String text, Duration timeout, Duration wait) {
     var request =
         new QueryService.Request(
-            "doc", Conventions.LATEST, text, Parameters.NONE, 10, timeout, null, false, 0, "");
+            "doc",
+            Conventions.LATEST,
+            OptionalLong.empty(),
+            text,
+            Parameters.NONE,
+            10,
+            timeout,
+            null,
+            false,
+            0,
+            "");
     return queries.submit(USER, "q", request, wait);
   }
 
