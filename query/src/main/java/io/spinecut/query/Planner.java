@@ -86,7 +86,7 @@ final class Planner {
         form.bytes(),
         form.arguments(),
         () -> {
-          Program plan = Rewrites.apply(form.plan());
+          Program plan = Rewrites.apply(form.plan(), form.arguments()::pointAt);
           Output output = forAnyDocument(plan, form, Guarding.SHORT_GUARDS);
           var _ = new Plan(output, WantedRows.FIRST);
           return new Accepted(

@@ -27,6 +27,7 @@ import io.spinecut.query.operator.sink.Vocabulary;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Assumptions;
 import io.spinecut.query.physical.Output;
+import io.spinecut.query.rewrite.Rewrites;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.results.rows.CellKind;
@@ -38,7 +39,9 @@ import io.spinecut.tree.Layout;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +79,20 @@ public final class Query {
   private enum Tactic {
     SETTLING,
     PLAIN,
-    RANKING_FIRST
+    RANKING_FIRST,
+    /** Once ranking first has met a limit, which the query need not meet. */
+    NEVER_RANKING
+  }
+
+  /** One way to run. Each of its parts only moves on, so a query has few of them. */
+  private record Attempt(SetPlan sets, boolean general, Tactic tactic) {
+    Attempt with(SetPlan other) {
+      return new Attempt(other, general, tactic);
+    }
+
+    Attempt with(Tactic other) {
+      return new Attempt(sets, general, other);
+    }
   }
 
   private final Source source;
@@ -121,7 +137,12 @@ public final class Query {
 
   /** The same, with values for its external variables. */
   public static Query parse(String text, Parameters parameters) {
-    return new Query(new Source(text), Parser.parse(text, parameters));
+    Source source = new Source(text);
+    Program parsed = Parser.parse(text, parameters);
+    return new Query(
+        source,
+        DeepStack.run(
+            DeepStack.isNeededFor(parsed), () -> Rewrites.withoutNewNodes(source, parsed)));
   }
 
   /** A query about this one's items, whose errors still point at the text as written. */
@@ -191,82 +212,115 @@ public final class Query {
   /** Throws the query's error, if it has one, or whatever the executor throws. */
   public Result run(Layout layout, Page page, SuperstepExecutor executor) {
     try {
-      return Heap.within(() -> run(layout, page, executor, 0, false, Tactic.SETTLING));
+      return Heap.within(() -> runAttempts(layout, page, executor));
     } catch (SpinecutException e) {
       throw Heap.isFull(e) ? executor.explainFullHeap(e) : e;
     }
   }
 
-  private Result run(
-      Layout layout,
-      Page page,
-      SuperstepExecutor executor,
-      int done,
-      boolean general,
-      Tactic tactic) {
-    Prepared prepared = prepare(layout, page, general, tactic == Tactic.RANKING_FIRST);
-    boolean settles = tactic == Tactic.SETTLING;
-    Driver driver = new Driver(prepared.plan, prepared.recipe, layout, executor, done, settles);
-    try (driver) {
-      if (kept == null) {
-        driver.run();
-      } else {
-        driver.runReusing(kept, prepared.question);
+  private Result runAttempts(Layout layout, Page page, SuperstepExecutor executor) {
+    Set<Attempt> tried = new HashSet<>();
+    int supersteps = 0;
+    for (Attempt attempt = new Attempt(sets, false, Tactic.SETTLING); tried.add(attempt); ) {
+      Query query = new Query(this, attempt.sets, kept);
+      try {
+        Prepared prepared =
+            query.prepare(layout, page, attempt.general, attempt.tactic == Tactic.RANKING_FIRST);
+        Driver driver =
+            new Driver(
+                prepared.plan,
+                prepared.recipe,
+                layout,
+                executor,
+                supersteps,
+                attempt.tactic == Tactic.SETTLING,
+                attempt.tactic != Tactic.NEVER_RANKING);
+        try (driver) {
+          if (kept == null) {
+            driver.run();
+          } else {
+            driver.runReusing(kept, prepared.question);
+          }
+          if (!(query.afterChecks(attempt, driver, prepared.plan, layout, page)
+              instanceof Attempt next)) {
+            return result(driver, prepared, layout, page);
+          }
+          attempt = next;
+        } finally {
+          supersteps = driver.supersteps();
+        }
+      } catch (Driver.Mistaken _) {
+        attempt = attempt.with(Tactic.PLAIN);
+      } catch (Driver.FewShown _) {
+        attempt = attempt.with(Tactic.RANKING_FIRST);
+      } catch (SpinecutException e) {
+        attempt = query.afterError(attempt, e, layout, page);
       }
-      if (driver.hasFailed(SetPlan.REPEATED_KEY::equals)) {
-        return new Query(this, SetPlan.IN_PLACE_WITH_PAIRS, kept)
-            .run(layout, page, executor, driver.supersteps(), general, tactic);
-      }
-      if (driver.hasFailed(code -> prepared.plan.isHopeful() || code.equals(ItemSets.OVERFLOW))
-          && gatheringByKey() instanceof Query other) {
-        return other.run(layout, page, executor, driver.supersteps(), general, tactic);
-      }
-      if (prepared.plan.isHopeful()
-          && driver.hasFailed(_ -> true)
-          && with(sets.withCarefulPairs(), layout, page, general) instanceof Query other) {
-        return other.run(layout, page, executor, driver.supersteps(), general, tactic);
-      }
-      if (driver.hasFailed(Text.TOO_LONG::equals)
-          && with(SetPlan.BY_KEY_WITH_LONG_STRINGS, layout, page, general) instanceof Query other) {
-        return other.run(layout, page, executor, driver.supersteps(), general, tactic);
-      }
-      // An error about a text node without a row would name its element, and whether it has a row
-      // can depend on the cut.
-      if (driver.hasFailed(_ -> true)
-          && !general
-          && driver.supersteps() > 0
-          && accepted.expanded()
-          && !prepared.plan.isExpanded()) {
-        return run(layout, page, executor, driver.supersteps(), true, tactic);
-      }
-      StoredTable table = driver.store();
-      if (table != null) {
-        table.widenColumns(DeepStack.run(isDeep, () -> ColumnTypes.of(written, layout.profile())));
-      }
-      Answer answer =
-          table != null && page.shelf() instanceof Shelf shelf
-              ? StoredCells.page(table, shelf, page.offset(), page.limit())
-              : driver.answer();
-      return new Result(
-          answer,
-          driver.supersteps(),
-          driver.reading(),
-          prepared.hints,
-          table,
-          prepared.plan.stringKind());
-    } catch (Driver.Mistaken _) {
-      return run(layout, page, executor, driver.supersteps(), general, Tactic.PLAIN);
-    } catch (Driver.FewShown _) {
-      return run(layout, page, executor, driver.supersteps(), general, Tactic.RANKING_FIRST);
-    } catch (SpinecutException e) {
-      // A hot key's rows may fill a holder's heap before their partition sees them.
-      boolean mayBeMissed =
-          Heap.isTooLarge(e) && prepared.plan.listsPairs() && sets != sets.withCarefulPairs();
-      if (!mayBeMissed && !e.code().equals(KeySlices.MISSED)) {
-        throw e;
-      }
-      return withCarefulPairs().run(layout, page, executor, driver.supersteps(), general, tactic);
     }
+    throw new IllegalStateException("a query came back to a plan that it had given up: " + tried);
+  }
+
+  /** Null unless a check has failed that another plan may pass, or fail with a better error. */
+  private @Nullable Attempt afterChecks(
+      Attempt attempt, Driver driver, Plan plan, Layout layout, Page page) {
+    if (!driver.hasFailed(_ -> true)) {
+      return null;
+    }
+    if (driver.hasFailed(SetPlan.REPEATED_KEY::equals)) {
+      return attempt.with(SetPlan.IN_PLACE_WITH_PAIRS);
+    }
+    if ((plan.isHopeful() || driver.hasFailed(ItemSets.OVERFLOW::equals))
+        && gatheringByKey() instanceof Query other) {
+      return attempt.with(other.sets);
+    }
+    if (plan.isHopeful()
+        && with(sets.withCarefulPairs(), layout, page, attempt.general) instanceof Query other) {
+      return attempt.with(other.sets);
+    }
+    if (driver.hasFailed(Text.TOO_LONG::equals)
+        && with(SetPlan.BY_KEY_WITH_LONG_STRINGS, layout, page, attempt.general)
+            instanceof Query other) {
+      return attempt.with(other.sets);
+    }
+    // An error about a text node without a row would name its element, and whether it has a row
+    // can depend on the cut.
+    return !attempt.general && driver.supersteps() > 0 && accepted.expanded() && !plan.isExpanded()
+        ? new Attempt(sets, true, attempt.tactic)
+        : null;
+  }
+
+  /** Throws the error, unless it may be only that of a plan which the query can do without. */
+  private Attempt afterError(Attempt attempt, SpinecutException error, Layout layout, Page page) {
+    // A hot key's rows may fill a holder's heap before their partition sees them.
+    if (error.code().equals(KeySlices.MISSED)
+        || (Heap.isTooLarge(error)
+            && sets != sets.withCarefulPairs()
+            && prepare(layout, page, attempt.general, false).plan.listsPairs())) {
+      return attempt.with(sets.withCarefulPairs());
+    }
+    if (attempt.tactic == Tactic.RANKING_FIRST
+        && (Heap.isTooLarge(error) || error.code().matches("RESULT_TOO_LARGE|QUERY_TOO_COMPLEX"))) {
+      return attempt.with(Tactic.NEVER_RANKING);
+    }
+    throw error;
+  }
+
+  private Result result(Driver driver, Prepared prepared, Layout layout, Page page) {
+    StoredTable table = driver.store();
+    if (table != null) {
+      table.widenColumns(DeepStack.run(isDeep, () -> ColumnTypes.of(written, layout.profile())));
+    }
+    Answer answer =
+        table != null && page.shelf() instanceof Shelf shelf
+            ? StoredCells.page(table, shelf, page.offset(), page.limit())
+            : driver.answer();
+    return new Result(
+        answer,
+        driver.supersteps(),
+        driver.reading(),
+        prepared.hints,
+        table,
+        prepared.plan.stringKind());
   }
 
   /** Null if it has that plan already, or that would be past the limits. */

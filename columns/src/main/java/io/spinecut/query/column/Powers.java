@@ -5,7 +5,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import org.jspecify.annotations.Nullable;
 
-/** Logarithms and powers, by {@link StrictMath}, so that every machine gives the same digits. */
+/** Logarithms and powers, with the same digits on every machine. */
 public final class Powers {
   /** Of a logarithm. */
   public enum Base {
@@ -21,6 +21,7 @@ public final class Powers {
   private static final double UNIT = 1e14;
   private static final MathContext DIGITS = new MathContext(15);
   private static final int MOST_EXACT_DIGITS = 300;
+  private static final int LARGEST_EXPONENT = 750;
 
   /**
    * Doubles hold such whole numbers and powers of ten exactly, so their quotient is the nearest.
@@ -62,19 +63,50 @@ public final class Powers {
 
   /** Null if it is too large. */
   public static @Nullable BigDecimal exponential(BigDecimal exponent) {
-    return rounded(StrictMath.exp(exponent.doubleValue()));
+    if (Math.abs(exponent.doubleValue()) > LARGEST_EXPONENT) {
+      return exponent.signum() < 0 ? BigDecimal.ZERO : null;
+    }
+    return inRange(Exponentials.exp(exponent).round(DIGITS));
   }
 
-  /** Exact for a small natural exponent. Null if it is too large, or not real. */
+  /** Exact for a short natural power. Null if it is too large, or not real. */
   public static @Nullable BigDecimal power(BigDecimal base, BigDecimal exponent) {
+    if (exponent.signum() == 0 || base.signum() == 0) {
+      return exponent.signum() == 0
+          ? BigDecimal.ONE
+          : exponent.signum() > 0 ? BigDecimal.ZERO : null;
+    }
     BigDecimal factor = base.stripTrailingZeros();
-    double digits = exponent.doubleValue() * (factor.precision() + Math.abs(factor.scale()));
-    return exponent.stripTrailingZeros().scale() <= 0 && digits >= 0 && digits <= MOST_EXACT_DIGITS
-        ? factor.pow(exponent.intValue())
-        : rounded(StrictMath.pow(base.doubleValue(), exponent.doubleValue()));
+    boolean isWhole = exponent.stripTrailingZeros().scale() <= 0;
+    if (isWhole
+        && exponent.signum() > 0
+        && exactPower(factor, exponent.doubleValue()) instanceof BigDecimal exact) {
+      return inRange(exact);
+    }
+    if (base.signum() < 0 && !isWhole) {
+      return null;
+    }
+    BigDecimal size = exponential(exponent.multiply(Exponentials.log(factor.abs())));
+    return size != null && base.signum() < 0 && exponent.toBigInteger().testBit(0)
+        ? size.negate()
+        : size;
   }
 
-  private static @Nullable BigDecimal rounded(double value) {
-    return Double.isFinite(value) ? BigDecimal.valueOf(value).round(DIGITS) : null;
+  /** Null if it has too many significant digits. A digit takes fewer than four bits. */
+  private static @Nullable BigDecimal exactPower(BigDecimal factor, double times) {
+    if (times * Math.max(1, factor.unscaledValue().abs().bitLength() - 1) > 4 * MOST_EXACT_DIGITS) {
+      return null;
+    }
+    BigDecimal power = factor.pow((int) times);
+    return power.precision() <= MOST_EXACT_DIGITS ? power : null;
+  }
+
+  /** As for doubles, a result that is too large is none, and one that is too small is 0. */
+  private static @Nullable BigDecimal inRange(BigDecimal value) {
+    if (Math.abs(value.precision() - value.scale()) < MOST_EXACT_DIGITS) {
+      return value;
+    }
+    double near = value.doubleValue();
+    return near == 0 ? BigDecimal.ZERO : Double.isFinite(near) ? value : null;
   }
 }

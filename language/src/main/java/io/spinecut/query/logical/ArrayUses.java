@@ -194,7 +194,7 @@ public final class ArrayUses {
       case Expr.Filter(_, Expr.Call(_, String name, List<Expr> arguments), Expr predicate)
           when name.equals("data")
               && arguments.size() == 1
-              && (predicate instanceof Expr.NumberLiteral || usesPosition(predicate)) -> {
+              && (predicate instanceof Expr.NumberLiteral || Exprs.usesPosition(predicate)) -> {
         count(arguments.getFirst(), visit(arguments.getFirst(), scope));
         yield filter(Origin.ANY, predicate, scope);
       }
@@ -369,7 +369,7 @@ public final class ArrayUses {
   private Origin filter(Origin nodes, Expr predicate, Scope scope) {
     var _ = visit(predicate, scope.at(nodes));
     if (!nodes.members.isEmpty() && nodes.extent == Extent.ONE) {
-      When when = usesPosition(predicate) ? When.ALWAYS : When.IF_NUMBER;
+      When when = Exprs.usesPosition(predicate) ? When.ALWAYS : When.IF_NUMBER;
       subscripts.put(predicate, new Subscript(nodes.members, when));
     } else if (!named(nodes).isEmpty()
         && nodes.extent == Extent.PERHAPS_ONE
@@ -383,17 +383,6 @@ public final class ArrayUses {
   private static boolean keepsOne(Expr predicate) {
     return predicate instanceof Expr.NumberLiteral
         || (predicate instanceof Expr.Call call && call.name().equals("last"));
-  }
-
-  private static boolean usesPosition(Expr expr) {
-    return switch (expr) {
-      case Expr.Call call when call.name().equals("position") || call.name().equals("last") -> true;
-      case Expr.Step _ -> false;
-      case Expr.Path path -> usesPosition(path.left());
-      case Expr.SimpleMap map -> usesPosition(map.left());
-      case Expr.Filter filter -> usesPosition(filter.base());
-      default -> Exprs.operands(expr).stream().anyMatch(ArrayUses::usesPosition);
-    };
   }
 
   private Origin call(Expr.Call call, Scope scope) {

@@ -132,6 +132,18 @@ public final class Exprs {
     };
   }
 
+  /** Whether it asks for the context item's position, or for the last. */
+  public static boolean usesPosition(Expr expr) {
+    return switch (expr) {
+      case Expr.Call call when call.name().equals("position") || call.name().equals("last") -> true;
+      case Expr.Step _ -> false;
+      case Expr.Path path -> usesPosition(path.left());
+      case Expr.SimpleMap map -> usesPosition(map.left());
+      case Expr.Filter filter -> usesPosition(filter.base());
+      default -> operands(expr).stream().anyMatch(Exprs::usesPosition);
+    };
+  }
+
   /** Some items and a predicate that they have to pass. */
   public record Filtered(Expr base, Expr predicate) {}
 

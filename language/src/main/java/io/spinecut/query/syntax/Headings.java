@@ -28,6 +28,7 @@ final class Headings {
       case Expr.Step step -> Objects.toString(step.test().name(), "value");
       case Expr.Path path -> name(path.right());
       case Expr.Filter filter -> name(filter.base());
+      case Expr.Call call when call.name().equals(Constructors.ELEMENT) -> "concat";
       case Expr.Call(_, String name, List<Expr> arguments) ->
           List.of("string", "number", "data").contains(name) && arguments.size() == 1
               ? name(arguments.getFirst())

@@ -173,9 +173,7 @@ final class Markup {
         found.group(2) != null
             ? Integer.parseInt(found.group(2))
             : Integer.parseInt(found.group(3), 16);
-    if (code > Character.MAX_CODE_POINT
-        || !Character.toString(code)
-            .matches("[\t\n\r -\\uD7FF\\uE000-\\uFFFD\\x{10000}-\\x{10FFFF}]")) {
+    if (!Constructors.isXml(code)) {
       throw source.error(found.start(), "QUERY_SYNTAX", "XML has no such character");
     }
     return Character.toString(code);

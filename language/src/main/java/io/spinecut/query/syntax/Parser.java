@@ -67,7 +67,7 @@ public final class Parser {
     this.externals = new Externals(source, parameters);
     this.source = source;
     this.tokens = new Tokens(source);
-    this.constructors = new Constructors(source, tokens, this::expression);
+    this.constructors = new Constructors(tokens, this::expression);
   }
 
   /**
@@ -124,8 +124,7 @@ public final class Parser {
     }
     functions.forEach(function -> checkDepth(function.body(), 0));
     checkDepth(body, 0);
-    constructors.requirePlaced(body);
-    return RandomCalls.bind(source, new Program(List.copyOf(functions), body));
+    return new Program(List.copyOf(functions), body);
   }
 
   private void checkDepth(Expr expr, int depth) {
@@ -265,7 +264,7 @@ public final class Parser {
         throw tokens.expected("'return', 'for', 'let', 'where', 'group by' or 'order by'");
       }
     }
-    return ArithmeticOnPairs.apply(new Expr.Flwor(start, List.copyOf(clauses), single()));
+    return new Expr.Flwor(start, List.copyOf(clauses), single());
   }
 
   private Clause.For forBinding(boolean counts) {
@@ -480,7 +479,7 @@ public final class Parser {
         Expr below = new Expr.Step(position, Axis.DESCENDANT_OR_SELF, NodeTest.ANY, List.of());
         path = new Expr.Path(position, path, below);
       }
-      path = AnalyzedStrings.fuse(new Expr.Path(position, path, step()));
+      path = new Expr.Path(position, path, step());
     }
     return path;
   }
@@ -586,8 +585,7 @@ public final class Parser {
       return documents;
     }
     if (!name.equals("sort") || arguments.size() != 1) {
-      return Statistics.expand(
-          new Expr.Call(position, name, arguments), reason -> tokens.error("UNSUPPORTED", reason));
+      return new Expr.Call(position, name, arguments);
     }
     Expr item = new Expr.Variable(position, "item");
     return new Expr.Flwor(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.spinecut.query.group.GroupHashes;
 import io.spinecut.query.group.GroupRows;
 import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.group.Threshold;
 import io.spinecut.query.physical.Sink;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -24,9 +25,6 @@ public final class Outboxes {
    * this many times as large if it has few groups, or if it takes the same keys again and again.
    */
   private static final int LARGER = 8;
-
-  /** A worker that has kept so many groups makes larger runs too, since each is read in parts. */
-  private static final int MANY_KEPT = 40_000_000;
 
   /** The first groups, up to one in so many of those that may go, aren't worth hashing. */
   private static final int UNHASHED = 8;
@@ -217,7 +215,7 @@ public final class Outboxes {
           all.sketch.add(receipt.sketch);
           receipt.sketch.dropBelow(all.sketch);
           all.kept += receipt.groups;
-          all.larger = all.kept > Math.min(MANY_KEPT, 2 * all.sketch.estimate());
+          all.larger = all.kept > Math.min(Threshold.KEPT_GROUPS.get(), 2 * all.sketch.estimate());
         }
       }
       if (hasReceipts()) {

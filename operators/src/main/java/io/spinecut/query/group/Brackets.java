@@ -31,12 +31,7 @@ public final class Brackets {
   /** In place of a shift: each number is to be a bucket of its own. */
   public static final int LISTED = -1;
 
-  /** So few numbers cost less to list than a further pass: in all, or of one group among many. */
-  private static final int FEW = 100_000;
-
-  private static final int FEW_A_GROUP = 20_000;
-
-  /** So do more, if they are a small share of their group's. One task has to sort them. */
+  /** The most numbers that are listed as a small share of their group's. One task sorts them. */
   private static final int MOST_LISTED = 500_000;
 
   private static final int SMALL_SHARE = 32;
@@ -206,7 +201,7 @@ public final class Brackets {
   }
 
   private boolean isListed(Bracket bracket) {
-    long few = keyCount == 0 ? FEW : FEW_A_GROUP;
+    long few = keyCount == 0 ? Threshold.FEW_NUMBERS.get() : Threshold.FEW_NUMBERS_OF_A_GROUP.get();
     return round + 2 == ROUNDS
         || bracket.shift() == 0
         || bracket.numbers() <= Math.clamp(bracket.total() / SMALL_SHARE, few, MOST_LISTED);

@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * absent: each distinct value, or if those are many, the least and the greatest.
  */
 public final class FirstParts {
-  /** Asking about more costs about as much as reading the tile. */
-  private static final int MOST = 500;
 
   private static final int MOST_ENDS = 8;
 
@@ -36,8 +34,10 @@ public final class FirstParts {
 
   void addAll(KeyList more) {
     // A tile with many values is seldom worth numbering to its end.
-    for (int from = 0; !areMany && from < more.size(); from += MOST + 1) {
-      add(more, IntStream.range(from, Math.min(more.size(), from + MOST + 1)));
+    for (int from = 0; !areMany && from < more.size(); from += Threshold.VALUES_SOUGHT.get() + 1) {
+      add(
+          more,
+          IntStream.range(from, Math.min(more.size(), from + Threshold.VALUES_SOUGHT.get() + 1)));
     }
     if (areMany && more.size() > 0) {
       add(more, IntStream.of(end(more, -1), end(more, 1)));
@@ -50,7 +50,7 @@ public final class FirstParts {
   }
 
   private void keepFew() {
-    if (values.size() > (areMany ? MOST_ENDS : MOST)) {
+    if (values.size() > (areMany ? MOST_ENDS : Threshold.VALUES_SOUGHT.get())) {
       GroupTable all = values;
       values = new GroupTable(1, new int[0]);
       areMany = true;

@@ -20,8 +20,6 @@ import java.util.stream.IntStream;
  * a second filter needs only those. It also knows enough of the keys to rule out tiles.
  */
 public final class KeyFilter {
-  /** With more keys than this it passes all. */
-  public static final int MOST_KEYS = 4_000_000;
 
   /** A hash that is among so many recent ones is not listed again. */
   private static final int RECENT = 256;
@@ -249,14 +247,14 @@ public final class KeyFilter {
     }
 
     private void add(long[] more) {
-      tooMany |= size + more.length > MOST_KEYS;
+      tooMany |= size + more.length > Threshold.MOST_FILTER_KEYS.get();
       if (tooMany) {
         hashes = new long[0];
         size = 0;
         return;
       }
       if (size + more.length > hashes.length) {
-        int capacity = Math.clamp(2L * size, size + more.length, MOST_KEYS);
+        int capacity = Math.clamp(2L * size, size + more.length, Threshold.MOST_FILTER_KEYS.get());
         Heap.expect((long) Long.BYTES * capacity);
         hashes = Arrays.copyOf(hashes, capacity);
       }

@@ -18,8 +18,6 @@ final class KeyIndex {
   /** Up to so many, slots are added in large steps, which saves moving the values. */
   private static final int CHEAP_SLOTS = 1 << 16;
 
-  private static final int LEAST_STREAMED = 1 << 14;
-  private static final int LEAST_UNCACHED = 1 << 18;
   private static final int STREAM_BITS = 13;
 
   /** To find a repeat costs about as much as to send and merge one row in so many. */
@@ -170,7 +168,9 @@ final class KeyIndex {
     if (size() == 0) {
       expect(list.size());
     }
-    if (isNeverChecked || list.size() < LEAST_STREAMED || size() + list.size() < LEAST_UNCACHED) {
+    if (isNeverChecked
+        || list.size() < Threshold.STREAMED_VALUES.get()
+        || size() + list.size() < Threshold.UNCACHED_VALUES.get()) {
       return number(list, true);
     }
     // Values in this order would crowd one end of a table that grew on the way.
@@ -313,7 +313,7 @@ final class KeyIndex {
     long needed =
         count <= CHEAP_SLOTS / 3
             ? 3L * count
-            : count <= LEAST_UNCACHED ? 2L * count : 3L * count / 2;
+            : count <= Threshold.UNCACHED_VALUES.get() ? 2L * count : 3L * count / 2;
     if (needed <= slots.length || isNeverChecked) {
       return;
     }

@@ -9,8 +9,9 @@ import java.util.List;
  * Lists what a pattern's matches capture. The pattern doesn't match the empty string.
  *
  * @param group 0 for the whole match, or {@link #ALL_GROUPS}
+ * @param outermost whether to leave out the groups that lie inside others
  */
-public record Captures(Regex regex, int group) {
+public record Captures(Regex regex, int group, boolean outermost) {
   public static final int ALL_GROUPS = -1;
 
   /** A group that took no part in a match gives nothing. */
@@ -24,7 +25,7 @@ public record Captures(Regex regex, int group) {
         group == 0 ? searcher.find(text, from) : searcher.findWithGroups(text, from);
         from = searcher.matchEnd()) {
       for (int at = first; at <= last; at++) {
-        if (searcher.groupStart(at) >= 0) {
+        if (searcher.groupStart(at) >= 0 && (!outermost || regex.grouped.hasOutermost(at))) {
           part.set(text.bytes(), searcher.groupStart(at), searcher.groupEnd(at));
           Heap.expect(BYTES_PER_CAPTURE + 2L * part.length());
           found.add(part.toString());

@@ -49,6 +49,17 @@ sealed interface Term {
     };
   }
 
+  /** Whether it has the group of some number, and inside no other. */
+  default boolean hasOutermost(int number) {
+    return switch (this) {
+      case One _, Anchor _, WordEdge _ -> false;
+      case Group group -> group.number == number;
+      case Sequence(List<Term> terms) -> terms.stream().anyMatch(it -> it.hasOutermost(number));
+      case Choice(List<Term> terms) -> terms.stream().anyMatch(it -> it.hasOutermost(number));
+      case Repeat repeat -> repeat.term.hasOutermost(number);
+    };
+  }
+
   /** The same matches, with nothing captured. */
   default Term withoutGroups() {
     return switch (this) {

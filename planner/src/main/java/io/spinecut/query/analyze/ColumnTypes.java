@@ -13,7 +13,7 @@ import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.logical.Program;
-import io.spinecut.query.syntax.RandomCalls;
+import io.spinecut.query.rewrite.Correlations;
 import io.spinecut.results.rows.Column;
 import io.spinecut.results.rows.ColumnSurvey;
 import io.spinecut.tree.JsonType;
@@ -149,7 +149,10 @@ public final class ColumnTypes {
       case "min", "max" -> first.types().isEmpty() ? extremeOfNodes(values(first)) : first;
       case "sum", "abs", "number", "quantile", "xs:decimal", "xs:double", "xs:float" ->
           ItemKinds.number(places);
-      case RandomCalls.FUNCTION -> ItemKinds.number(QUOTIENT_PLACES);
+      case "random" -> ItemKinds.number(QUOTIENT_PLACES);
+      case "variance", "variance-pop", "stddev", "stddev-pop" ->
+          ItemKinds.number(Math.max(2 * places, QUOTIENT_PLACES));
+      case "corr" -> ItemKinds.number(Correlations.PLACES);
       case "median" -> ItemKinds.number(places + 1);
       case "avg", "math:sqrt", "math:log", "math:log10", "math:exp", "math:pow" ->
           ItemKinds.number(Math.max(places, QUOTIENT_PLACES));

@@ -5,6 +5,7 @@ import static io.spinecut.query.logical.Expr.Operator.MULTIPLY;
 import static io.spinecut.query.logical.Expr.Operator.SUBTRACT;
 
 import io.spinecut.query.logical.Expr;
+import io.spinecut.query.lower.function.Library;
 import io.spinecut.query.lower.function.NumberFunctions;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
@@ -73,7 +74,9 @@ final class JoinTotals {
     // One side alone may give any number of items.
     boolean alone = isOfOneSide(result);
     List<Product> items =
-        alone ? products(call("count", result)) : List.of(new Product(Amounts.ONE, Amounts.ONE));
+        alone
+            ? products(call("count", counts ? result : numbers(result)))
+            : List.of(new Product(Amounts.ONE, Amounts.ONE));
     List<Product> values =
         alone && counts ? List.of() : products(alone ? call("sum", result) : result);
     if (!(KeyTotals.of(matched.matches(), leftPresent, rightPresent) instanceof KeyTotals totals)) {
@@ -85,6 +88,11 @@ final class JoinTotals {
     return Numeric.of(
         Amounts.of(
             Arithmetic.divide(sum(totals, values).operator(), sum(totals, items).operator())));
+  }
+
+  /** The items that a sum adds up, which leaves out null and blank values. */
+  private static Expr numbers(Expr items) {
+    return call(Library.NUMBERS, items);
   }
 
   private static Expr call(String function, Expr argument) {

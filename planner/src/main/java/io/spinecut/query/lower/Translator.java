@@ -32,6 +32,7 @@ import io.spinecut.query.lower.value.Truths;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Items;
 import io.spinecut.query.physical.Constant;
+import io.spinecut.query.rewrite.ArithmeticOnPairs;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -331,6 +332,9 @@ final class Translator implements Translation {
     if (context.groupOf(call) instanceof Context groups) {
       return context.adopt(call(groups, call), groups.focus());
     }
+    if (call.name().equals(ArithmeticOnPairs.FUNCTION)) {
+      return EachPair.of(this, context, call);
+    }
     if (call.name().equals(TextChildren.FUNCTION)) {
       return TextChildren.of(context, translate(context, call.arguments().getFirst()));
     }
@@ -354,7 +358,15 @@ final class Translator implements Translation {
                         (inner, items) -> translate(inner, items, Use.WHICH)));
             case "boolean", "not" -> List.of(condition(context, call.arguments().getFirst()));
             case "min", "max", "distinct-values" -> arguments(context, call, Use.WHICH);
-            case "count", "sum", "avg", "median", "quantile" ->
+            case "count",
+                "sum",
+                "avg",
+                "median",
+                "quantile",
+                "variance",
+                "variance-pop",
+                "stddev",
+                "stddev-pop" ->
                 arguments(context, call, Use.HOW_OFTEN);
             default -> translateAll(context, call.arguments());
           };

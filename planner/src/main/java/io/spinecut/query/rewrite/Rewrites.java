@@ -3,6 +3,8 @@ package io.spinecut.query.rewrite;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Program;
+import io.spinecut.query.logical.Source;
+import io.spinecut.query.physical.Arguments;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -18,8 +20,15 @@ public final class Rewrites {
 
   private Rewrites() {}
 
-  public static Program apply(Program plan) {
-    return RootsOfItems.apply(plan).map(Rewrites::rewrite);
+  /** For a query as it is parsed, since these read its literals: it then makes no nodes. */
+  public static Program withoutNewNodes(Source source, Program parsed) {
+    return NewElements.apply(source, parsed).map(AnalyzedStrings::apply);
+  }
+
+  public static Program apply(Program plan, Arguments.Pointer pointer) {
+    Program paired = plan.map(body -> Correlations.apply(body, pointer));
+    Program drawn = new RandomCalls(plan, pointer).bind(paired);
+    return RootsOfItems.apply(drawn).map(ArithmeticOnPairs::apply).map(Rewrites::rewrite);
   }
 
   private static Expr rewrite(Expr expr) {

@@ -65,6 +65,7 @@ public final class Driver implements AutoCloseable {
   private final BitSet finished = new BitSet();
 
   private final boolean settles;
+  private final boolean mayRank;
   private @Nullable KeptOutputs kept;
   private byte[] question = {};
   private int supersteps;
@@ -74,6 +75,7 @@ public final class Driver implements AutoCloseable {
    * Workers make the same plan from the recipe. Its supersteps follow so many others.
    *
    * @param settles whether tasks may settle groups. Any method may then throw {@link Mistaken}
+   * @param mayRank whether it may throw {@link FewShown}
    */
   public Driver(
       Plan plan,
@@ -81,7 +83,9 @@ public final class Driver implements AutoCloseable {
       Layout layout,
       SuperstepExecutor executor,
       int supersteps,
-      boolean settles) {
+      boolean settles,
+      boolean mayRank) {
+    this.mayRank = mayRank;
     this.settles = settles;
     this.executor = executor;
     this.supersteps = supersteps;
@@ -355,7 +359,8 @@ public final class Driver implements AutoCloseable {
     }
 
     private void stopIfFewAreShown() {
-      if (plan.lateColumns(pass) instanceof LateColumns late
+      if (mayRank
+          && plan.lateColumns(pass) instanceof LateColumns late
           && received.cardinality() <= Math.ceilDiv(chunks.length, EARLY)
           && exchange.hasManyGroups(graph.id(late.groups()), (long) FEW_SHOWN * late.keep())) {
         throw new FewShown();

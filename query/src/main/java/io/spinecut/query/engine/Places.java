@@ -2,6 +2,7 @@ package io.spinecut.query.engine;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.spinecut.query.group.Threshold;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.physical.Origin;
 import io.spinecut.query.wire.Wire;
@@ -26,9 +27,6 @@ import java.util.stream.IntStream;
 final class Places {
   private static final LoadingCache<Layout, Places> KNOWN =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(Places::new);
-
-  /** From here on, writing the inputs takes long enough to share among threads. */
-  private static final int MANY_PIECES = 20_000;
 
   /** Their inputs are written by one thread, through one buffer. */
   private static final int CHUNKS_A_BLOCK = 2_048;
@@ -139,7 +137,7 @@ final class Places {
   List<Superstep.Task> tasks(IntPredicate wanted, Known known) {
     IntStream blocks = IntStream.range(0, Math.ceilDiv(chunks(), CHUNKS_A_BLOCK));
     List<Superstep.Task> tasks = new ArrayList<>();
-    (pieces.length < MANY_PIECES ? blocks : blocks.parallel())
+    (pieces.length < Threshold.PARALLEL_PIECES.get() ? blocks : blocks.parallel())
         .mapToObj(block -> tasks(block * CHUNKS_A_BLOCK, wanted, known))
         .toList()
         .forEach(tasks::addAll);

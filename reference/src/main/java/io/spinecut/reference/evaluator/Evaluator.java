@@ -4,6 +4,7 @@ import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.FunctionDeclaration;
 import io.spinecut.query.logical.Program;
+import io.spinecut.query.syntax.Constructors;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.reference.evaluator.Values.Row;
 import io.spinecut.reference.evaluator.Values.Special;
@@ -35,6 +36,8 @@ public final class Evaluator {
   private final Map<Invocation, List<Object>> results = new HashMap<>();
   final StringRule strings = new StringRule();
   private List<TreeNode> documents = List.of();
+  private final Draws draws;
+  private long analyzedNodes;
   private int callNesting;
   private long workLeft;
   private @Nullable Peaks peaks;
@@ -55,6 +58,7 @@ public final class Evaluator {
   private Evaluator(Program program, long maxWork) {
     this.workLeft = maxWork;
     this.program = program;
+    this.draws = new Draws(program);
     this.arrays = new ArrayRule(program);
   }
 
@@ -204,8 +208,13 @@ public final class Evaluator {
   }
 
   private List<Object> step(Expr.Step step, Scope scope) {
-    arrays.checkStep(step, Values.node(scope.item()));
-    List<Object> nodes = List.copyOf(Values.node(scope.item()).along(step.axis(), step.test()));
+    List<Object> nodes;
+    if (scope.item() instanceof Analyzed node) {
+      nodes = node.along(step.axis(), step.test());
+    } else {
+      arrays.checkStep(step, Values.node(scope.item()));
+      nodes = List.copyOf(Values.node(scope.item()).along(step.axis(), step.test()));
+    }
     spend(nodes.size());
     for (Expr predicate : step.predicates()) {
       nodes = filter(nodes, predicate, scope);
@@ -215,8 +224,11 @@ public final class Evaluator {
 
   private List<Object> path(Expr.Path path, Scope scope) {
     List<Object> origins = value(path.left(), scope);
-    origins.forEach(Values::node);
+    origins.stream().filter(it -> !(it instanceof Analyzed)).forEach(Values::node);
     List<Object> items = map(origins, path.right(), scope);
+    if (items.stream().allMatch(Analyzed.class::isInstance)) {
+      return Analyzed.inOrder(items);
+    }
     return items.stream().allMatch(TreeNode.class::isInstance)
         ? Values.inDocumentOrder(items)
         : items;
@@ -275,7 +287,24 @@ public final class Evaluator {
         .map(function ->
             invoke(
                 new Invocation(call.name(), values(function.converted(call.arguments()), scope))))
-        .orElseGet(() -> builtIn(call, values(call.arguments(), scope), scope));
+        .orElseGet(() -> builtIn(call, scope));
+  }
+
+  private List<Object> builtIn(Expr.Call call, Scope scope) {
+    List<Expr> written = call.arguments();
+    return switch (call.name()) {
+      case "corr" -> Statistics.correlation(this, written.getFirst(), written.getLast(), scope);
+      case "random" -> List.of(draws.draw(call, scope.inHand()));
+      case Constructors.ELEMENT -> List.of(NewElement.of(call, part -> value(part, scope)));
+      case "analyze-string" ->
+          List.of(new Functions(values(written, scope), scope).analyze(() -> analyzedNodes++));
+      default -> {
+        List<List<Object>> arguments = new ArrayList<>();
+        Pairs.argument(this, call, scope).ifPresent(arguments::add);
+        arguments.addAll(values(written.subList(arguments.size(), written.size()), scope));
+        yield builtIn(call, arguments, scope);
+      }
+    };
   }
 
   private List<Object> builtIn(Expr.Call call, List<List<Object>> arguments, Scope scope) {
@@ -286,7 +315,11 @@ public final class Evaluator {
     if (peaks != null && name.matches("string-join|distinct-values")) {
       peaks.noteGathered(arguments.getFirst(), name.equals("string-join"));
     }
-    return new Functions(arguments, scope).call(name);
+    List<Object> result = new Functions(arguments, scope).call(name);
+    if (name.equals("concat")) {
+      strings.noteJoined(arguments, result.getFirst());
+    }
+    return result;
   }
 
   private static List<Object> arithmetic(
@@ -348,12 +381,12 @@ public final class Evaluator {
       for (Object second : right) {
         holds |=
             strings
-                    .byClocks(comparison, first, right)
-                    .or(() -> strings.byClocks(comparison, second, left).map(order -> -order))
+                    .byClocks(comparison, first, second)
+                    .or(() -> strings.byClocks(comparison, second, first).map(order -> -order))
                     .map(pairs::holdsFor)
                     .orElseGet(() -> pairs.holds(first, second))
-                && !strings.isMissing(comparison, first, right)
-                && !strings.isMissing(comparison, second, left);
+                && !strings.isMissing(comparison, first, second)
+                && !strings.isMissing(comparison, second, first);
       }
     }
     return List.of(holds);
@@ -401,7 +434,9 @@ public final class Evaluator {
     List<Boolean> verdicts =
         value(quantified.source(), scope).stream()
             .map(item ->
-                test(quantified.condition(), scope.with(quantified.variable(), List.of(item))))
+                test(
+                    quantified.condition(),
+                    scope.with(quantified.variable(), List.of(item)).holding(List.of(item))))
             .toList();
     return quantified.every() ? !verdicts.contains(false) : verdicts.contains(true);
   }

@@ -3,9 +3,6 @@ package io.spinecut.reference.evaluator;
 import static java.util.stream.Collectors.joining;
 
 import io.spinecut.query.logical.Axis;
-import io.spinecut.query.syntax.AnalyzedStrings;
-import io.spinecut.query.syntax.Constructors;
-import io.spinecut.query.syntax.RandomCalls;
 import io.spinecut.reference.evaluator.Values.Special;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
@@ -20,11 +17,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.function.Function;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
@@ -47,10 +42,7 @@ final class Functions {
       case "data" -> Values.atomize(first());
       case "distinct-values" -> Values.distinct(Values.atomize(first()));
       case "tokenize" -> tokenize();
-      case Constructors.CONTENT -> List.of(Serializer.content(first()));
-      case Constructors.ATTRIBUTE -> List.of(Serializer.inAttribute(Serializer.spaced(first())));
-      case AnalyzedStrings.FUNCTION -> captures();
-      case RandomCalls.FUNCTION -> List.of(random());
+      case "variance", "variance-pop", "stddev", "stddev-pop" -> Statistics.spread(name, first());
       case "path" -> node().<Object>map(NodePath::of).stream().toList();
       case "head" -> first().stream().limit(1).toList();
       case "tail" -> first().stream().skip(1).toList();
@@ -388,35 +380,7 @@ final class Functions {
     return Patterns.compile(text(1), arguments.size() > 2 ? text(2) : "");
   }
 
-  private List<Object> captures() {
-    long wanted = whole(number(0));
-    List<Object> found = new ArrayList<>();
-    Matcher matcher =
-        Patterns.compile(text(2), arguments.size() > 3 ? text(3) : "").matcher(text(1));
-    while (matcher.find()) {
-      for (int group = 0; group <= matcher.groupCount(); group++) {
-        if (matcher.group(group) != null && (wanted < 0 ? group > 0 : group == wanted)) {
-          found.add(Untyped.ofText(matcher.group(group)));
-        }
-      }
-    }
-    return found;
-  }
-
-  /** The JDK's generator is SplitMix64. */
-  private BigDecimal random() {
-    LongUnaryOperator next =
-        state ->
-            Long.remainderUnsigned(
-                new SplittableRandom(state * 0x9e3779b97f4a7c15L).nextLong(),
-                1_000_000_000_000_000L);
-    long state = next.applyAsLong(whole(number(0)));
-    for (List<Object> items : arguments.subList(1, arguments.size())) {
-      if (!(items.getFirst() instanceof TreeNode node && node.kind == NodeKind.ELEMENT)) {
-        throw Values.typeError("random() takes elements");
-      }
-      state = next.applyAsLong(state + node.position);
-    }
-    return BigDecimal.valueOf(state, 15);
+  Analyzed analyze(LongSupplier orders) {
+    return Analyzed.of(text(0), pattern(), orders);
   }
 }

@@ -65,6 +65,9 @@ public sealed interface Outcome {
   }
 
   private static Cell cell(Object item) {
+    if (item instanceof Analyzed node) {
+      return cell(node.value());
+    }
     if (item instanceof TreeNode node) {
       SequencedMap<String, String> attributes = new LinkedHashMap<>();
       node.attributes.forEach(attribute -> attributes.put(attribute.name, attribute.content));

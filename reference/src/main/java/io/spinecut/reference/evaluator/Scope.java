@@ -6,9 +6,19 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The focus and the variables. Inside a function's body there is no focus. */
-record Scope(@Nullable Object focus, int position, int size, Map<String, List<Object>> variables) {
-  static final Scope EMPTY = new Scope(null, 0, 0, Map.of());
+/**
+ * The focus and the variables. Inside a function's body there is no focus.
+ *
+ * @param inHand the items of the nearest predicate, step or loops
+ */
+record Scope(
+    @Nullable Object focus,
+    int position,
+    int size,
+    Map<String, List<Object>> variables,
+    Map<String, Pairs.Gathered> gathered,
+    List<Object> inHand) {
+  static final Scope EMPTY = new Scope(null, 0, 0, Map.of(), Map.of(), List.of());
 
   Object item() {
     if (focus == null) {
@@ -18,13 +28,24 @@ record Scope(@Nullable Object focus, int position, int size, Map<String, List<Ob
   }
 
   Scope at(List<?> items, int index) {
-    return new Scope(items.get(index), index + 1, items.size(), variables);
+    return new Scope(
+        items.get(index), index + 1, items.size(), variables, gathered, List.of(items.get(index)));
   }
 
   Scope with(String name, List<Object> value) {
     Map<String, List<Object>> extended = new HashMap<>(variables);
     extended.put(name, value);
-    return new Scope(focus, position, size, extended);
+    Scope bound = new Scope(focus, position, size, extended, gathered, inHand);
+    return gathered.containsKey(name) ? bound.gathering(name, null) : bound;
+  }
+
+  /**
+   * The same, knowing the tuples from which {@code group by} has gathered a variable, if it has.
+   */
+  Scope gathering(String name, Pairs.@Nullable Gathered tuples) {
+    Map<String, Pairs.Gathered> all = new HashMap<>(gathered);
+    all.compute(name, (_, _) -> tuples);
+    return new Scope(focus, position, size, variables, all, inHand);
   }
 
   List<Object> variable(String name) {
@@ -33,5 +54,9 @@ record Scope(@Nullable Object focus, int position, int size, Map<String, List<Ob
       throw SpinecutException.invalid("UNKNOWN_VARIABLE", "$" + name + " is not bound");
     }
     return value;
+  }
+
+  Scope holding(List<Object> items) {
+    return new Scope(focus, position, size, variables, gathered, items);
   }
 }

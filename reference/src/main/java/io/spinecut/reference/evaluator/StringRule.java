@@ -56,6 +56,13 @@ final class StringRule {
     return literal.value();
   }
 
+  /** Literals that are joined are a literal. */
+  void noteJoined(List<List<Object>> parts, Object whole) {
+    if (parts.stream().allMatch(part -> !part.isEmpty() && literals.containsAll(part))) {
+      literals.add(whole);
+    }
+  }
+
   /** Of a sort, a grouping or {@code distinct-values}, which some one object stands for. */
   void noteKeys(Object place, List<Object> atoms, boolean sorts) {
     Use use = uses.computeIfAbsent(place, _ -> new Use());
@@ -82,25 +89,23 @@ final class StringRule {
   }
 
   /** Null and blank values are missing where they are ordered against a literal that is a date. */
-  boolean isMissing(Expr.Comparison comparison, Object atom, List<Object> others) {
+  boolean isMissing(Expr.Comparison comparison, Object atom, Object other) {
     return isOrder(comparison)
         && atom instanceof Untyped value
         && value.type() != JsonType.NONE
         && value.isBlank()
-        && others.size() == 1
-        && literals.contains(others.getFirst())
-        && isIso((String) others.getFirst());
+        && literals.contains(other)
+        && isIso((String) other);
   }
 
-  /** The order of a JSON string and a side's only literal by their clocks, if both have one. */
-  Optional<Integer> byClocks(Expr.Comparison comparison, Object atom, List<Object> others) {
+  /** The order of a JSON string and a literal by their clocks, if both have one. */
+  Optional<Integer> byClocks(Expr.Comparison comparison, Object atom, Object other) {
     if (isOrder(comparison)
         && atom instanceof Untyped value
         && value.type() == JsonType.STRING
         && (isTimestamp(value.text()) || (isIso(value.text()) && value.text().length() == 10))
-        && others.size() == 1
-        && literals.contains(others.getFirst())
-        && others.getFirst() instanceof String literal
+        && literals.contains(other)
+        && other instanceof String literal
         && isTimestamp(literal)) {
       int days = value.text().substring(0, 10).compareTo(literal.substring(0, 10));
       return Optional.of(days != 0 ? days : time(value.text()).compareTo(time(literal)));

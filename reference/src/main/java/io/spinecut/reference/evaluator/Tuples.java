@@ -20,7 +20,9 @@ import java.util.stream.Stream;
 final class Tuples {
   private final Evaluator evaluator;
   private final Set<String> bound = new HashSet<>();
+  private final Pairs.Lineages lineages = new Pairs.Lineages();
   private List<Scope> tuples;
+  private boolean hasLooped;
 
   private record Keyed(List<Optional<Object>> keys, Scope tuple) {}
 
@@ -44,6 +46,8 @@ final class Tuples {
             case Clause.GroupBy group -> group(group.variables());
             case Clause.OrderBy order -> sorted(order.keys());
           };
+      lineages.note(clause);
+      hasLooped |= clause instanceof Clause.For;
     }
     return tuples.stream()
         .flatMap(tuple -> evaluator.value(flwor.result(), tuple).stream())
@@ -54,7 +58,9 @@ final class Tuples {
     List<Object> items = evaluator.value(each.source(), tuple);
     return IntStream.range(0, items.size())
         .mapToObj(at -> {
-          Scope next = bind(tuple, each.variable(), List.of(items.get(at)));
+          List<Object> inHand = new ArrayList<>(hasLooped ? tuple.inHand() : List.of());
+          inHand.add(items.get(at));
+          Scope next = bind(tuple, each.variable(), List.of(items.get(at))).holding(inHand);
           return each.counter() == null
               ? next
               : bind(next, each.counter(), List.of(BigDecimal.valueOf(at + 1L)));
@@ -83,11 +89,14 @@ final class Tuples {
             .add(tuple));
     List<Scope> merged = new ArrayList<>();
     for (List<Scope> members : groups.values()) {
-      Scope tuple = members.getFirst();
+      Scope tuple = members.getFirst().holding(List.of());
       for (String name : bound) {
         List<Object> all = members.stream().flatMap(each -> each.variable(name).stream()).toList();
         tuple =
             tuple.with(name, keyNames.contains(name) ? Values.distinct(Values.atomize(all)) : all);
+        if (!keyNames.contains(name)) {
+          tuple = tuple.gathering(name, lineages.gather(name, members));
+        }
       }
       merged.add(tuple);
     }

@@ -47,6 +47,7 @@ final class Values {
     for (Object item : value) {
       switch (item) {
         case TreeNode node -> atoms.add(Untyped.of(node));
+        case Analyzed node -> atoms.add(node.value());
         case Row row -> row.members.forEach(member -> atoms.addAll(atomize(member)));
         default -> atoms.add(item);
       }
@@ -80,7 +81,9 @@ final class Values {
 
   /** The effective Boolean value. */
   static boolean truth(List<Object> value) {
-    if (value.isEmpty() || value.getFirst() instanceof TreeNode) {
+    if (value.isEmpty()
+        || value.getFirst() instanceof TreeNode
+        || value.getFirst() instanceof Analyzed) {
       return !value.isEmpty();
     }
     return switch (atMostOne(value).orElseThrow()) {

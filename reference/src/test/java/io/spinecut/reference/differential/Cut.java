@@ -8,6 +8,7 @@ import io.spinecut.query.Query;
 import io.spinecut.query.SerialExecutor;
 import io.spinecut.query.TaskRunner;
 import io.spinecut.query.exchange.ExchangeSettings;
+import io.spinecut.query.group.Threshold;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
@@ -21,7 +22,9 @@ import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -106,8 +109,24 @@ final class Cut {
     return run(query, ALL_ROWS);
   }
 
+  /** With workers and thresholds that are drawn for the query and the cut. */
   Outcome run(Query query, Page page) {
     long seed = Objects.hash(query.text(), toString());
+    return Threshold.lowered(thresholds(new SplittableRandom(~seed)), () -> run(query, page, seed));
+  }
+
+  /** In one run of three none is lowered. In the others, most are. */
+  static Map<Threshold, Integer> thresholds(RandomGenerator random) {
+    Map<Threshold, Integer> sizes = new EnumMap<>(Threshold.class);
+    for (Threshold threshold : Threshold.values()) {
+      if (random.nextInt(4) > 0) {
+        sizes.put(threshold, 1 + random.nextInt(1 << 2 * random.nextInt(5)));
+      }
+    }
+    return random.nextInt(3) == 0 ? Map.of() : sizes;
+  }
+
+  private Outcome run(Query query, Page page, long seed) {
     boolean exchanges = seed % 3 != 0 && MAY_GROUP.matcher(query.text()).find();
     if (exchanges) {
       return run(query, page, flakyWorkers(seed));

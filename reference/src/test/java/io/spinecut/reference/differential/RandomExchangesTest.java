@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.query.Query;
 import io.spinecut.query.exchange.ExchangeSettings;
+import io.spinecut.query.group.Threshold;
 import io.spinecut.query.model.Page;
 import io.spinecut.reference.differential.Trial.Verdict;
 import io.spinecut.reference.evaluator.Outcome;
@@ -110,7 +111,10 @@ class RandomExchangesTest {
                   ? FlakyWorkers::mixed
                   : it -> FlakyWorkers.mixed(it).withMostHolders(0));
       Page page = at % 3 == 0 ? Page.FIRST.storingOn(new MemoryShelf()) : Page.FIRST;
-      Outcome actual = cut.run(query, page, workers);
+      Outcome actual =
+          Threshold.lowered(
+              Cut.thresholds(new SplittableRandom(~(seed + at))),
+              () -> cut.run(query, page, workers));
       if (!actual.equals(expected) || workers.isHolding()) {
         return new Verdict(
             "depends on the exchange",

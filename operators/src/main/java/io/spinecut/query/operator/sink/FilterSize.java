@@ -2,7 +2,7 @@ package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.exchange.Stripes;
-import io.spinecut.query.group.KeyFilter;
+import io.spinecut.query.group.Threshold;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Sink;
@@ -18,11 +18,6 @@ import java.util.List;
  * shared among them. So it shrinks as the cluster grows.
  */
 final class FilterSize extends Sink<Integer> {
-  /** Exchanging fewer rows takes less time than a pass. */
-  private static final int FEWEST_ROWS = 20_000;
-
-  /** A filter of so few keys costs little anywhere, and may skip tiles. */
-  private static final int FEW_KEYS = 50_000;
 
   // Nanoseconds. journal/joins.md has the sources.
   private static final double EXCHANGE_A_ROW = 1_500;
@@ -57,10 +52,11 @@ final class FilterSize extends Sink<Integer> {
   }
 
   static int bits(long few, long many, int workers) {
-    if (few > KeyFilter.MOST_KEYS || many <= Math.max(FEWEST_ROWS, few)) {
+    if (few > Threshold.MOST_FILTER_KEYS.get()
+        || many <= Math.max(Threshold.FILTERED_ROWS.get(), few)) {
       return 0;
     }
-    if (few <= FEW_KEYS) {
+    if (few <= Threshold.FEW_FILTER_KEYS.get()) {
       return OPTIONS.getFirst().bits;
     }
     // Half of the keys are taken to have a match of their own, which passes anyway.

@@ -2,6 +2,7 @@ package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.group.HotKeys;
+import io.spinecut.query.group.Threshold;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Sink;
@@ -29,14 +30,7 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
   /** The code of the error by which a task says that the sample has missed a hot key. */
   public static final String MISSED = "MISSED_HOT_KEY";
 
-  /** About a partition's worth. */
-  private static final int SLICE_ROWS = 16_000;
-
-  /** Keys are counted once a partition has been crowded, so the rows may be wide. */
-  private static final int COUNTED_SLICE_ROWS = 4_000;
-
-  // A partition is crowded if it takes so much heap, and has so many times its share of the rows.
-  private static final long CROWDED_BYTES = 24 << 20;
+  /** A partition is crowded if it takes much heap, and has so many times its share of the rows. */
   private static final long CROWDED_SHARES = 4;
 
   private final Finder left;
@@ -67,7 +61,9 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
   }
 
   private static Finder finder(Operator<long[]> rows, JoinKey key, boolean countsAll) {
-    return countsAll ? new CountedKeys(rows, key, 2 * COUNTED_SLICE_ROWS) : Sample.of(rows, key);
+    return countsAll
+        ? new CountedKeys(rows, key, 2L * Threshold.COUNTED_SLICE_ROWS.get())
+        : Sample.of(rows, key);
   }
 
   private KeySlices(Finder left, Finder right) {
@@ -79,8 +75,9 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
   /** Stops a side's partition that was to have about so many rows, before it fills the heap. */
   void requireRoom(GroupTable partition, int expected) {
     if (left instanceof Sample
-        && partition.size() > Math.max(2 * COUNTED_SLICE_ROWS, CROWDED_SHARES * expected)
-        && partition.footprint() > CROWDED_BYTES) {
+        && partition.size()
+            > Math.max(2L * Threshold.COUNTED_SLICE_ROWS.get(), CROWDED_SHARES * expected)
+        && partition.footprint() > Threshold.CROWDED_BYTES.get()) {
       throw SpinecutException.invalid(MISSED, "too many of a join's rows share a key");
     }
   }
@@ -102,7 +99,8 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
     Set<Long> keys = new HashSet<>(lefts.keySet());
     keys.addAll(rights.keySet());
     Map<Long, Cut> cuts = new HashMap<>();
-    int rows = left instanceof Sample ? SLICE_ROWS : COUNTED_SLICE_ROWS;
+    int rows =
+        left instanceof Sample ? Threshold.SLICE_ROWS.get() : Threshold.COUNTED_SLICE_ROWS.get();
     double pairs = 0;
     for (long key : keys) {
       long own = lefts.getOrDefault(key, 0L);

@@ -15,8 +15,8 @@ import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Words;
-import io.spinecut.query.syntax.AnalyzedStrings;
-import io.spinecut.query.syntax.RandomCalls;
+import io.spinecut.query.rewrite.AnalyzedStrings;
+import io.spinecut.query.rewrite.RandomCalls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +36,9 @@ public final class Library {
   }
 
   private record Function(int fewest, int most, Body body) {}
+
+  /** The function that gives the items which {@code sum} adds up. No query can write its name. */
+  public static final String NUMBERS = "numbers of";
 
   private static final Library STANDARD = standard();
 
@@ -76,8 +79,12 @@ public final class Library {
     NodeFunctions.register(library);
     library.add("has-position", 2, 2, Positioned::test);
     library.add(RandomCalls.FUNCTION, 2, Integer.MAX_VALUE, RandomNumbers::draw);
-    library.add(AnalyzedStrings.FUNCTION, 3, 4, Regexes::captures);
+    library.add(
+        AnalyzedStrings.FUNCTION, 3, 4, (context, all) -> Regexes.captures(context, all, false));
+    library.add(
+        AnalyzedStrings.OUTERMOST, 3, 4, (context, all) -> Regexes.captures(context, all, true));
     XmlContent.register(library);
+    Statistics.register(library);
     NumberFunctions.register(library);
     MathFunctions.register(library);
     StringFunctions.register(library);

@@ -48,7 +48,7 @@ final class MathFunctions {
   }
 
   /** To the places of a quotient, rounded down. */
-  private static Numeric root(Context context, Numeric number) {
+  static Numeric root(Context context, Numeric number) {
     Mask negative = number.amounts().compare(Relation.LESS, Amounts.ZERO);
     Amounts root = number.amounts().where(negative.not());
     root = root.map(context.candidates(root.isConstant()), "square root", NumberMath::root);
@@ -106,7 +106,9 @@ final class MathFunctions {
                     ? Powers.power(x, y)
                     : null);
     Mask nan = base.nan().and(exponent.present()).or(exponent.nan().and(base.present()));
-    return new Numeric(result, nan.or(unreal), Unit.NUMBER);
+    Mask isOne = nan.and(a.equalTo(Amounts.ONE).or(b.equalTo(Amounts.ZERO)));
+    return new Numeric(
+        result.orElse(Amounts.ONE.where(isOne)), nan.and(isOne.not()).or(unreal), Unit.NUMBER);
   }
 
   /** Fails the query on those of some rows for which the body gives nothing. */

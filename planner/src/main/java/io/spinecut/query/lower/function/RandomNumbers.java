@@ -9,7 +9,7 @@ import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Value;
-import io.spinecut.query.syntax.RandomCalls;
+import io.spinecut.query.rewrite.RandomCalls;
 import io.spinecut.tree.DocumentList;
 import java.math.BigDecimal;
 import java.util.List;

@@ -87,7 +87,7 @@ final class Regexes {
   }
 
   /** The values of the matches or groups that {@code analyze-string} finds. */
-  static Value captures(Context context, List<Value> arguments) {
+  static Value captures(Context context, List<Value> arguments, boolean outermost) {
     List<Text> texts =
         arguments.stream()
             .skip(1)
@@ -95,7 +95,8 @@ final class Regexes {
             .toList();
     Regex regex = nonEmpty("analyze-string", texts.subList(1, texts.size()));
     var captures =
-        new Captures(regex, NumberFunctions.wholeLiteral(arguments.getFirst(), "a group"));
+        new Captures(
+            regex, NumberFunctions.wholeLiteral(arguments.getFirst(), "a group"), outermost);
     return PartRows.ofText(context, captures.toString(), texts.getFirst(), captures::in);
   }
 }

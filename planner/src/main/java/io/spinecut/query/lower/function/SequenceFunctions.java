@@ -40,6 +40,7 @@ final class SequenceFunctions {
     library.add("empty", (context, value) -> Truth.of(Sequences.exists(context, value).not()));
     library.add("count", (context, value) -> Numeric.of(Sequences.count(context, value)));
     library.add("sum", 1, 2, SequenceFunctions::sum);
+    library.add(Library.NUMBERS, SequenceFunctions::numbers);
     library.add("avg", SequenceFunctions::average);
     library.add("median", (context, value) -> quantile(context, value, Quantiles.MEDIAN));
     library.add(
@@ -64,6 +65,10 @@ final class SequenceFunctions {
   }
 
   /** The items as numbers. A blank value is left out, and any other that isn't a number fails. */
+  static Value numbers(Context context, Value value) {
+    return numbers(context, Sequences.atomize(context, value), false);
+  }
+
   private static Value numbers(Context context, Value atoms, boolean datesToo) {
     return Mapping.map(
         context,
@@ -90,19 +95,19 @@ final class SequenceFunctions {
     return new Numeric((gather.counts() ? total.orZero() : total).where(nan.not()), nan, unit);
   }
 
-  private static Mask anyNan(Context context, Value numbers) {
+  static Mask anyNan(Context context, Value numbers) {
     return Sequences.total(context, numbers, Gathers.ANY, (_, item) -> ((Numeric) item).nan());
   }
 
   private static Value quantile(Context context, Value value, Brackets.Target target) {
-    Value numbers = numbers(context, Sequences.atomize(context, value), false);
+    Value numbers = numbers(context, value);
     Mask nan = anyNan(context, numbers);
     return new Numeric(
         Quantiles.of(context, numbers, target).where(nan.not()), nan, Atom.Unit.NUMBER);
   }
 
   private static Value sum(Context context, List<Value> arguments) {
-    Value numbers = numbers(context, Sequences.atomize(context, arguments.getFirst()), false);
+    Value numbers = numbers(context, arguments.getFirst());
     Numeric sum = total(context, numbers, Gathers.SUM);
     return arguments.size() == 1
         ? sum
@@ -113,7 +118,7 @@ final class SequenceFunctions {
   }
 
   private static Value average(Context context, Value value) {
-    Value numbers = numbers(context, Sequences.atomize(context, value), false);
+    Value numbers = numbers(context, value);
     Numeric sum = total(context, numbers, Gathers.SUM);
     Amounts count = Sequences.count(context, numbers);
     return new Numeric(

@@ -14,14 +14,17 @@ import io.spinecut.query.lower.value.NodeSets;
 import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.lower.value.Value;
+import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.physical.Constant;
+import io.spinecut.query.rewrite.NewElements;
 import io.spinecut.query.syntax.Constructors;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/** Writes the parts of a {@linkplain Constructors new element}. */
+/** Writes the parts of a {@linkplain NewElements new element}. */
 final class XmlContent {
   /** That of a quotation mark. */
   private static final int LONGEST_ESCAPE = 6;
@@ -29,9 +32,9 @@ final class XmlContent {
   private XmlContent() {}
 
   static void register(Library library) {
-    library.add(Constructors.CONTENT, XmlContent::content);
+    library.add(NewElements.CONTENT, XmlContent::content);
     library.add(
-        Constructors.ATTRIBUTE,
+        NewElements.ATTRIBUTE,
         (context, value) -> escaped(context, joined(context, value, " "), true));
   }
 
@@ -75,6 +78,12 @@ final class XmlContent {
     UnaryOperator<String> escape = text -> escape(text, inAttribute);
     String name = inAttribute ? "escape a value" : "escape text";
     Text text = Atoms.text(value);
+    Atoms.refuseValue(
+        context,
+        text,
+        notXml(context, text),
+        "TYPE_ERROR",
+        "this text has a control character, which XML can't hold: write replace(., '\\p{C}', ' ')");
     return Textual.of(
         text.constant() instanceof Constant<String> known
             ? Text.of(known.map(name, escape))
@@ -87,6 +96,13 @@ final class XmlContent {
                   Slice changed = Slice.of(escape.apply(slice.toString()));
                   slice.set(changed.bytes(), changed.start(), changed.end());
                 }));
+  }
+
+  private static Mask notXml(Context context, Text text) {
+    Predicate<String> test = it -> !it.codePoints().allMatch(Constructors::isXml);
+    return text.constant() instanceof Constant<String> known
+        ? Mask.of(known.map("is not XML", test::test).decide())
+        : Mask.of(Strings.test("is not XML", text.whole(context), it -> test.test(it.toString())));
   }
 
   private static String escape(String text, boolean inAttribute) {

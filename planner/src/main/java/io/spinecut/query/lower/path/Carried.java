@@ -43,7 +43,7 @@ public record Carried<V>(Combiner<V> combiner) implements Gather<Operator<Cells<
       return window.backward(this, values);
     }
     Ranks first = new Ranks(Ordering.ASCENDING, pick.last(), 1, 1);
-    return carried(new Link.Ranked(pick.among(), first, List.of()), values);
+    return carried(new Link.Ranked(pick.among(), first, List.of(), null), values);
   }
 
   @Override

@@ -18,6 +18,8 @@ import io.spinecut.query.walk.Walker;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** One part of a {@link Route}: a relation between rows. */
 public sealed interface Link {
@@ -61,8 +63,12 @@ public sealed interface Link {
   /**
    * To the targets of another route, without picks, at some positions in the order of some keys. If
    * the range has no end, that route has one way to each target.
+   *
+   * @param throughPairs finds the targets of rows that aren't the document's, which no scan can
    */
-  record Ranked(Route among, Ranks ranks, List<Field> keys) implements Link, Carrier {
+  record Ranked(
+      Route among, Ranks ranks, List<Field> keys, @Nullable UnaryOperator<Mask> throughPairs)
+      implements Link, Carrier {
     @Override
     public <V> Operator<Cells<V>> carry(Combiner<V> combiner, Operator<Cells<V>> values) {
       return ranks.total(
@@ -70,10 +76,14 @@ public sealed interface Link {
     }
 
     Mask targets(Mask starts) {
+      if (throughPairs != null) {
+        return throughPairs.apply(starts);
+      }
       if (RouteCases.startsOutside(among)) {
         return RouteCases.of(List.of(among)).stream()
             .map(it ->
-                new Ranked(it.routes().getFirst(), ranks, keys).targets(it.entry().forward(starts)))
+                new Ranked(it.routes().getFirst(), ranks, keys, null)
+                    .targets(it.entry().forward(starts)))
             .reduce(Mask.NONE, Mask::or);
       }
       var own = own(Carrying.<BigDecimal>none());

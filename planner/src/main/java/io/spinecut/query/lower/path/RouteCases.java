@@ -103,8 +103,8 @@ final class RouteCases {
                         branches.stream().map(it -> replace(it, old, kept)).toList(), disjoint));
             case Pick(Route among, boolean last) ->
                 made.then(new Pick(replace(among, old, kept), last));
-            case Link.Ranked(Route among, var ranks, var keys) ->
-                made.then(new Link.Ranked(replace(among, old, kept), ranks, keys));
+            case Link.Ranked(Route among, var ranks, var keys, var throughPairs) ->
+                made.then(new Link.Ranked(replace(among, old, kept), ranks, keys, throughPairs));
             default -> made.then(link);
           };
     }

@@ -48,7 +48,7 @@ final class ClockOrder {
         Text.choose(
             value.types().is(JsonType.NONE),
             whole,
-            new Text.Column(clocks, whole.tooLong(), whole.growth(), null));
+            new Text.Column(clocks, whole.tooLong(), whole.growth()));
     return new Textual(text, value.present(), true, value.types());
   }
 

@@ -26,10 +26,7 @@ public final class DerivedTexts {
   public static Text mapRows(
       Context context, String name, Text text, long growth, TextChange body) {
     return new Text.Column(
-        Strings.map(name, text.whole(context), body),
-        Mask.NONE,
-        growth * text.column().growth(),
-        null);
+        Strings.map(name, text.whole(context), body), Mask.NONE, growth * text.column().growth());
   }
 
   public static Text normalized(Context context, Text text) {
@@ -52,6 +49,10 @@ public final class DerivedTexts {
       growth += string.text().column().growth();
     }
     return new Text.Column(
-        Strings.join(parts, present, between), Mask.NONE, Math.max(growth, 1), null);
+        Strings.join(parts, present, between),
+        Mask.NONE,
+        Math.max(growth, 1),
+        null,
+        Constant.of("").equals(separator.constant()) ? ChosenLiterals.joined(atoms) : List.of());
   }
 }

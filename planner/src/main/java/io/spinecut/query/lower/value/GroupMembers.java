@@ -162,12 +162,7 @@ public final class GroupMembers {
                 (rows, item, _) -> {
                   Atom value = ((Atom) item).here();
                   List<Atom> keys = OuterSequence.keyed(context, rows, value).atoms();
-                  return value.where(
-                      rows.isInDocument()
-                          ? new Groups(rows, keys)
-                              .onMembers(NumberCombiner.MIN, Amounts.RANK)
-                              .equalTo(Amounts.RANK)
-                          : Ordinal.of(rows, keys, List.of(), false).equalTo(Amounts.ONE));
+                  return value.where(Ordinal.isFirst(rows, keys));
                 });
     return OwnOrder.sort(
         context,

@@ -68,6 +68,9 @@ final class Leaders {
       return first;
     }
     Route open = route.from(route.functionalPrefix());
+    if (!range.isBounded() && PairedNodes.of(context, nodes) instanceof PairedNodes pairs) {
+      return pairs.where(inRange(context, pairs, order, range)).nodes().route();
+    }
     boolean oneStep = open.moves().size() == 1 && open.moves().getFirst() instanceof Link.Move;
     Route plain = range.isBounded() || oneStep ? Walks.unpicked(open) : Walks.once(open);
     // Each start now has its own list of the first few, which costs more where more are full.
@@ -82,10 +85,34 @@ final class Leaders {
     Ranks ranks =
         new Ranks(
             SortKey.ordering(sorting), fromEnd.getLast().descending(), range.low(), range.high());
-    return route
-        .upTo(route.functionalPrefix())
-        .then(new Link.Ranked(plain, ranks, keys))
+    Route toStart = route.upTo(route.functionalPrefix());
+    Context starts = toStart.moves().isEmpty() ? context : context.enter(new Nodes(toStart, null));
+    UnaryOperator<Mask> throughPairs =
+        open.hasJoin() && !starts.isInDocument()
+            ? some -> targetsOfPairs(starts.where(some), open, order, range)
+            : null;
+    return toStart
+        .then(new Link.Ranked(plain, ranks, keys, throughPairs))
         .keep(Mask.of(route.labelsFrom(Labels.ROWS)));
+  }
+
+  /** The matches that are in a range of positions for some wanted row, by numbering the pairs. */
+  private static Mask targetsOfPairs(
+      Context starts, Route toMatches, List<SortKey> order, PositionRange range) {
+    if (!(PairedNodes.of(starts, new Nodes(toMatches, null)) instanceof PairedNodes pairs)) {
+      throw Positions.refusal();
+    }
+    return pairs.node().route().forward(inRange(starts, pairs, order, range));
+  }
+
+  /** The pairs whose node is in a range of positions among the matches of their row. */
+  private static Mask inRange(
+      Context starts, PairedNodes pairs, List<SortKey> order, PositionRange range) {
+    Context rows = pairs.reach(starts);
+    List<SortKey> keys = order.stream().map(key -> key.via(pairs.node().route())).toList();
+    return rows.wanted()
+        .and(
+            range.holds(Ordinal.of(rows, OuterSequence.keys(starts, rows), keys, range.fromEnd())));
   }
 
   /**

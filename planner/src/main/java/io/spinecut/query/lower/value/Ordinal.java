@@ -1,7 +1,9 @@
 package io.spinecut.query.lower.value;
 
 import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.operator.item.FieldReader;
+import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.operator.sink.ClassPositions;
 import io.spinecut.query.operator.sink.JoinKey;
 import io.spinecut.query.operator.sink.JoinTable;
@@ -38,5 +40,12 @@ final class Ordinal {
             SortKey.ordering(fromLast ? SortKey.reversed(whole) : whole),
             List.copyOf(identity));
     return Amounts.of(positions.at(mask, identity.stream().map(all::get).toList()));
+  }
+
+  /** Of the wanted rows with the same keys, the first. */
+  static Mask isFirst(Context rows, List<Atom> keys) {
+    return rows.isInDocument()
+        ? new Groups(rows, keys).onMembers(NumberCombiner.MIN, Amounts.RANK).equalTo(Amounts.RANK)
+        : of(rows, keys, List.of(), false).equalTo(Amounts.ONE);
   }
 }

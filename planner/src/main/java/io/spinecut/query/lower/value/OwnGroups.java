@@ -1,12 +1,10 @@
 package io.spinecut.query.lower.value;
 
-import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Value.Arranged;
 import io.spinecut.query.lower.value.Value.Each;
-import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.physical.Field;
@@ -54,13 +52,11 @@ public record OwnGroups(Context owners, Each each, Context rows) {
   /** The distinct values, ascending: each on the first of its owner's rows that has it. */
   Value distinct() {
     Atom item = item();
-    Groups pairs = new Groups(rows.where(item.present()), List.of(owner(), item));
-    Mask first =
-        pairs.onMembers(NumberCombiner.MIN, Amounts.RANK).compare(Relation.EQUAL, Amounts.RANK);
+    Mask first = Ordinal.isFirst(rows.where(item.present()), List.of(owner(), item));
     return new Arranged(
         new Each(each.over().along(each.over().route().keep(first)), item),
         Arranged.Kind.SORTED,
-        List.of(SortKey.ascending(item), SortKey.DOCUMENT_ORDER));
+        SortKey.then(List.of(SortKey.ascending(item)), rows.naturalOrder()));
   }
 
   /** The owners that have a value in both of their sequences. */

@@ -34,7 +34,12 @@ public final class OwnOrder {
     Arranged before =
         source instanceof Arranged arranged && arranged.kind() == Arranged.Kind.SORTED
             ? arranged
-            : new Arranged(source, Arranged.Kind.SORTED, List.of(SortKey.DOCUMENT_ORDER));
+            : new Arranged(
+                source,
+                Arranged.Kind.SORTED,
+                source instanceof Each each && PairedNodes.hasJoin(each.over())
+                    ? context.enter(each.over()).naturalOrder()
+                    : List.of(SortKey.DOCUMENT_ORDER));
     List<SortKey> keys = new ArrayList<>();
     if (before.items().leadsNowhere()) {
       return Mapping.map(
@@ -111,6 +116,9 @@ public final class OwnOrder {
     Context all = context.enter(each.over());
     if (!Singles.isAtMostOne(each.body())) {
       return select(context, onChildren(all, sorted), range);
+    }
+    if (PairedNodes.isOnPairs(each)) {
+      return sorted.with(Selection.amongPairs(context, each, sorted.keys(), range));
     }
     Mask giving = Sequences.exists(all, each.body());
     Route among = each.over().route().keep(giving);

@@ -89,9 +89,7 @@ final class PairRows {
     }
 
     private List<SortKey> order() {
-      return rows.wholeOrder().stream()
-          .map(key -> new SortKey(key.value().via(route()), key.descending(), key.emptyGreatest()))
-          .toList();
+      return rows.wholeOrder().stream().map(key -> key.via(route())).toList();
     }
 
     private Operator<Cells<List<String>>> longLists() {

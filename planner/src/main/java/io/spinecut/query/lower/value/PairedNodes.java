@@ -122,6 +122,11 @@ public final class PairedNodes {
     return context.enter(pairs());
   }
 
+  /** The same, wanting only the pairs of the wanted rows. */
+  Context reach(Context context) {
+    return context.reach(pairs());
+  }
+
   /** Each pair's node. */
   public Value.Nodes node() {
     return new Value.Nodes(join.toRows(), attribute);
@@ -155,9 +160,21 @@ public final class PairedNodes {
         return bind(context, each.via(over.route()), body);
       }
     }
+    Mapping.Mapper unplaced = (inner, item, _) -> body.map(inner, item, Mapping.UNKNOWN_PLACE);
+    if (items instanceof Value.Table(Context rows, List<SortKey> order, Value each)
+        && takesPairs(each)) {
+      return new Value.Table(rows, order, bind(context.enter(rows), each, unplaced));
+    }
+    if (items instanceof Value.Each(Value.Nodes over, Value each) && takesPairs(each)) {
+      return new Value.Each(over, bind(context.enter(over), each, unplaced));
+    }
     return of(context, items) instanceof PairedNodes pairs
         ? pairs.map(context, body)
         : Mapping.bind(context, items, body);
+  }
+
+  private static boolean takesPairs(Value items) {
+    return hasJoin(items) && !Singles.isAtMostOne(items);
   }
 
   /**

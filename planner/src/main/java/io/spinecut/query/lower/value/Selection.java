@@ -36,7 +36,7 @@ public final class Selection {
       }
       case Each each when PairedNodes.isOnPairs(each) -> {
         if (!each.isConstant()) {
-          yield amongPairs(context, each, range);
+          yield amongPairs(context, each, List.of(), range);
         }
         Tables.Flat flat = Tables.onePart(context, value, "a position");
         yield Tables.window(context, new Table(flat.rows(), flat.order(), flat.item()), range);
@@ -108,15 +108,14 @@ public final class Selection {
   }
 
   /** Each row's own items in a range, where each is on a pair. */
-  private static Value amongPairs(Context context, Each each, PositionRange range) {
+  static Value amongPairs(Context context, Each each, List<SortKey> order, PositionRange range) {
     if (!Singles.isAtMostOne(each.body()) || !context.focus().leadsBack(each.over().route())) {
       throw Refusal.unsupported(
           "take the position among the matches first, as in (//b[@ref = $id])[1]");
     }
     Context all = context.reach(each.over());
     Context rows = all.where(Sequences.exists(all, each.body()));
-    Amounts position =
-        Ordinal.of(rows, OuterSequence.keys(context, rows), List.of(), range.fromEnd());
+    Amounts position = Ordinal.of(rows, OuterSequence.keys(context, rows), order, range.fromEnd());
     return new Each(each.over(), each.body().where(range.holds(position)));
   }
 }

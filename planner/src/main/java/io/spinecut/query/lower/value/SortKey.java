@@ -1,6 +1,7 @@
 package io.spinecut.query.lower.value;
 
 import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.operator.item.Ordering;
 import java.util.List;
@@ -43,5 +44,10 @@ public record SortKey(Atom value, boolean descending, boolean emptyGreatest) {
 
   Ordering.Direction direction() {
     return new Ordering.Direction(descending, emptyGreatest);
+  }
+
+  /** The key of a functional route's target, for the row where the route starts. */
+  SortKey via(Route route) {
+    return new SortKey(value.via(route), descending, emptyGreatest);
   }
 }

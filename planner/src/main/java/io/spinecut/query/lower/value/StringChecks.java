@@ -7,7 +7,6 @@ import static io.spinecut.tree.JsonType.STRING;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Textual;
-import io.spinecut.query.lower.value.Value.Items;
 import io.spinecut.query.operator.sink.Sightings;
 import io.spinecut.query.operator.sink.StringSurvey;
 import io.spinecut.query.operator.sink.StringSurvey.Aim;
@@ -103,11 +102,9 @@ public final class StringChecks {
     }
   }
 
-  /** The same where the other side has strings. Only those that stand in the query count. */
+  /** The same where the other side has strings. Only one that stands in the query counts. */
   static void ofOrderAgainst(Context context, Value nodes, Value strings) {
-    if (strings instanceof Items items) {
-      items.items().forEach(item -> ofOrderAgainst(context, nodes, item));
-    } else if (mayBe(nodes, STRING, BOOLEAN)
+    if (mayBe(nodes, STRING, BOOLEAN)
         && strings instanceof Textual text
         && text.text().constant() instanceof Constant<String> literal
         && mayMislead(nodes, literal)) {
@@ -141,6 +138,15 @@ public final class StringChecks {
                 .decide()
         ? literal
         : null;
+  }
+
+  /** Whether JSON strings are ordered against a literal in any other way than as plain text. */
+  static boolean hasRules(Constant<String> literal) {
+    return literal
+        .map(
+            "has rules",
+            it -> !isPlain(StringKind.of(formOf(it))) || StringVerdicts.isOtherDate(it))
+        .decide();
   }
 
   private static int formOf(String literal) {

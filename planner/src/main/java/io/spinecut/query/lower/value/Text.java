@@ -24,8 +24,10 @@ import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.TileLimits;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,11 +52,11 @@ public sealed interface Text {
   }
 
   static Text of(Constant<String> constant) {
-    return new Column(Strings.constant(constant), Mask.NONE, 1, constant);
+    return new Column(Strings.constant(constant), Mask.NONE, 1, constant, List.of(constant));
   }
 
   static Text of(Operator<Texts> operator) {
-    return new Column(operator, Mask.NONE, 1, null);
+    return new Column(operator, Mask.NONE, 1);
   }
 
   /** The whole string, where it isn't too long. */
@@ -62,7 +64,7 @@ public sealed interface Text {
 
   /** Strings that are made from this one, and are no longer than it. */
   default Text derived(Operator<Texts> operator) {
-    return new Column(operator, Mask.NONE, column().growth(), null);
+    return new Column(operator, Mask.NONE, column().growth(), null, literals());
   }
 
   default boolean isConstant() {
@@ -77,6 +79,11 @@ public sealed interface Text {
   /** The same, for a use that ties the plan to it. */
   default @Nullable String literal() {
     return constant() instanceof Constant<String> constant ? constant.decide() : null;
+  }
+
+  /** The strings of the query that it may be on some rows, as where an {@code if} picks one. */
+  default List<Constant<String>> literals() {
+    return List.of();
   }
 
   /** Whether it is written in the query, and empty. */
@@ -172,7 +179,8 @@ public sealed interface Text {
         Nearest.text(route, column.operator),
         route.backward(Gathers.ANY, column.tooLong),
         column.growth,
-        null);
+        null,
+        column.literals);
   }
 
   static Text choose(Mask condition, Text chosen, Text others) {
@@ -185,7 +193,8 @@ public sealed interface Text {
         Strings.choose(condition.operator(), first.operator, second.operator),
         condition.and(first.tooLong).or(condition.not().and(second.tooLong)),
         Math.max(first.growth, second.growth),
-        null);
+        null,
+        Stream.concat(first.literals.stream(), second.literals.stream()).distinct().toList());
   }
 
   /**
@@ -195,8 +204,16 @@ public sealed interface Text {
    * @param growth a bound on how many times longer it is than the strings it was made from
    */
   record Column(
-      Operator<Texts> operator, Mask tooLong, long growth, @Nullable Constant<String> constant)
+      Operator<Texts> operator,
+      Mask tooLong,
+      long growth,
+      @Nullable Constant<String> constant,
+      List<Constant<String>> literals)
       implements Text {
+    Column(Operator<Texts> operator, Mask tooLong, long growth) {
+      this(operator, tooLong, growth, null, List.of());
+    }
+
     public Column {
       if (growth > MAX_GROWTH) {
         throw Refusal.tooComplex("a string is made of more than " + MAX_GROWTH + " parts");
@@ -218,7 +235,7 @@ public sealed interface Text {
   record Attribute(String name, boolean mayBeNonNumeric) implements Text {
     @Override
     public Column column() {
-      return new Column(Nodes.attribute(name), Mask.NONE, 1, null);
+      return new Column(Nodes.attribute(name), Mask.NONE, 1);
     }
 
     @Override
@@ -338,7 +355,7 @@ public sealed interface Text {
           essential != null
               ? measured(refused)
               : use(wanted, TextUse.upTo(MAX_BYTES, refused.operator()));
-      return new Column(whole.text(), Mask.of(whole.tooLong()), 1, null);
+      return new Column(whole.text(), Mask.of(whole.tooLong()), 1);
     }
 
     /** No text is gathered for a row that fails, which may have the whole document below it. */
@@ -415,7 +432,7 @@ public sealed interface Text {
     @Override
     public Column column() {
       Column whole = source.column();
-      return new Column(change().apply(whole.operator), whole.tooLong, 1, null);
+      return new Column(change().apply(whole.operator), whole.tooLong, 1);
     }
   }
 
@@ -430,7 +447,7 @@ public sealed interface Text {
     @Override
     public Column column() {
       Column whole = source.column();
-      return new Column(Strings.normalizeSpace(whole.operator), whole.tooLong, 1, null);
+      return new Column(Strings.normalizeSpace(whole.operator), whole.tooLong, 1);
     }
   }
 }

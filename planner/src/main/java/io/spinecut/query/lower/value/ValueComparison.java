@@ -122,12 +122,24 @@ final class ValueComparison {
                   any,
                   "a JSON number can't be ordered against a string: drop the quotes, or use string()",
                   NUMBER);
-              StringChecks.ofOrderAgainst(context, nodes, others);
+              yield ordered(nodes, others);
             }
             yield withStrings(nodes, others);
           }
         };
     return holds.or(unequal(nodes, any, OBJECT));
+  }
+
+  private Mask ordered(Value nodes, Value strings) {
+    Mask holds = Mask.NONE;
+    for (Value part :
+        mayBe(nodes, STRING, BOOLEAN, NULL)
+            ? ChosenLiterals.apart(context, strings)
+            : List.of(strings)) {
+      StringChecks.ofOrderAgainst(context, nodes, part);
+      holds = holds.or(withStrings(nodes, part));
+    }
+    return holds;
   }
 
   private Mask withStrings(Value nodes, Value strings) {

@@ -1,4 +1,4 @@
-package io.spinecut.query.syntax;
+package io.spinecut.query.rewrite;
 
 import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Expr;
@@ -19,10 +19,34 @@ public final class AnalyzedStrings {
    */
   public static final String FUNCTION = "captured by";
 
+  /** The same for the children of matches, which are the groups that lie in no other. */
+  public static final String OUTERMOST = "captured outermost by";
+
   private AnalyzedStrings() {}
 
+  static Expr apply(Expr expr) {
+    Expr inner = Exprs.map(expr, AnalyzedStrings::apply);
+    return inner instanceof Expr.Path path ? fuse(path) : inner;
+  }
+
+  /**
+   * Whether it gives matches or groups. Like nodes, they are true as a condition if there are any.
+   */
+  public static boolean givesCaptures(Expr expr) {
+    return switch (expr) {
+      case Expr.Call call -> call.name().equals(FUNCTION) || call.name().equals(OUTERMOST);
+      case Expr.Path path -> givesCaptures(path.right());
+      case Expr.SimpleMap map -> givesCaptures(map.right());
+      case Expr.Filter filter -> givesCaptures(filter.base());
+      default -> false;
+    };
+  }
+
   /** Any other path is given back. */
-  static Expr fuse(Expr.Path path) {
+  private static Expr fuse(Expr.Path path) {
+    if (path.right() instanceof Expr.Call next && givesCaptures(path.left())) {
+      return new Expr.SimpleMap(next.position(), path.left(), next);
+    }
     Expr start = Exprs.beforeDoubleSlash(path);
     Expr left = start == null ? path.left() : start;
     Expr last = left instanceof Expr.Path(_, _, Expr right) ? right : left;
@@ -39,27 +63,22 @@ public final class AnalyzedStrings {
     List<Expr> arguments = call.arguments();
     boolean isTree =
         call.name().equals("analyze-string") && (arguments.size() == 2 || arguments.size() == 3);
-
     if (isTree && isStep(next, "match")) {
       return Exprs.operands(next).stream()
           .reduce(
-              captures(call, 0, arguments),
+              captures(call, FUNCTION, 0, arguments),
               (base, test) -> new Expr.Filter(test.position(), base, test));
     }
-    if (isTree) {
-      return descends && group(next) instanceof Integer number
-          ? captures(call, number, arguments)
-          : null;
-    }
-    if (!call.name().equals(FUNCTION)) {
+    if (!(group(next) instanceof Integer number)) {
       return null;
     }
-    if (next instanceof Expr.Call) {
-      return new Expr.SimpleMap(next.position(), call, next);
+    if (isTree) {
+      return descends ? captures(call, FUNCTION, number, arguments) : null;
     }
-    return ((Expr.NumberLiteral) arguments.getFirst()).value().signum() == 0
-            && group(next) instanceof Integer number
-        ? captures(call, number, arguments.subList(1, arguments.size()))
+    return call.name().equals(FUNCTION)
+            && ((Expr.NumberLiteral) arguments.getFirst()).value().signum() == 0
+        ? captures(
+            call, descends ? FUNCTION : OUTERMOST, number, arguments.subList(1, arguments.size()))
         : null;
   }
 
@@ -94,9 +113,9 @@ public final class AnalyzedStrings {
     return number.matches("[1-9][0-9]{0,2}") ? Integer.valueOf(number) : null;
   }
 
-  private static Expr captures(Expr.Call call, int group, List<Expr> written) {
+  private static Expr captures(Expr.Call call, String function, int group, List<Expr> written) {
     Expr number = new Expr.NumberLiteral(call.position(), BigDecimal.valueOf(group));
     return new Expr.Call(
-        call.position(), FUNCTION, Stream.concat(Stream.of(number), written.stream()).toList());
+        call.position(), function, Stream.concat(Stream.of(number), written.stream()).toList());
   }
 }

@@ -1,10 +1,11 @@
-package io.spinecut.query.syntax;
+package io.spinecut.query.rewrite;
 
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Program;
-import io.spinecut.query.logical.Source;
+import io.spinecut.query.logical.Refusal;
+import io.spinecut.query.physical.Arguments;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,27 +19,40 @@ public final class RandomCalls {
   /** It takes the call's number, and one node or more. */
   public static final String FUNCTION = "random for";
 
-  private final Source source;
-  private int calls;
+  private final Arguments.Pointer pointer;
 
-  private RandomCalls(Source source) {
-    this.source = source;
+  /** The positions of the calls, in the order written. */
+  private final List<Integer> calls = new ArrayList<>();
+
+  /** For a plan as it was written, so that no rewrite changes a call's number. */
+  RandomCalls(Program written, Arguments.Pointer pointer) {
+    this.pointer = pointer;
+    written.functions().forEach(function -> find(function.body()));
+    find(written.body());
   }
 
-  static Program bind(Source source, Program program) {
-    RandomCalls binder = new RandomCalls(source);
-    return source.text().contains("random")
-        ? program.map(body -> binder.bind(body, List.of()))
-        : program;
+  private void find(Expr expr) {
+    if (isRandom(expr)) {
+      calls.add(expr.position());
+    }
+    Exprs.operands(expr).forEach(this::find);
+  }
+
+  private static boolean isRandom(Expr expr) {
+    return expr instanceof Expr.Call call
+        && call.name().equals("random")
+        && call.arguments().isEmpty();
+  }
+
+  Program bind(Program program) {
+    return calls.isEmpty() ? program : program.map(body -> bind(body, List.of()));
   }
 
   private Expr bind(Expr expr, List<Expr> inHand) {
     int at = expr.position();
     List<Expr> item = List.of(new Expr.ContextItem(at));
     return switch (expr) {
-      case Expr.Call(_, String name, List<Expr> arguments)
-          when name.equals("random") && arguments.isEmpty() ->
-          draw(at, inHand);
+      case Expr.Call _ when isRandom(expr) -> draw(at, inHand);
       case Expr.Step _ -> Exprs.map(expr, predicate -> bind(predicate, item));
       case Expr.Path(_, Expr left, Expr right) ->
           new Expr.Path(at, bind(left, inHand), bind(right, item));
@@ -81,12 +95,11 @@ public final class RandomCalls {
 
   private Expr draw(int at, List<Expr> inHand) {
     if (inHand.isEmpty()) {
-      throw source.error(
-          at,
-          "UNSUPPORTED",
-          "random() draws a number for each element of a loop, as in //a[random() < 0.01]. To sample groups, write hash($key) mod 100 = 0");
+      throw Refusal.unsupported(
+              "random() draws a number for each element of a loop, as in //a[random() < 0.01]. To sample groups, write hash($key) mod 100 = 0")
+          .at(pointer.pointAt(at));
     }
-    Expr number = new Expr.NumberLiteral(at, BigDecimal.valueOf(calls++));
+    Expr number = new Expr.NumberLiteral(at, BigDecimal.valueOf(calls.indexOf(at)));
     return new Expr.Call(at, FUNCTION, Stream.concat(Stream.of(number), inHand.stream()).toList());
   }
 }

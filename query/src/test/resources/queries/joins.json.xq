@@ -1,0 +1,47 @@
+(: An average leaves out null and blank values :)
+avg(for $u in //users/_, $o in //orders/_ where $o/user = $u/id return $o/price)  (: => 5 :)
+count(for $u in //users/_, $o in //orders/_ where $o/user = $u/id return $o/price)  (: => 5 :)
+(: Loops keep their order, even if the equality needs the last one :)
+for $o in //orders/_, $u in //users/_, $i in $o/items/_, $h in $u/homes/_ where $o/user = $u/id
+return $i || $h  (: => penh; penw; inkh; inkw :)
+for $o in //orders/_, $u in //users/_, $i in $o/items/_, $d in $u/ids/_ where $o/user = $d
+return $u/name || $i || $d  (: => annpen1; annink1; cypen1; cypen1.0; cyink1; cyink1.0 :)
+(: A correlation takes each node once :)
+for $u in //users/_, $o in //orders/_ where $o/user = $u/id group by $all := 1 return corr($u/age, $u/pay)  (: => 0.5 :)
+let $buyers := for $u in //users/_, $o in //orders/_ where $o/user = $u/id return $u return corr($buyers/age, $buyers/pay)  (: => 0.5 :)
+(: Arithmetic on pairs :)
+for $u in //users/_, $o in //orders/_ where $o/user = $u/id
+group by $c := $u/in where $c != 'xx' return sum($o/price div $u/rate)  (: => 3 :)
+for $u in //users/_, $o in //orders/_ where $o/user = $u/id
+group by $c := $u/in return if (min($u/rate) > 0) then sum($o/price div $u/rate) else 0  (: => 3; 0 :)
+for $u in //users/_, $o in //orders/_ where $o/user = $u/id
+group by $c := $u/in return sum($o/price div $u/rate)  (: => error DIVISION_BY_ZERO :)
+let $all := //orders/_ for $u in //users/_, $o in $all where $o/user = $u/id
+group by $c := $u/in return sum($o/price * $u/rate)  (: => 36; 0 :)
+for $u in //users/_, $o in (//orders/_ | //returns/_) where $o/user = $u/id
+group by $c := $u/in return sum($o/price * $u/rate)  (: => 36; 0 :)
+let $two := 2 return for $u in //users/_, $o in //orders/_ where $o/user = $u/id
+group by $c := $u/in return sum($o/price * $u/rate * $two)  (: => 72; 0 :)
+for $u in //users/_, $o in //orders/_ where $o/user = $u/id
+group by $c := $u/in return stddev-pop($o/price * $u/rate)  (: => 14; 0 :)
+for $u in //users/_, $o in //orders/_ where $o/user = $u/id
+group by $c := $u/in return sum(($o/price - avg($o/price)) * ($u/rate - $u[1]/rate))  (: => 6; 0 :)
+for $u in //users/_, $o in //orders/_ where $o/user = $u/id
+group by $c := $u/in return sum(round($o/price div $u/age, 1))  (: => 0.4; 0.5 :)
+(: On one side it is the standard's :)
+for $o in //orders/_, $l in $o/lines/_, $u in //users/_ where $u/in = $o/to
+group by $k := $l/no return sum($o/price * $l/qty)  (: => 6 :)
+for $u in //users/_, $o in //orders/_ where $o/user = $u/id
+group by $c := $u/in return sum($u/age * $u/pay)  (: => error MORE_THAN_ONE :)
+(: Going on from a join's result :)
+let $found := for $k in distinct-values(//user) return //users/_[id = $k]
+for $u in $found order by $u/age return string($u/name)  (: => cy; ann; bob :)
+let $found := for $k in distinct-values(//user) return //users/_[id = $k]
+for $u in $found group by $c := $u/in return [$c, count($u)]  (: => nz, 2; xx, 1 :)
+count((for $k in distinct-values(//user) return (//orders/_[user = $k])[position() <= 2])/price)  (: => 4 :)
+count((for $k in distinct-values(//user) return (//orders/_[user = $k])[position() > 1])/price)  (: => 2 :)
+for $u in //users/_ return count(distinct-values(
+  for $o in //orders/_ where $o/tag = $u/in return $o/price - $u/age))  (: => 2; 2; 0 :)
+for $u in //users/_, $o in //orders/_ where $o/user = $u/id and $o/price > 2 return string-join(
+  for $r in distinct-values(//id/number()) where $u/age > $r and $u/id + 0 = $r
+  order by $u/pay return string($o/price))  (: => 8; 5 :)

@@ -1,0 +1,198 @@
+package io.spinecut.reference.evaluator;
+
+import io.spinecut.query.logical.Clause;
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * After a join and {@code group by}, an aggregate of arithmetic on both sides goes over the pairs.
+ */
+final class Pairs {
+  private static final Set<String> AGGREGATES =
+      Set.of(
+          "count",
+          "sum",
+          "avg",
+          "min",
+          "max",
+          "median",
+          "quantile",
+          "variance",
+          "variance-pop",
+          "stddev",
+          "stddev-pop",
+          "exists",
+          "empty");
+  private static final Set<String> CONVERSIONS =
+      Set.of(
+          "number",
+          "abs",
+          "floor",
+          "ceiling",
+          "round",
+          "round-half-to-even",
+          "string",
+          "string-length",
+          "data",
+          "to-unix-time",
+          "from-unix-time",
+          "parse-ietf-date",
+          "day-of-week");
+
+  /**
+   * The tuples that a group's variable was gathered from.
+   *
+   * @param lineages each lists the loops that lead to some of its items, like folders in a path
+   */
+  record Gathered(List<Scope> tuples, int grouping, List<String> lineages) {}
+
+  /** The lineages of one FLWOR expression's variables. */
+  static final class Lineages {
+    private final Map<String, List<String>> byName = new HashMap<>();
+    private int groupings;
+
+    void note(Clause clause) {
+      if (clause instanceof Clause.GroupBy) {
+        groupings++;
+        byName.replaceAll((_, _) -> List.of("group/"));
+      } else if (clause instanceof Clause.Let let) {
+        byName.put(let.variable(), of(let.value()));
+      } else if (clause instanceof Clause.For each) {
+        String own = longest(of(each.source())) + each.position() + "/";
+        each.binds().forEach(name -> byName.put(name, List.of(own)));
+      }
+    }
+
+    Gathered gather(String name, List<Scope> members) {
+      List<Gathered> earlier =
+          members.stream().flatMap(it -> Stream.ofNullable(it.gathered().get(name))).toList();
+      return earlier.isEmpty()
+          ? new Gathered(members, groupings, byName.getOrDefault(name, List.of()))
+          : new Gathered(
+              earlier.stream().flatMap(it -> it.tuples.stream()).toList(),
+              earlier.getFirst().grouping,
+              earlier.getFirst().lineages);
+    }
+
+    private List<String> of(Expr value) {
+      if (value instanceof Expr.Variable(_, String name)) {
+        return byName.getOrDefault(name, List.of());
+      }
+      List<Expr> parts = Exprs.operands(value);
+      if (!(isPath(value) || value instanceof Expr.Flwor)) {
+        return parts.stream().flatMap(it -> of(it).stream()).toList();
+      }
+      List<String> start = of(parts.getFirst());
+      List<String> others =
+          parts.stream()
+              .skip(1)
+              .flatMap(it -> of(it).stream())
+              .filter(it -> !longest(start).startsWith(it))
+              .toList();
+      return others.isEmpty()
+          ? start
+          : List.of(longest(start) + "look-up " + value.position() + "/");
+    }
+
+    private static String longest(List<String> lineages) {
+      return lineages.stream().max(Comparator.comparingInt(String::length)).orElse("");
+    }
+  }
+
+  private final Scope group;
+  private final Map<String, Expr> ofGroup = new LinkedHashMap<>();
+  private final List<String> ofPair = new ArrayList<>();
+
+  private Pairs(Scope group) {
+    this.group = group;
+  }
+
+  /** The first argument of a call for each pair, or nothing if it is evaluated as usual. */
+  static Optional<List<Object>> argument(Evaluator evaluator, Expr.Call call, Scope group) {
+    return group.gathered().isEmpty() || !AGGREGATES.contains(call.name())
+        ? Optional.empty()
+        : new Pairs(group).evaluate(evaluator, call.arguments().getFirst());
+  }
+
+  private Optional<List<Object>> evaluate(Evaluator evaluator, Expr written) {
+    Expr arithmetic = split(written);
+    List<Gathered> sides =
+        ofPair.stream().map(it -> Objects.requireNonNull(group.gathered().get(it))).toList();
+    List<String> lineages = sides.stream().flatMap(it -> it.lineages.stream()).toList();
+    if (sides.size() < 2
+        || sides.stream().map(Gathered::grouping).distinct().count() > 1
+        || lineages.stream().allMatch(Lineages.longest(lineages)::startsWith)) {
+      return Optional.empty();
+    }
+    Scope scope = group;
+    for (var operand : ofGroup.entrySet()) {
+      scope =
+          scope.with(
+              operand.getKey(),
+              Values.atom(evaluator.value(operand.getValue(), group)).stream().toList());
+    }
+    List<Object> values = new ArrayList<>();
+    for (Scope pair : sides.getFirst().tuples) {
+      for (String name : ofPair) {
+        scope = scope.with(name, pair.variable(name));
+      }
+      values.addAll(evaluator.value(arithmetic, scope));
+    }
+    return Optional.of(values);
+  }
+
+  /** Notes each operand as the pair's or the group's, and puts variables in place of the latter. */
+  private Expr split(Expr expr) {
+    boolean converts =
+        expr instanceof Expr.Call(_, String name, List<Expr> arguments)
+            && !arguments.isEmpty()
+            && (CONVERSIONS.contains(name)
+                || name.startsWith("xs:")
+                || name.startsWith("math:")
+                || name.contains("-from-date"));
+    if (converts || expr instanceof Expr.Arithmetic || expr instanceof Expr.Negation) {
+      return Exprs.map(expr, this::split);
+    }
+    Expr start = expr;
+    while (isPath(start) && takesItemsOneByOne(start)) {
+      start = Exprs.operands(start).getFirst();
+    }
+    if (start instanceof Expr.Variable(_, String name) && group.gathered().containsKey(name)) {
+      ofPair.add(name);
+      return expr;
+    }
+    String name = "#" + ofGroup.size();
+    ofGroup.put(name, expr);
+    return new Expr.Variable(expr.position(), name);
+  }
+
+  private boolean takesItemsOneByOne(Expr path) {
+    Expr last = Exprs.operands(path).getLast();
+    boolean mayBePosition =
+        path instanceof Expr.Filter
+            && !(last instanceof Expr.Comparison
+                || last instanceof Expr.And
+                || last instanceof Expr.Or
+                || last instanceof Expr.Step);
+    return !mayBePosition
+        && !Exprs.usesPosition(last)
+        && Collections.disjoint(Exprs.variables(last), group.gathered().keySet());
+  }
+
+  private static boolean isPath(Expr expr) {
+    return expr instanceof Expr.Path
+        || expr instanceof Expr.Filter
+        || expr instanceof Expr.SimpleMap;
+  }
+}
