@@ -5,9 +5,9 @@ import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
-import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.ingest.ConvertedFiles.Held;
 import io.spinecut.cluster.ingest.proto.ConvertedGroup;
+import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Copies;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.FileName;
@@ -15,7 +15,9 @@ import io.spinecut.cluster.storage.Groups;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.Peers;
+import io.spinecut.cluster.storage.Restores;
 import io.spinecut.cluster.storage.Throttle;
+import io.spinecut.cluster.storage.VersionFiles;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Source;
@@ -71,7 +73,7 @@ final class Conversion {
   private final Manifests manifests;
   private final Version version;
   private final Placement old;
-  private final int chunkFormat;
+
   private final ConvertedFiles found;
   private final BooleanSupplier stopped;
   private final String upload;
@@ -84,7 +86,7 @@ final class Conversion {
       Manifests manifests,
       Version version,
       Placement old,
-      int chunkFormat,
+      String upload,
       ConvertedFiles found,
       BooleanSupplier stopped) {
     this.services = services;
@@ -94,8 +96,7 @@ final class Conversion {
     this.old = old;
     this.found = found;
     this.stopped = stopped;
-    this.chunkFormat = chunkFormat;
-    this.upload = Conventions.converted(version.getUploadId(), chunkFormat);
+    this.upload = upload;
     this.notedNanos = new AtomicLong(peers.concurrency().nanoTime());
   }
 
@@ -148,8 +149,12 @@ final class Conversion {
       Supplier<Version> attempt =
           () -> {
             Manifest manifest = Manifest.fromBytes(read(each.getKey(), each.getValue()));
-            return commit(
-                piles(ownFiles(manifest).size(), old.getGroupsList()), each.getKey(), manifest);
+            FileName file = each.getKey();
+            List<Pile> piles = piles(ownFiles(manifest).size(), old.getGroupsList());
+            List<Group> groups =
+                allThatIsLeft(piles, file, manifest)
+                    .orElseGet(() -> confirm(piles, file, manifest));
+            return commit(groups, file, manifest);
           };
       if (unlessLost(attempt).isPresent()) {
         return true;
@@ -158,9 +163,32 @@ final class Conversion {
     return false;
   }
 
+  /**
+   * The copies that were seen, if the old files went with a switch that a restore has forgotten. To
+   * wait for three of each would then protect nothing, so the healer is left to make them.
+   */
+  private Optional<List<Group>> allThatIsLeft(List<Pile> piles, FileName file, Manifest manifest) {
+    if (!peers.view().isFormat6()
+        || !isRestored()
+        || VersionFiles.of(peers, version).areInReach()) {
+      return Optional.empty();
+    }
+    List<FileName> chunks = ownFiles(manifest);
+    List<Group> groups =
+        piles.stream()
+            .flatMap(it ->
+                found.asSeen(Holdings.of(upload, it.index, 0), files(it, file, chunks)).stream())
+            .toList();
+    return Optional.of(groups).filter(it -> it.size() == piles.size());
+  }
+
+  private boolean isRestored() {
+    return Restores.isRestored(peers.view(), version);
+  }
+
   /** Writes what is left, and switches. */
   boolean run(NewChunks chunks) {
-    if (ConvertedFiles.isRestored(peers, version)) {
+    if (isRestored()) {
       found.requireNoForgottenSwitch(version);
     }
     List<Group> homes = chunks.homes();
@@ -188,11 +216,15 @@ final class Conversion {
               return pile;
             });
     Manifest after = chunks.manifest(List.of(reports));
+    if (isRestored() && !new VersionFiles(peers, version, after.sharedSegments()).areInReach()) {
+      throw SpinecutException.unavailable(
+          "TOO_FEW_COPIES", "files that it shares are out of reach");
+    }
     byte[] content = after.toBytes();
     FileName file = FileName.of(FileName.Kind.MANIFEST, 0, content);
     Pile first = piles.getFirst();
     keep(first, services.newFiles().store(disks(first), first.holding, file, content));
-    manifests.remember(commit(piles, file, after), file, after);
+    manifests.remember(commit(confirm(piles, file, after), file, after), file, after);
     return true;
   }
 
@@ -278,16 +310,15 @@ final class Conversion {
     peers.catalog().noteConversion(version.getUploadId(), Math.max(1, converted.get()));
   }
 
-  private Version commit(List<Pile> piles, FileName file, Manifest manifest) {
+  private Version commit(List<Group> groups, FileName file, Manifest manifest) {
     List<FileName> chunks = ownFiles(manifest);
     Placement placement =
         Placement.newBuilder()
-            .setChunkFormat(chunkFormat)
+            .setUploadId(upload)
+            .setChunkFormat(Backlog.formatOf(upload))
+            .setAppended(old.getAppended())
             .addAllChunkGroups(chunkGroups(chunks.size()))
-            .addAllGroups(
-                peers
-                    .concurrency()
-                    .map(piles, CONFIRM_WIDTH, pile -> confirm(pile, files(pile, file, chunks))))
+            .addAllGroups(groups)
             .build();
     VersionInfo was = VersionInfo.of(version);
     VersionInfo info =
@@ -324,6 +355,13 @@ final class Conversion {
     List<FileName> files = new ArrayList<>(pile.index == 0 ? List.of(manifest) : List.of());
     pile.chunks.forEach(chunk -> files.add(chunks.get(chunk)));
     return files;
+  }
+
+  private List<Group> confirm(List<Pile> piles, FileName file, Manifest manifest) {
+    List<FileName> chunks = ownFiles(manifest);
+    return peers
+        .concurrency()
+        .map(piles, CONFIRM_WIDTH, pile -> confirm(pile, files(pile, file, chunks)));
   }
 
   private Group confirm(Pile pile, List<FileName> files) {

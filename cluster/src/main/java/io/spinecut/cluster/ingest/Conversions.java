@@ -7,11 +7,13 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.ingest.RepackedChunks.Aim;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Concurrency.Pending;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.Peers;
+import io.spinecut.cluster.storage.Restores;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.splice.Repacking;
 import java.time.Duration;
@@ -56,8 +58,14 @@ public final class Conversions implements AutoCloseable {
   /** Where the catalog was at the start of the last pass that left nothing to do. */
   private volatile List<Long> settledAt = List.of();
 
-  /** The catalog's last epoch in which this node has looked for every forgotten switch. */
-  private volatile long searchedEpoch = -1;
+  /** Where a forgotten switch can be. Workers that joined after a backup register in their time. */
+  private record Scope(long epoch, Set<Long> disks) {}
+
+  /** The last in which this node has looked for every forgotten switch. */
+  private volatile @Nullable Scope searched;
+
+  /** That of the last pass. */
+  private volatile @Nullable Scope tried;
 
   /** The uploads of the versions that were the latest at the last pass. */
   private volatile Set<String> wereLatest = Set.of();
@@ -82,7 +90,7 @@ public final class Conversions implements AutoCloseable {
     }
     dueNanos = now + interval.toNanos();
     if (position().equals(settledAt)
-        || peers.view().placements().stream().allMatch(it -> Backlog.laterFormats(it).isEmpty())) {
+        || peers.view().placements().stream().allMatch(it -> Backlog.laterUploads(it).isEmpty())) {
       return;
     }
     stopped = !peers.acquireLease(LEASE, node);
@@ -93,9 +101,22 @@ public final class Conversions implements AutoCloseable {
       rest = Math.clamp(2L * rest, 1, LONGEST_REST);
       rest = last.join() || !failed ? 0 : rest;
     }
-    if (!stopped && running == null && ++rested >= rest) {
+    if (!stopped && running == null && (++rested >= rest || !scope().equals(tried))) {
       running = peers.concurrency().fork(this::pass);
     }
+  }
+
+  private Scope scope() {
+    long epoch = peers.view().position().epoch();
+    return new Scope(
+        epoch,
+        epoch == 0
+            ? Set.of()
+            : Set.copyOf(
+                Roster.disks(
+                    peers.view().members().stream()
+                        .filter(it -> !MemberStates.isDead(it))
+                        .toList())));
   }
 
   private List<Long> position() {
@@ -111,6 +132,7 @@ public final class Conversions implements AutoCloseable {
     List<Long> start = position();
     failed = true;
     var pass = new Pass();
+    tried = pass.scope;
     pass.run();
     failed = pass.hasFailed;
     if (!pass.hasFailed && !pass.isWaiting && pass.switched.isEmpty()) {
@@ -120,7 +142,7 @@ public final class Conversions implements AutoCloseable {
   }
 
   private final class Pass {
-    private final long epoch = peers.view().position().epoch();
+    private final Scope scope = scope();
     private final Backlog backlog = Backlog.of(peers.view());
 
     /** By the upload of their latest version. */
@@ -136,7 +158,9 @@ public final class Conversions implements AutoCloseable {
     void run() {
       List<Placement> old = mostWantedFirst(backlog.placements().stream());
       List<Placement> appended =
-          mostWantedFirst(Backlog.versions(peers.view()).stream().filter(Placement::getAppended));
+          mostWantedFirst(
+              Backlog.versions(peers.view()).stream()
+                  .filter(it -> it.getAppended() && !laterUploads(it).isEmpty()));
       adopt(Stream.concat(old.stream(), appended.stream()));
       if (peers.settings().converts() && backlog.olderNodes().isEmpty()) {
         old.forEach(this::convert);
@@ -163,19 +187,19 @@ public final class Conversions implements AutoCloseable {
     /** Asking every worker is dear. It is done at the start, and after a failure or a restore. */
     private void adopt(Stream<Placement> candidates) {
       List<Placement> suspects =
-          candidates.filter(it -> epoch != searchedEpoch || isBegun(it)).toList();
+          candidates.filter(it -> !scope.equals(searched) || isBegun(it)).toList();
       if (suspects.isEmpty()) {
         return;
       }
       ConvertedFiles found = ConvertedFiles.survey(peers, suspects);
       boolean hasOlder =
           found.workers().stream().map(Member::getId).anyMatch(backlog.olderNodes()::contains);
-      isWaiting = hasOlder || (epoch > 0 && found.unheard() > 0);
+      isWaiting = hasOlder || (scope.epoch > 0 && found.unheard() > 0);
       if (!hasOlder) {
         suspects.stream().filter(found::isBegun).forEachOrdered(it -> adopt(it, found));
       }
       if (!isWaiting && !hasFailed) {
-        searchedEpoch = epoch;
+        searched = scope;
       }
     }
 
@@ -185,12 +209,21 @@ public final class Conversions implements AutoCloseable {
 
     private void adopt(Placement placement, ConvertedFiles found) {
       unfinished.add(placement.getUploadId());
-      for (int format : Backlog.laterFormats(placement)) {
+      for (String upload : laterUploads(placement)) {
         attempt(
             placement,
-            () -> conversion(placement, format, found).filter(Conversion::adopt).isPresent());
+            () -> conversion(placement, upload, found).filter(Conversion::adopt).isPresent());
+        if (switched.contains(placement.getUploadId())) {
+          // It may have been compacted again.
+          peers
+              .catalog()
+              .placement(upload)
+              .filter(it -> it.getAppended() && found.isBegun(it))
+              .ifPresent(it -> adopt(it, found));
+          return;
+        }
       }
-      hasFailed |= !switched.contains(placement.getUploadId());
+      hasFailed = true;
     }
 
     private void convert(Placement placement) {
@@ -214,12 +247,20 @@ public final class Conversions implements AutoCloseable {
           .collect(Collectors.toSet());
     }
 
-    /** Chunks are written only once appends have paused, since the next would name the old ones. */
+    /**
+     * Chunks are written only once appends have paused, since the next would name the old ones.
+     * Whoever began a compaction has seen that pause.
+     */
     private void compact(Placement placement, boolean isDue) {
       String upload = placement.getUploadId();
       Document document = documents.get(upload);
       isWaiting |= document != null && !wereLatest.contains(upload);
-      Aim aim = document != null && wereLatest.contains(upload) ? aim(document) : Aim.FORMAT;
+      Aim aim =
+          document != null
+                  && (isBegun(placement)
+                      || (wereLatest.contains(upload) && !awaitsOperator(document)))
+              ? aim(document)
+              : Aim.FORMAT;
       if (!isDue && (aim == Aim.FORMAT || compact.get(upload) == aim)) {
         return;
       }
@@ -237,8 +278,17 @@ public final class Conversions implements AutoCloseable {
           });
     }
 
+    /** Newer versions may share a restored one's files, from workers that the backup lacks. */
+    private boolean awaitsOperator(Document document) {
+      return Restores.isRestored(peers.view(), document.getLatest()) && !hasRetention(document);
+    }
+
+    private static boolean hasRetention(Document document) {
+      return document.getKeepVersions() > 0 && !document.getRetentionSuspended();
+    }
+
     private static Aim aim(Document document) {
-      return document.getKeepVersions() > 0 || document.getVersionCount() == 1
+      return hasRetention(document) || document.getVersionCount() == 1
           ? Aim.SPEED_AND_SPACE
           : Aim.SPEED;
     }
@@ -255,6 +305,14 @@ public final class Conversions implements AutoCloseable {
         LOG.warn("Upload {} is not converted yet, and stays in use: {}", upload, e.getMessage());
       }
     }
+  }
+
+  /** Those that the catalog can switch to. Before format 6 a version is compacted only once. */
+  private List<String> laterUploads(Placement placement) {
+    String first = Conventions.converted(placement.getUploadId());
+    return Backlog.laterUploads(placement).stream()
+        .filter(it -> peers.view().isFormat6() || !placement.getAppended() || it.equals(first))
+        .toList();
   }
 
   /** The converted copies of a version's older segments, once there is one of each. */
@@ -280,7 +338,7 @@ public final class Conversions implements AutoCloseable {
 
   private boolean write(Placement placement, NewChunks chunks) {
     ConvertedFiles found = ConvertedFiles.survey(peers, List.of(placement));
-    return conversion(placement, Backlog.CHUNK_FORMAT, found)
+    return conversion(placement, Backlog.laterUploads(placement).getFirst(), found)
         .filter(it -> it.run(chunks))
         .isPresent();
   }
@@ -288,10 +346,11 @@ public final class Conversions implements AutoCloseable {
   /**
    * The catalog is asked after the survey, so what that found was not placed by a rival's switch.
    */
-  private Optional<Conversion> conversion(Placement placement, int format, ConvertedFiles found) {
+  private Optional<Conversion> conversion(
+      Placement placement, String upload, ConvertedFiles found) {
     return version(placement)
         .map(
-            it -> new Conversion(services, manifests, it, placement, format, found, () -> stopped));
+            it -> new Conversion(services, manifests, it, placement, upload, found, () -> stopped));
   }
 
   /** The version that stored a segment, if the segment can still be switched. */

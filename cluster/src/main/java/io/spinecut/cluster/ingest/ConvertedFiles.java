@@ -1,5 +1,6 @@
 package io.spinecut.cluster.ingest;
 
+import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -7,8 +8,10 @@ import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.FileName;
+import io.spinecut.cluster.storage.Groups;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Peers;
+import io.spinecut.cluster.storage.Restores;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
 import io.spinecut.cluster.storage.proto.InventoryRequest;
@@ -33,7 +36,7 @@ final class ConvertedFiles {
   private static final int WIDTH = 64;
 
   /** A holding that was seen on a worker. */
-  record Held(Member worker, Holding holding, long bytes) {
+  record Held(Member worker, Holding holding, long bytes, long digest) {
     Source source() {
       return Holdings.source(worker.getAddress(), holding);
     }
@@ -86,13 +89,12 @@ final class ConvertedFiles {
       byGroup
           .computeIfAbsent(
               entry.getHolding().toBuilder().clearSince().build(), _ -> new ArrayList<>())
-          .add(new Held(worker, entry.getHolding(), entry.getBytes()));
+          .add(new Held(worker, entry.getHolding(), entry.getBytes(), entry.getDigest()));
     }
   }
 
-  /** Versions that are made after a restore have numbers above its epoch. */
   static boolean isRestored(Peers peers, Version version) {
-    return version.getNumber() <= peers.view().position().epoch();
+    return Restores.isRestored(peers.view(), version);
   }
 
   /**
@@ -100,25 +102,26 @@ final class ConvertedFiles {
    * deleted. A new manifest that named those could never be read.
    */
   void requireNoForgottenSwitch(Version version) {
+    String own = version.getUploadId();
     if (unheard() >= Conventions.COPIES) {
       throw SpinecutException.unavailable(
           "NOT_CONVERTED",
           "the catalog was restored, and "
               + unheard()
-              + " workers that may have newer files of this version don't answer; start or forget them");
+              + " machines that may have newer files of this version don't answer; start or forget their workers");
     }
-    Holding first = Holdings.of(Conventions.converted(version.getUploadId()), 0, 0);
-    if (!list(first, FileName.Kind.MANIFEST).isEmpty()) {
+    if (Stream.concat(Stream.of(Conventions.converted(own)), Conventions.compactions(own).stream())
+        .anyMatch(it -> !list(Holdings.of(it, 0, 0), FileName.Kind.MANIFEST).isEmpty())) {
       throw SpinecutException.unavailable(
           "NOT_CONVERTED",
           "the catalog was restored, and has yet to switch this version to its newer files");
     }
   }
 
-  /** How many workers, dead ones too, didn't say what they have. */
+  /** How many machines didn't say all that they have. */
   long unheard() {
-    return peers.view().members().stream().filter(it -> it.getRole() == Member.Role.WORKER).count()
-        - freeBytes.size();
+    return Restores.unheardMachines(
+        peers.view(), workers().stream().map(Member::getDiskId).collect(Collectors.toSet()));
   }
 
   /** Whether anything has been written towards a placement's conversion. */
@@ -127,8 +130,7 @@ final class ConvertedFiles {
   }
 
   private static Stream<String> ids(Placement placement) {
-    return Backlog.laterFormats(placement).stream()
-        .map(format -> Conventions.converted(placement.getUploadId(), format));
+    return Backlog.laterUploads(placement).stream();
   }
 
   Set<Member> workers() {
@@ -142,6 +144,19 @@ final class ConvertedFiles {
   /** Every holding of the same upload and group as one that has never moved. */
   List<Held> like(Holding holding) {
     return byGroup.getOrDefault(holding, List.of());
+  }
+
+  /** A group of just the copies that were seen complete, however few, if there is any. */
+  Optional<Group> asSeen(Holding holding, List<FileName> files) {
+    Group.Builder group = Groups.of(List.of(), files, 0).toBuilder();
+    for (Held held : like(holding)) {
+      long disk = held.worker.getDiskId();
+      group.setGeneration(Math.max(group.getGeneration(), held.holding.getSince()));
+      if (held.digest == group.getDigest() && !group.containsJoined(disk)) {
+        group.addDisks(disk).putJoined(disk, held.holding.getSince());
+      }
+    }
+    return Optional.of(group.build()).filter(it -> it.getDisksCount() > 0);
   }
 
   /** Lists those holdings' files of one kind, each with where it is. */

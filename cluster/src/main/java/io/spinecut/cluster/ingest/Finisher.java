@@ -18,6 +18,7 @@ import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Groups;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.VersionFiles;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Origin;
@@ -123,11 +124,14 @@ final class Finisher {
 
   /** Throws the source's first error if it has one. */
   Version finish(SkippedLines skipped) {
-    return commit(sealAll(), skipped, Catalog.Sharing.NONE);
+    return commit(sealAll(), skipped, Optional.empty());
   }
 
-  /** The last steps, once the manifest's own chunks are stored. */
-  Version commit(Manifest manifest, SkippedLines skipped, Catalog.Sharing sharing) {
+  /**
+   * The last steps, once the manifest's own chunks are stored. An append also has files of its
+   * base.
+   */
+  Version commit(Manifest manifest, SkippedLines skipped, Optional<VersionFiles> shared) {
     byte[] content = manifest.toBytes();
     FileName file = FileName.of(FileName.Kind.MANIFEST, 0, content);
     add(0, file, services.newFiles().store(draftDisks(0), holding(0), file, content));
@@ -136,7 +140,7 @@ final class Finisher {
         commit(
             VersionInfo.of(
                 file, manifest, baseBytes, sourceChecksum, sourceDigest, skipped, origin),
-            sharing);
+            shared);
     manifests.remember(version, file, manifest);
     return version;
   }
@@ -306,12 +310,21 @@ final class Finisher {
     }
   }
 
-  private Version commit(VersionInfo info, Catalog.Sharing sharing) {
+  private Version commit(VersionInfo info, Optional<VersionFiles> shared) {
+    long backupBytes = services.peers().settings().maxSliceBytes();
+    Catalog.Sharing sharing =
+        shared
+            .map(it -> new Catalog.Sharing(it.version().getUploadId(), it.segments(), backupBytes))
+            .orElse(Catalog.Sharing.NONE);
     for (int tries = 1; ; tries++) {
-      Placement placement =
-          placement().toBuilder().setAppended(!sharing.equals(Catalog.Sharing.NONE)).build();
+      Placement own = placement();
+      if (shared.isPresent() && shared.get().confirm(manifests)) {
+        // A repair takes long enough for another worker to fail.
+        own = placement();
+      }
       try {
-        return upload.commit(placement, info.toBytes(), sharing);
+        return upload.commit(
+            own.toBuilder().setAppended(shared.isPresent()).build(), info.toBytes(), sharing);
       } catch (SpinecutException e) {
         if (!e.retryable() || e.code().equals("BASE_CHANGED") || tries == COMMIT_TRIES) {
           throw e;

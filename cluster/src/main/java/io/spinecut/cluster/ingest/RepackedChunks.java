@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The compaction of a version that an append made. Each new chunk is a group, on the disks that
@@ -42,13 +41,23 @@ final class RepackedChunks implements NewChunks {
                 services.roster().workers(),
                 services.peers().settings().maxSliceBytes())
             .merged();
-    Set<String> leaving = aim == Aim.SPEED_AND_SPACE ? partlyDead() : Set.of();
     repacking =
-        new Repacking(
-            manifest,
-            aim == Aim.FORMAT ? 0 : chunkBytes,
-            chunk -> leaving.contains(manifest.segmentOf(chunk)));
+        aim == Aim.SPEED_AND_SPACE
+            ? freeingSpace(chunkBytes)
+            : new Repacking(manifest, aim == Aim.FORMAT ? 0 : chunkBytes, _ -> false);
     rewrites = repacking.rewrites();
+  }
+
+  /** Closing gaps replaces chunks too, which may leave further segments partly dead. */
+  private Repacking freeingSpace(int chunkBytes) {
+    Manifest manifest = old.manifest();
+    Set<String> leaving = partlyDead(List.of());
+    Repacking plan;
+    do {
+      plan =
+          new Repacking(manifest, chunkBytes, chunk -> leaving.contains(manifest.segmentOf(chunk)));
+    } while (leaving.addAll(partlyDead(plan.rewrites())));
+    return plan;
   }
 
   /** What is worth having of a version. Each includes those before it. */
@@ -60,16 +69,18 @@ final class RepackedChunks implements NewChunks {
     SPEED_AND_SPACE
   }
 
-  private Set<String> partlyDead() {
+  private Set<String> partlyDead(List<Rewrite> planned) {
     Manifest manifest = old.manifest();
+    Set<Integer> replaced =
+        planned.stream().flatMap(it -> it.inputs().stream()).collect(Collectors.toSet());
     Map<String, Long> used = new HashMap<>();
+    Map<String, Long> counts = new HashMap<>();
     for (int chunk = 0; chunk < manifest.chunkCount(); chunk++) {
-      used.merge(manifest.segmentOf(chunk), manifest.chunkBytes(chunk), Long::sum);
+      if (!replaced.contains(chunk)) {
+        used.merge(manifest.segmentOf(chunk), manifest.chunkBytes(chunk), Long::sum);
+        counts.merge(manifest.segmentOf(chunk), 1L, Long::sum);
+      }
     }
-    Map<String, Long> counts =
-        IntStream.range(0, manifest.chunkCount())
-            .mapToObj(manifest::segmentOf)
-            .collect(Collectors.groupingBy(segment -> segment, Collectors.counting()));
     Set<String> dead = new HashSet<>();
     used.forEach((segment, bytes) -> {
       List<Group> groups =

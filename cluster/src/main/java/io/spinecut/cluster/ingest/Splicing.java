@@ -1,13 +1,13 @@
 package io.spinecut.cluster.ingest;
 
 import com.google.protobuf.ByteString;
-import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.proto.ChunkCopies;
 import io.spinecut.cluster.ingest.proto.ProbeRequest;
 import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.RewriteRequest;
+import io.spinecut.cluster.storage.VersionFiles;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.formats.input.SkippedLines;
@@ -50,8 +50,8 @@ record Splicing(
     Manifest after =
         splice.finish(
             base.getUploadId(), finisher::isPermanent, result(wrapper.getReport()), results);
-    return finisher.commit(
-        after, skipped, new Catalog.Sharing(base.getUploadId(), after.sharedSegments()));
+    var shared = new VersionFiles(services.peers(), base, after.sharedSegments());
+    return finisher.commit(after, skipped, Optional.of(shared));
   }
 
   private static Rewrite.Result result(ByteString report) {

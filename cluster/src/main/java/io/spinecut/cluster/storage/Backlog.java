@@ -38,7 +38,7 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
   static List<String> begun(CatalogView view) {
     return current(view)
         .filter(placement -> placement.getConvertedChunks() > 0)
-        .map(placement -> Conventions.converted(placement.getUploadId()))
+        .flatMap(placement -> laterUploads(placement).stream().limit(1))
         .toList();
   }
 
@@ -47,10 +47,7 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
     List<Placement> all = view.placements();
     Set<String> uploads = all.stream().map(Placement::getUploadId).collect(Collectors.toSet());
     return all.stream()
-        .filter(placement ->
-            laterFormats(placement).stream()
-                .noneMatch(format ->
-                    uploads.contains(Conventions.converted(placement.getUploadId(), format))));
+        .filter(placement -> laterUploads(placement).stream().noneMatch(uploads::contains));
   }
 
   public static boolean isUnconverted(Placement placement) {
@@ -65,9 +62,22 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
     return isUnconverted(placement) || placement.getAppended() ? List.of(CHUNK_FORMAT) : List.of();
   }
 
+  /** The IDs under which it may have been written anew. This release writes the first. */
+  public static List<String> laterUploads(Placement placement) {
+    String upload = placement.getUploadId();
+    return placement.getAppended()
+        ? Conventions.compactions(upload)
+        : laterFormats(placement).stream().map(it -> Conventions.converted(upload, it)).toList();
+  }
+
+  /** The format of the chunks under such an ID. */
+  public static int formatOf(String laterUpload) {
+    return laterUpload.endsWith(Conventions.CONVERTED) ? CHUNK_FORMAT : OLDEST_DIRECT_FORMAT;
+  }
+
   /** Refuses, for now, what a node of an earlier release would get wrong. */
   public static void requireUpgraded(CatalogView view, String things) {
-    if (!view.isUpgraded() || view.members().stream().anyMatch(Backlog::isOlder)) {
+    if (!view.isFormat5() || view.members().stream().anyMatch(Backlog::isOlder)) {
       throw SpinecutException.unavailable(
           "OLDER_NODES",
           things + " begin once every node runs this release; see 'spinecut status'");

@@ -90,6 +90,20 @@ record GroupState(Placement placement, int index, Survey survey) {
         worker, holding, files, sources, copies(), OptionalLong.of(group().getDigest()));
   }
 
+  /** Whether it was seen complete on fewer than three of the machines that the catalog counts. */
+  boolean isShort() {
+    List<Long> counted = group().getDisksList();
+    return Spread.machines(
+            complete().stream().filter(it -> counted.contains(it.getDiskId())).toList())
+        < Conventions.COPIES;
+  }
+
+  /** Whether any holding is complete, even one that has left the placement. */
+  boolean isInReach() {
+    return copies() > 0
+        || survey.hasSeen(Holdings.of(placement.getUploadId(), index, 0), group().getDigest());
+  }
+
   long copies() {
     return Spread.machines(complete());
   }

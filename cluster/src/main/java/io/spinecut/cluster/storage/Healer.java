@@ -1,10 +1,7 @@
 package io.spinecut.cluster.storage;
 
-import io.spinecut.cluster.catalog.proto.Group;
-import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
-import io.spinecut.tree.error.SpinecutException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class Healer {
   private static final String LEASE = "healer";
 
-  /** Keeps one catalog entry small. */
-  private static final int MAX_CHANGES = 1_000;
-
   /** For how many of a call's timeouts one pass keeps the lease. */
   private static final int PATIENCE_TIMEOUTS = 12;
 
@@ -31,6 +25,7 @@ public final class Healer {
   private final Peers peers;
   private final Manifests manifests;
   private final Fills fills;
+  private final UnplacedFiles unplacedFiles;
 
   private Setbacks setbacks;
   private Map<String, Assignment> assignments = Map.of();
@@ -45,6 +40,7 @@ public final class Healer {
     this.peers = peers;
     this.manifests = manifests;
     this.fills = new Fills(peers.concurrency());
+    this.unplacedFiles = new UnplacedFiles(peers);
     this.setbacks = new Setbacks(peers);
     this.passedNanos = peers.concurrency().nanoTime() - peers.settings().healInterval().toNanos();
   }
@@ -102,16 +98,16 @@ public final class Healer {
     Repairs repairs = new Repairs(peers, manifests, setbacks, fills);
     boolean changed = false;
     for (Assignment before : assignments.values()) {
-      PlacementPlanner.Plan plan = planner.plan(before);
-      Placement after = change(before.placement(), plan.changes());
+      Placement after = repairs.carryOut(before.placement(), planner.plan(before), survey);
       changed |= !after.equals(before.placement());
       placements.put(after.getUploadId(), after);
-      repairs.consider(after, plan, survey);
     }
-    new Sweeper(peers, survey, placements).run();
+    UnplacedFiles.Sight unplaced = unplacedFiles.look(survey);
+    new Sweeper(peers, survey, placements, unplaced).run();
     // The groups don't wait for the census, which may have much to ask the catalog.
     repairs.start();
     planner.plan(peers.census().take(members, survey, peers)).forEach(repairs::add);
+    planner.plan(unplaced).forEach(repairs::add);
     repairs.start();
     return fills.await() || changed;
   }
@@ -125,27 +121,5 @@ public final class Healer {
           known != null && known.placement().equals(placement) ? known : Assignment.of(placement));
     }
     assignments = latest;
-  }
-
-  private Placement change(Placement placement, List<GroupChange> changes) {
-    if (changes.isEmpty()) {
-      return placement;
-    }
-    Placement.Builder latest = placement.toBuilder();
-    try {
-      for (int from = 0; from < changes.size(); from += MAX_CHANGES) {
-        List<GroupChange> batch =
-            changes.subList(from, Math.min(changes.size(), from + MAX_CHANGES));
-        List<Group> groups = peers.catalog().changePlacement(placement.getUploadId(), batch);
-        for (int at = 0; at < batch.size(); at++) {
-          latest.setGroups(batch.get(at).getGroup(), groups.get(at));
-        }
-      }
-    } catch (SpinecutException e) {
-      if (e.kind() != SpinecutException.Kind.NOT_FOUND) {
-        throw e;
-      }
-    }
-    return latest.build();
   }
 }

@@ -13,7 +13,8 @@ import java.util.function.Predicate;
 
 /**
  * How safe the stored chunks are, by the catalog's placements. A copy in which the healer has found
- * files missing or corrupt counts as none, for its whole group, until it is repaired.
+ * files missing or corrupt counts as none, for its whole group, until it is repaired. A manifest
+ * that is alone in its group counts as a chunk.
  *
  * @param underReplicated chunks that are on fewer than three machines that are up
  * @param unavailable those of them that are on none
@@ -51,10 +52,11 @@ public record Health(
                 .map(Member::getMachine)
                 .distinct()
                 .count();
-        chunks += group.getChunks();
-        underReplicated += machines < Conventions.COPIES ? group.getChunks() : 0;
-        if (machines == 0 && group.getChunks() > 0) {
-          unavailable += group.getChunks();
+        int files = Math.max(group.getChunks(), index == 0 ? 1 : 0);
+        chunks += files;
+        underReplicated += machines < Conventions.COPIES ? files : 0;
+        if (machines == 0 && files > 0) {
+          unavailable += files;
           unavailableUploads.add(placement.getUploadId());
         }
         disksInUse.addAll(group.getDisksList());

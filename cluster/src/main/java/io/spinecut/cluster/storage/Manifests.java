@@ -2,6 +2,7 @@ package io.spinecut.cluster.storage;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -24,15 +25,17 @@ public final class Manifests {
 
   private static final int BYTES_PER_MANIFEST = 64 << 10;
 
+  private record Key(String upload, ByteString info) {}
+
   private final CatalogView view;
   private final Copies copies;
   private final Concurrency concurrency;
-  private final Cache<String, Manifest> cache =
+  private final Cache<Key, Manifest> cache =
       PooledCaches.of(
           Caffeine.newBuilder()
               .executor(Runnable::run)
               .maximumWeight(MemoryUse.MANIFESTS.limit())
-              .weigher((String _, Manifest manifest) ->
+              .weigher((Key _, Manifest manifest) ->
                   BYTES_PER_MANIFEST
                       + BYTES_PER_CHUNK * manifest.chunkCount()
                       + manifest.ranges().bytes())
@@ -46,7 +49,7 @@ public final class Manifests {
 
   /** Throws a retryable error if no copy can be read. A slow copy costs about 100 ms. */
   public Manifest load(Version version) {
-    Manifest known = cache.getIfPresent(version.getUploadId());
+    Manifest known = cache.getIfPresent(key(version));
     if (known != null) {
       return known;
     }
@@ -55,10 +58,10 @@ public final class Manifests {
   }
 
   Manifest load(Version version, List<Source> sources) {
-    Manifest manifest = cache.getIfPresent(version.getUploadId());
+    Manifest manifest = cache.getIfPresent(key(version));
     if (manifest == null) {
       manifest = Manifest.fromBytes(read(VersionInfo.of(version).manifestFile(), sources));
-      cache.put(version.getUploadId(), manifest);
+      cache.put(key(version), manifest);
     }
     return manifest;
   }
@@ -66,8 +69,13 @@ public final class Manifests {
   /** Saves the first query of a new version a read, unless a rival committed another manifest. */
   public void remember(Version version, FileName file, Manifest manifest) {
     if (VersionInfo.of(version).manifestFile().equals(file)) {
-      cache.put(version.getUploadId(), manifest);
+      cache.put(key(version), manifest);
     }
+  }
+
+  /** A restored catalog may compact a version again, by another plan and under the same ID. */
+  private static Key key(Version version) {
+    return new Key(version.getUploadId(), version.getInfo());
   }
 
   private byte[] read(FileName file, List<Source> sources) {

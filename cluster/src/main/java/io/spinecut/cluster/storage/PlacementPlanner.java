@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 
 /**
  * Decides the next step for each placement group. A copy always moves in the same order, one step
@@ -75,6 +76,11 @@ final class PlacementPlanner {
   }
 
   Plan plan(Assignment assignment) {
+    return plan(assignment, _ -> true);
+  }
+
+  /** The same for some of its groups. */
+  Plan plan(Assignment assignment, Predicate<GroupState> wanted) {
     Placement placement = assignment.placement();
     Plan plan = new Plan(new ArrayList<>(), new ArrayList<>(), new HashSet<>());
     Version version = new Version(assignment, plan.replaced);
@@ -82,7 +88,8 @@ final class PlacementPlanner {
       GroupState state = new GroupState(placement, index, survey);
       Group before = state.group();
       List<Member> atRest = state.holdersAtRest();
-      if (!atRest.isEmpty() && !version.mayMove(atRest, before.getBytes())) {
+      if (!wanted.test(state)
+          || (!atRest.isEmpty() && !version.mayMove(atRest, before.getBytes()))) {
         continue;
       }
       plan.unsettled.add(index);
@@ -111,6 +118,21 @@ final class PlacementPlanner {
           .recruit(
               batch.seen().staying(), survey.receivers(), batch.space(), _ -> random.nextDouble())
           .forEach(worker -> repairs.add(batch.repair(worker)));
+    }
+    return repairs;
+  }
+
+  /** The same for what a restore has forgotten, of which only a drain makes copies. */
+  List<Repair> plan(UnplacedFiles.Sight unplaced) {
+    var random = new SplittableRandom(survey.startNanos);
+    List<Repair> repairs = new ArrayList<>();
+    for (UnplacedFiles.Leaving files : unplaced.leaving()) {
+      if (files.sources().isEmpty()) {
+        continue;
+      }
+      receivers
+          .recruit(files.staying(), survey.receivers(), files.space(), _ -> random.nextDouble())
+          .forEach(worker -> repairs.add(files.repair(worker)));
     }
     return repairs;
   }

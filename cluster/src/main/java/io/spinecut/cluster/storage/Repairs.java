@@ -1,5 +1,7 @@
 package io.spinecut.cluster.storage;
 
+import io.spinecut.cluster.catalog.proto.Group;
+import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -36,6 +38,9 @@ final class Repairs {
 
   private static final double MOST_CORES = 16;
 
+  /** Keeps one catalog entry small. */
+  private static final int MAX_CHANGES = 1_000;
+
   private enum Outcome {
     FILLED,
     FAILED,
@@ -58,11 +63,40 @@ final class Repairs {
     this.manifests = manifests;
   }
 
+  /** Makes a plan's changes, and queues its copying. Returns the placement as it then is. */
+  Placement carryOut(Placement before, PlacementPlanner.Plan plan, Survey survey) {
+    Placement after = change(before, plan.changes());
+    consider(after, plan, survey);
+    return after;
+  }
+
+  private Placement change(Placement placement, List<GroupChange> changes) {
+    if (changes.isEmpty()) {
+      return placement;
+    }
+    Placement.Builder latest = placement.toBuilder();
+    try {
+      for (int from = 0; from < changes.size(); from += MAX_CHANGES) {
+        List<GroupChange> batch =
+            changes.subList(from, Math.min(changes.size(), from + MAX_CHANGES));
+        List<Group> groups = peers.catalog().changePlacement(placement.getUploadId(), batch);
+        for (int at = 0; at < batch.size(); at++) {
+          latest.setGroups(batch.get(at).getGroup(), groups.get(at));
+        }
+      }
+    } catch (SpinecutException e) {
+      if (e.kind() != SpinecutException.Kind.NOT_FOUND) {
+        throw e;
+      }
+    }
+    return latest.build();
+  }
+
   /**
    * Queues the copying that these groups need. It keeps their lists of files and not the manifest,
    * so a loss that touches every version has one manifest in memory at a time.
    */
-  void consider(Placement placement, PlacementPlanner.Plan plan, Survey survey) {
+  private void consider(Placement placement, PlacementPlanner.Plan plan, Survey survey) {
     List<Repair> needed = new ArrayList<>();
     Map<Integer, List<FileName>> files = new HashMap<>();
     for (int group : plan.unsettled()) {

@@ -25,6 +25,7 @@ final class Setbacks {
 
   private record Doubt(long untilNanos, int doublings) {}
 
+  private final boolean waits;
   private final Concurrency clock;
   private final long rebootNanos;
   private final long leastAwaitedBytes;
@@ -37,10 +38,20 @@ final class Setbacks {
   private Map<Long, Long> muteSinceNanos = Map.of();
 
   Setbacks(Peers peers) {
+    this(peers, true);
+  }
+
+  private Setbacks(Peers peers, boolean waits) {
+    this.waits = waits;
     clock = peers.concurrency();
     rebootNanos = peers.settings().repairDelay().toNanos();
     leastAwaitedBytes = peers.settings().leastAwaitedBytes();
     delayNanos = Math.min(rebootNanos, LONGEST_DELAY_NANOS);
+  }
+
+  /** For a repair that an append waits for. It gives no worker time to come back or to recover. */
+  static Setbacks urgent(Peers peers) {
+    return new Setbacks(peers, false);
   }
 
   void noteAbsences(List<Member> members, Survey survey) {
@@ -66,13 +77,14 @@ final class Setbacks {
 
   /** Tells a worker that is restarting from one that is gone. */
   boolean stillExpects(long disk, long copiesInSight) {
-    return !hasWaited(absentSinceNanos.getOrDefault(disk, clock.nanoTime()), copiesInSight);
+    return waits
+        && !hasWaited(absentSinceNanos.getOrDefault(disk, clock.nanoTime()), copiesInSight);
   }
 
   /** Whether an absent worker's machine may still come back with its disk. */
   boolean mayBeRebooting(long disk) {
     long now = clock.nanoTime();
-    return now - absentSinceNanos.getOrDefault(disk, now) < rebootNanos;
+    return waits && now - absentSinceNanos.getOrDefault(disk, now) < rebootNanos;
   }
 
   /** Whether copying so much is worse than waiting for a reboot. */
@@ -109,7 +121,7 @@ final class Setbacks {
    */
   boolean despairsOf(Target target, long copiesInSight) {
     Long since = failingSinceNanos.get(target);
-    return since != null && copiesInSight > 0 && hasWaited(since, copiesInSight);
+    return since != null && copiesInSight > 0 && (!waits || hasWaited(since, copiesInSight));
   }
 
   /** Makes a disk the last choice for a while: twice as long each time, so that healing rests. */

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.storage;
 
+import io.spinecut.cluster.scheduler.Network;
 import io.spinecut.cluster.storage.proto.FillRequest;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
@@ -80,10 +81,13 @@ public final class StorageWorker implements StorageService {
   @Override
   public Inventory inventory(InventoryRequest request) {
     fence.hear(request);
-    return request.getDraftsOnly()
-        ? store.inventory(
-            it -> Holdings.isDrafts(it) || request.getConversionsList().contains(it.getUpload()))
-        : Fingerprints.abridge(store.inventory(), request);
+    if (request.getDraftsOnly()) {
+      return store.inventory(
+          it -> Holdings.isDrafts(it) || request.getConversionsList().contains(it.getUpload()));
+    }
+    Set<String> only = Set.copyOf(request.getOnlyUploadsList());
+    return Fingerprints.abridge(
+        store.inventory(it -> only.isEmpty() || only.contains(it.getUpload())), request);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.storage;
 
+import com.google.common.base.Suppliers;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for needed chunks on the disk of a draining worker that no placement names. A catalog that
- * was restored from a backup may have forgotten that they moved there.
+ * was restored from a backup may have forgotten that they moved there, or their very version.
  */
 public final class StrayCopies {
   /** What a worker has of the stored versions. */
@@ -52,11 +53,13 @@ public final class StrayCopies {
 
   private final Peers peers;
   private final Map<Drain, Finding> findings = new ConcurrentHashMap<>();
+  private final UnplacedFiles unplacedFiles;
   private long seenRevision = -1;
   private long lookedNanos;
 
   public StrayCopies(Peers peers) {
     this.peers = peers;
+    unplacedFiles = new UnplacedFiles(peers);
     lookedNanos = peers.concurrency().nanoTime() - Census.LEAST_REST_NANOS;
   }
 
@@ -107,6 +110,7 @@ public final class StrayCopies {
   private List<Verdict> look(List<Member> workers) {
     List<Drain> drains = workers.stream().map(this::drain).toList();
     Survey survey = Survey.take(workers, Map.of(), peers);
+    var unplaced = Suppliers.memoize(this::lookAtUnplaced);
     List<Verdict> verdicts = new ArrayList<>();
     for (Drain drain : drains) {
       List<Holding> holdings =
@@ -118,11 +122,24 @@ public final class StrayCopies {
       Verdict verdict =
           holdings == null
               ? Verdict.UNKNOWN
-              : isAnyShort(holdings) ? Verdict.NEEDED : Verdict.SPARE;
+              : isAnyShort(holdings)
+                      || (mayBeForgotten(holdings) && unplaced.get().dependsOn(drain.disk))
+                  ? Verdict.NEEDED
+                  : Verdict.SPARE;
       findings.put(drain, new Finding(holdings, verdict));
       verdicts.add(verdict);
     }
     return verdicts;
+  }
+
+  private boolean mayBeForgotten(List<Holding> holdings) {
+    return peers.view().position().epoch() > 0 && !holdings.isEmpty();
+  }
+
+  private synchronized UnplacedFiles.Sight lookAtUnplaced() {
+    Map<String, Assignment> assignments = new HashMap<>();
+    peers.view().placements().forEach(it -> assignments.put(it.getUploadId(), Assignment.of(it)));
+    return unplacedFiles.look(Survey.take(peers.view().members(), assignments, peers));
   }
 
   private static List<Holding> holdings(Survey.Report report) {

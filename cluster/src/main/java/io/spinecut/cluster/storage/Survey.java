@@ -51,6 +51,7 @@ final class Survey {
   private final Map<String, Assignment> assignments;
   private final Map<Long, Report> reports = new LinkedHashMap<>();
   private final Map<Holding, List<Source>> sourcesByGroup = new HashMap<>();
+  private final Map<Holding, Set<Long>> digestsByGroup = new HashMap<>();
   private final Set<Long> failedDisks = new HashSet<>();
   private final List<Member> receivers = new ArrayList<>();
 
@@ -60,23 +61,39 @@ final class Survey {
   /** The uploads that conversions were writing. Their holdings are in every survey. */
   final List<String> conversions;
 
-  private Survey(Map<String, Assignment> assignments, List<String> conversions, long startNanos) {
+  /** The catalog's epoch, as the coordinator knew it when it asked. */
+  final long epoch;
+
+  private Survey(Map<String, Assignment> assignments, List<String> conversions, Peers peers) {
     this.conversions = conversions;
     this.assignments = assignments;
-    this.startNanos = startNanos;
+    this.startNanos = peers.concurrency().nanoTime();
+    this.epoch = peers.view().position().epoch();
   }
 
   static Survey take(List<Member> members, Map<String, Assignment> assignments, Peers peers) {
-    return take(members, assignments, false, peers);
+    return take(members, assignments, InventoryRequest.newBuilder(), peers);
+  }
+
+  /** Asks for the holdings of these placements alone. */
+  static Survey ofSegments(List<Member> members, Map<String, Assignment> assignments, Peers peers) {
+    return take(
+        members,
+        assignments,
+        InventoryRequest.newBuilder().addAllOnlyUploads(assignments.keySet()),
+        peers);
   }
 
   /** Asks for the holdings of drafts, results and conversions alone. */
   static Survey ofDrafts(List<Member> members, Peers peers) {
-    return take(members, Map.of(), true, peers);
+    return take(members, Map.of(), InventoryRequest.newBuilder().setDraftsOnly(true), peers);
   }
 
   private static Survey take(
-      List<Member> members, Map<String, Assignment> assignments, boolean draftsOnly, Peers peers) {
+      List<Member> members,
+      Map<String, Assignment> assignments,
+      InventoryRequest.Builder scope,
+      Peers peers) {
     List<Member> workers =
         members.stream()
             .filter(member -> member.getRole() == Member.Role.WORKER)
@@ -87,8 +104,8 @@ final class Survey {
     workers.forEach(worker ->
         requests.put(
             worker.getDiskId(),
-            InventoryRequest.newBuilder()
-                .setDraftsOnly(draftsOnly)
+            scope
+                .clone()
                 .addAllConversions(conversions)
                 .setDraining(MemberStates.isDraining(worker))
                 .setMemberRevision(worker.getRevision())));
@@ -99,7 +116,7 @@ final class Survey {
               requests.computeIfPresent(
                   disk, (_, request) -> request.putExpected(assignment.upload(), fingerprint)));
     }
-    Survey survey = new Survey(assignments, conversions, peers.concurrency().nanoTime());
+    Survey survey = new Survey(assignments, conversions, peers);
     peers
         .concurrency()
         .map(
@@ -143,11 +160,23 @@ final class Survey {
     if (report.acceptsData() && Spread.takesCopies(report.member)) {
       receivers.add(report.member);
     }
-    for (Holding holding : report.entries.keySet()) {
+    report.entries.forEach((holding, entry) -> {
+      Holding group = holding.toBuilder().clearSince().build();
       sourcesByGroup
-          .computeIfAbsent(holding.toBuilder().clearSince().build(), _ -> new ArrayList<>())
+          .computeIfAbsent(group, _ -> new ArrayList<>())
           .add(Holdings.source(report.member.getAddress(), holding));
-    }
+      digestsByGroup.computeIfAbsent(group, _ -> new HashSet<>()).add(entry.getDigest());
+    });
+  }
+
+  /** The uploads that have holdings, and no placement among those that were asked about. */
+  List<String> unplaced() {
+    return reports().stream()
+        .flatMap(report -> report.entries.keySet().stream())
+        .map(Holding::getUpload)
+        .filter(upload -> !assignments.containsKey(upload))
+        .distinct()
+        .toList();
   }
 
   Collection<Report> reports() {
@@ -196,6 +225,11 @@ final class Survey {
   /** The workers that can take new copies. */
   List<Member> receivers() {
     return receivers;
+  }
+
+  /** Whether some holding of a group that was not as expected has this digest. */
+  boolean hasSeen(Holding group, long digest) {
+    return digestsByGroup.getOrDefault(group, Set.of()).contains(digest);
   }
 
   /** How many folders of a group a disk has. */

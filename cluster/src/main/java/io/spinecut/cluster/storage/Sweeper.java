@@ -1,21 +1,18 @@
 package io.spinecut.cluster.storage;
 
 import io.spinecut.cluster.catalog.proto.Placement;
-import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.tree.error.SpinecutException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The deleting of one pass. Each reason to delete is a fact that the catalog never takes back, so a
  * stale view or a request that arrives an hour late deletes nothing that is needed. A holding that
- * the catalog knows nothing about is kept.
+ * the catalog knows nothing about is kept, and so is what it {@linkplain UnplacedFiles needs}.
  */
 final class Sweeper {
   private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
@@ -24,29 +21,18 @@ final class Sweeper {
   private final Peers peers;
   private final Survey survey;
   private final Map<String, Placement> placements;
-  private final Set<String> ended = new HashSet<>();
+  private final UnplacedFiles.Sight unplaced;
 
-  Sweeper(Peers peers, Survey survey, Map<String, Placement> placements) {
+  Sweeper(
+      Peers peers, Survey survey, Map<String, Placement> placements, UnplacedFiles.Sight unplaced) {
     this.peers = peers;
     this.survey = survey;
     this.placements = placements;
+    this.unplaced = unplaced;
   }
 
   void run() {
-    List<String> unplaced =
-        survey.reports().stream()
-            .flatMap(report -> report.entries().keySet().stream())
-            .map(Holding::getUpload)
-            .filter(upload -> !placements.containsKey(upload))
-            .distinct()
-            .toList();
-    List<Upload.State> states =
-        unplaced.isEmpty() ? List.of() : peers.catalog().uploadStates(unplaced);
-    for (int i = 0; i < unplaced.size(); i++) {
-      if (states.get(i) == Upload.State.ABORTED || states.get(i) == Upload.State.DELETED) {
-        ended.add(unplaced.get(i));
-      }
-    }
+
     peers.concurrency().map(List.copyOf(survey.reports()), WIDTH, this::sweep);
   }
 
@@ -71,7 +57,7 @@ final class Sweeper {
   private boolean isGarbage(long disk, Holding holding) {
     Placement placement = placements.get(holding.getUpload());
     if (placement == null) {
-      return ended.contains(holding.getUpload());
+      return unplaced.isGarbage(holding);
     }
     // The upload has committed: its drafts are spent, and so are an earlier attempt's groups.
     return Holdings.isDrafts(holding)

@@ -82,6 +82,26 @@ public final class Invariants {
     }
   }
 
+  /** On how many running machines the scarcest of a version's files is, shared ones included. */
+  long fewestCopies(Version version) {
+    Map<String, Set<String>> machines = new HashMap<>();
+    Map<String, Found> anywhere = new HashMap<>();
+    for (Worker worker : cluster.workers) {
+      if (worker.process.isAlive()) {
+        Map<String, Found> files = durableFiles(worker);
+        files
+            .keySet()
+            .forEach(
+                key -> machines.computeIfAbsent(key, _ -> new HashSet<>()).add(worker.machine));
+        anywhere.putAll(files);
+      }
+    }
+    return files(version.getUploadId(), anywhere).stream()
+        .mapToLong(file -> machines.getOrDefault(file, Set.of()).size())
+        .min()
+        .orElseThrow();
+  }
+
   private List<String> files(String upload, Map<String, Found> anywhere) {
     Version version = cluster.catalog.upload(upload).orElseThrow().getVersion();
     String manifestKey = upload + "/" + VersionInfo.of(version).manifestFile();

@@ -6,24 +6,35 @@ import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A catalog's state, which can go back to a backup. */
 final class RestorableState {
-  private final List<Command> log = new ArrayList<>();
+  private List<Consumer<CatalogState>> history = new ArrayList<>();
   private CatalogState state = new CatalogState(new MemoryStore());
+  private Command.Stamp stamp = Command.Stamp.getDefaultInstance();
 
   Result apply(Command command) {
-    log.add(command);
+    history.add(it -> it.apply(command));
+    stamp = command.getStamp();
     return state.apply(command);
   }
 
   /** Returns what restores it. */
   Runnable backUp() {
-    List<Command> saved = List.copyOf(log);
+    apply(
+        Command.newBuilder()
+            .setTick(Command.None.getDefaultInstance())
+            .setBacksUp(true)
+            .setStamp(stamp)
+            .setSenderFormat(CatalogState.FORMAT)
+            .build());
+    List<Consumer<CatalogState>> saved = List.copyOf(history);
     return () -> {
+      history = new ArrayList<>(saved);
+      history.add(it -> it.markRestored());
       state = new CatalogState(new MemoryStore());
-      saved.forEach(state::apply);
-      state.markRestored();
+      history.forEach(step -> step.accept(state));
     };
   }
 }

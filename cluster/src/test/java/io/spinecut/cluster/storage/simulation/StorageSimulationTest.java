@@ -78,14 +78,30 @@ final class StorageSimulationTest {
     }
   }
 
+  @Test
+  void andEveryOneWithBackupsAndRestoresOfSharedFiles() {
+    Map<String, Integer> counts =
+        runEach(Math.ceilDiv(SCHEDULES, 10), seed -> new SharingSchedule(seed).run());
+    if (SCHEDULES >= 1_000) {
+      assertThat(SharingSchedule.Step.values()).allMatch(it -> counts.containsKey(it.name()));
+      assertThat(counts)
+          .containsKeys("chunk converted", "chunk compacted", "named as unavailable", "freed");
+    }
+  }
+
   private static Map<String, Integer> run(int schedules, LongFunction<Schedule> schedule) {
+    return runEach(schedules, seed -> schedule.apply(seed).run());
+  }
+
+  private static Map<String, Integer> runEach(
+      int schedules, LongFunction<Map<String, Integer>> schedule) {
     Map<String, Integer> counts = new ConcurrentSkipListMap<>();
     Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
     LongStream.range(FIRST_SEED, FIRST_SEED + schedules)
         .parallel()
         .forEach(seed -> {
           try {
-            schedule.apply(seed).run().forEach((event, n) -> counts.merge(event, n, Integer::sum));
+            schedule.apply(seed).forEach((event, n) -> counts.merge(event, n, Integer::sum));
           } catch (RuntimeException | AssertionError e) {
             failures.put(seed, e);
           }

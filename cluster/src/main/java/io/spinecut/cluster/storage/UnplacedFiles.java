@@ -1,0 +1,257 @@
+package io.spinecut.cluster.storage;
+
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.MemberStates;
+import io.spinecut.cluster.storage.proto.Holding;
+import io.spinecut.cluster.storage.proto.Inventory;
+import io.spinecut.cluster.storage.proto.Source;
+import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.spine.Manifest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Judges the files of uploads that have no placement. Those of an upload that has ended are
+ * garbage, with one exception. A restored catalog has forgotten the versions that came after its
+ * backup, and an append among them shares the chunks of earlier ones. Only its manifest says which,
+ * so a segment stays for as long as such a manifest names it.
+ */
+final class UnplacedFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(UnplacedFiles.class);
+
+  /**
+   * What one survey showed.
+   *
+   * @param kept those of the ended uploads that a forgotten version needs, or may need
+   */
+  record Sight(Set<String> ended, Set<String> kept, List<Leaving> leaving) {
+    boolean isGarbage(Holding holding) {
+      return ended.contains(holding.getUpload())
+          && (Holdings.isDrafts(holding) || !kept.contains(holding.getUpload()));
+    }
+
+    boolean dependsOn(long disk) {
+      return leaving.stream().anyMatch(it -> it.worker.getDiskId() == disk);
+    }
+  }
+
+  /** A kept folder of a draining worker, and the too few others that have all of its files. */
+  record Leaving(
+      Member worker,
+      Holding holding,
+      List<FileName> files,
+      List<Member> staying,
+      List<Source> sources) {
+    long space() {
+      return Receivers.space(files.stream().mapToLong(FileName::length).sum(), files.size());
+    }
+
+    Repair repair(Member receiver) {
+
+      return new Repair(
+          receiver, holding, files, sources, Spread.machines(staying) + 1, OptionalLong.empty());
+    }
+  }
+
+  private record Folder(long disk, Holding holding, List<FileName> files) {
+    Holding group() {
+      return holding.toBuilder().clearSince().build();
+    }
+  }
+
+  private final Peers peers;
+  private long epoch;
+
+  /** What each disk had when it last answered in this epoch. No forgotten version comes later. */
+  private final Map<Long, Map<Holding, Folder>> folders = new LinkedHashMap<>();
+
+  /** The segments that each forgotten manifest names. */
+  private final Map<FileName, List<String>> named = new HashMap<>();
+
+  private Set<String> kept = Set.of();
+
+  UnplacedFiles(Peers peers) {
+    this.peers = peers;
+  }
+
+  /** Call it from one thread at a time, with a survey of every worker and placement. */
+  Sight look(Survey survey) {
+    List<String> uploads = survey.unplaced();
+    List<Upload.State> states =
+        uploads.isEmpty() ? List.of() : peers.catalog().uploadStates(uploads);
+    Set<String> ended = new LinkedHashSet<>();
+    Set<String> forgotten = new HashSet<>();
+    for (int at = 0; at < uploads.size(); at++) {
+      switch (states.get(at)) {
+        case ABORTED, DELETED -> ended.add(uploads.get(at));
+        case UNKNOWN, ORPHANED -> forgotten.add(uploads.get(at));
+        default -> {}
+      }
+    }
+    if (!ended.isEmpty()) {
+      peers.view().refresh();
+    }
+    if (peers.view().position().epoch() != survey.epoch) {
+      // A restore has come between the survey and the states.
+      ended.clear();
+    }
+    if (survey.epoch == 0) {
+      return new Sight(ended, Set.of(), List.of());
+    }
+    list(survey, upload -> ended.contains(upload) || forgotten.contains(upload));
+    kept = keptOf(ended, forgotten, survey);
+    return new Sight(
+        ended, kept, leaving(survey, it -> kept.contains(it) || forgotten.contains(it)));
+  }
+
+  private void list(Survey survey, Predicate<String> wanted) {
+    folders.keySet().removeIf(disk -> epoch != survey.epoch || peers.view().holder(disk).isEmpty());
+    epoch = survey.epoch;
+    List<Survey.Report> reports = List.copyOf(survey.reports());
+    var answers = peers.concurrency().map(reports, Survey.WIDTH, report -> list(report, wanted));
+    for (int at = 0; at < reports.size(); at++) {
+      long disk = reports.get(at).member().getDiskId();
+      answers.get(at).ifPresent(found -> folders.put(disk, found));
+    }
+  }
+
+  private Optional<Map<Holding, Folder>> list(Survey.Report report, Predicate<String> wanted) {
+    long disk = report.member().getDiskId();
+    Map<Holding, Folder> found = new LinkedHashMap<>();
+    for (Inventory.Entry entry : report.entries().values()) {
+      Holding holding = entry.getHolding();
+      if (Holdings.isDrafts(holding)
+          || entry.getBytes() == 0
+          || !wanted.test(holding.getUpload())) {
+        continue;
+      }
+      Folder folder = folders.getOrDefault(disk, Map.of()).get(holding);
+      if (folder == null || FileName.digest(folder.files) != entry.getDigest()) {
+        try {
+          List<FileName> files = peers.storage(report.member()).list(holding);
+          folder =
+              new Folder(
+                  disk, holding, files.stream().filter(it -> it.kind().isPermanent()).toList());
+        } catch (SpinecutException unreachable) {
+          return Optional.empty();
+        }
+      }
+      found.put(holding, folder);
+    }
+    return Optional.of(found);
+  }
+
+  private Stream<Folder> folders(Predicate<String> ofUpload) {
+    return folders.values().stream()
+        .flatMap(it -> it.values().stream())
+        .filter(it -> ofUpload.test(it.holding.getUpload()));
+  }
+
+  private Set<String> keptOf(Set<String> ended, Set<String> forgotten, Survey survey) {
+    if (ended.isEmpty()) {
+      return Set.of();
+    }
+    boolean isSure =
+        readManifests(forgotten, survey)
+            && Restores.unheardMachines(peers.view(), folders.keySet()) < Conventions.COPIES;
+    Set<String> needed = named.values().stream().flatMap(List::stream).collect(Collectors.toSet());
+    Set<String> found = new HashSet<>();
+    for (String upload : ended) {
+      if (needed.contains(upload)
+          || (!isSure && (kept.contains(upload) || mayBeRestored(upload)))) {
+        found.add(upload);
+        if (!kept.contains(upload)) {
+          LOG.info(
+              "Upload {} is kept, since a version from after the backup may share its chunks",
+              upload);
+        }
+      }
+    }
+    return Set.copyOf(found);
+  }
+
+  /** A forgotten conversion has no record. */
+  private boolean mayBeRestored(String upload) {
+    return peers
+        .catalog()
+        .upload(upload)
+        .map(it -> it.hasVersion() && Restores.isRestored(peers.view(), it.getVersion()))
+        .orElse(true);
+  }
+
+  /** Returns whether each has been read, now or before. */
+  private boolean readManifests(Set<String> forgotten, Survey survey) {
+    Map<FileName, List<Source>> manifests = new LinkedHashMap<>();
+    for (Folder folder : folders(forgotten::contains).toList()) {
+      for (FileName file : folder.files) {
+        if (file.kind() == FileName.Kind.MANIFEST) {
+          List<Source> sources = manifests.computeIfAbsent(file, _ -> new ArrayList<>());
+          survey
+              .report(folder.disk)
+              .ifPresent(
+                  it -> sources.add(Holdings.source(it.member().getAddress(), folder.holding)));
+        }
+      }
+    }
+    named.keySet().retainAll(manifests.keySet());
+    var copies = new Copies(peers.network());
+    manifests.forEach((file, sources) -> {
+      try {
+        named.computeIfAbsent(
+            file, _ -> Manifest.fromBytes(copies.read(file, sources)).sharedSegments());
+      } catch (SpinecutException e) {
+        LOG.debug("cannot read the forgotten {}", file, e);
+      }
+    });
+    return named.size() == manifests.size();
+  }
+
+  private List<Leaving> leaving(Survey survey, Predicate<String> isKept) {
+    Map<Holding, List<Folder>> byGroup =
+        folders(isKept)
+            .collect(Collectors.groupingBy(Folder::group, LinkedHashMap::new, Collectors.toList()));
+    List<Leaving> leaving = new ArrayList<>();
+    for (List<Folder> alike : byGroup.values()) {
+      for (Folder folder : alike) {
+        peers
+            .view()
+            .holder(folder.disk)
+            .filter(MemberStates::isDraining)
+            .map(it -> leaving(it, folder, alike, survey))
+            .filter(it -> Spread.machines(it.staying) < Conventions.COPIES)
+            .ifPresent(leaving::add);
+      }
+    }
+    return leaving;
+  }
+
+  private static Leaving leaving(Member worker, Folder folder, List<Folder> alike, Survey survey) {
+    var leaving =
+        new Leaving(worker, folder.holding, folder.files, new ArrayList<>(), new ArrayList<>());
+    for (Folder other : alike) {
+      Member holder = survey.report(other.disk).map(Survey.Report::member).orElse(null);
+      if (holder != null && other.files.containsAll(folder.files)) {
+        leaving.sources.add(Holdings.source(holder.getAddress(), other.holding));
+        if (!MemberStates.isDraining(holder)) {
+          leaving.staying.add(holder);
+        }
+      }
+    }
+    return leaving;
+  }
+}

@@ -1,0 +1,124 @@
+package io.spinecut.cluster.storage;
+
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.tree.error.SpinecutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The segments that a version needs, and where their files are now. The catalog's placements may be
+ * behind, by a loss or a restore, so this asks the workers.
+ *
+ * @param segments their upload IDs. Each is needed as a whole, since it is kept and repaired so
+ */
+public record VersionFiles(Peers peers, Version version, List<String> segments) {
+  /** A repair that takes more is left to the healer. */
+  private static final int MOST_ROUNDS = 100;
+
+  /** All of a version's: its own, and those that it shares. */
+  public static VersionFiles of(Peers peers, Version version) {
+    List<String> segments = new ArrayList<>(peers.catalog().sharedBy(version.getUploadId()));
+    segments.add(version.getUploadId());
+    return new VersionFiles(peers, version, segments);
+  }
+
+  /** Whether each group is complete on some worker that answers, assigned to it or not. */
+  public boolean areInReach() {
+    Map<String, Assignment> assignments = assignments();
+    Survey survey = Survey.ofSegments(peers.view().members(), assignments, peers);
+    return groups(assignments, survey).allMatch(GroupState::isInReach);
+  }
+
+  /**
+   * Returns once each group has just been seen on three machines, which the catalog knows of. Those
+   * that are short are repaired at once, without the healer's wait for a reboot.
+   *
+   * @return whether that took a repair
+   * @throws SpinecutException retryable, if the repair gets no further
+   */
+  public boolean confirm(Manifests manifests) {
+    if (segments.isEmpty()) {
+      return false;
+    }
+    Map<String, Assignment> assignments = assignments();
+    Set<Long> disks = new HashSet<>();
+    assignments.values().forEach(it -> disks.addAll(it.fingerprints().keySet()));
+    List<Member> holders =
+        peers.view().members().stream().filter(it -> disks.contains(it.getDiskId())).toList();
+    if (groups(assignments, Survey.ofSegments(holders, assignments, peers))
+        .noneMatch(GroupState::isShort)) {
+      return false;
+    }
+    repair(manifests);
+    return true;
+  }
+
+  /** Takes the healer's steps, of which any number are safe at once, for the short groups alone. */
+  private void repair(Manifests manifests) {
+    Concurrency clock = peers.concurrency();
+    Duration patience = peers.settings().callTimeout();
+    Setbacks setbacks = Setbacks.urgent(peers);
+    var fills = new Fills(clock);
+    long advancedNanos = clock.nanoTime();
+    for (int round = 1; ; round++) {
+      Map<String, Assignment> assignments = assignments();
+      Survey survey = Survey.ofSegments(peers.view().members(), assignments, peers);
+      List<GroupState> lacking = groups(assignments, survey).filter(GroupState::isShort).toList();
+      if (lacking.isEmpty()) {
+        return;
+      }
+      var receivers = new Receivers(assignments.values(), survey, setbacks);
+      var planner =
+          new PlacementPlanner(peers.view(), assignments.values(), survey, setbacks, receivers);
+      var repairs = new Repairs(peers, manifests, setbacks, fills);
+      boolean changed = false;
+      for (Assignment before : assignments.values()) {
+        PlacementPlanner.Plan plan = planner.plan(before, GroupState::isShort);
+        changed |= !repairs.carryOut(before.placement(), plan, survey).equals(before.placement());
+      }
+      repairs.start();
+      if ((fills.await() || changed) && round < MOST_ROUNDS) {
+        advancedNanos = clock.nanoTime();
+      } else if (clock.nanoTime() - advancedNanos < patience.toNanos()) {
+        clock.sleep(patience.dividedBy(20));
+      } else {
+        throw refusal(lacking);
+      }
+    }
+  }
+
+  private SpinecutException refusal(List<GroupState> lacking) {
+    String subject = "version %d of '%s'".formatted(version.getNumber(), version.getDocument());
+    return SpinecutException.unavailable(
+        "TOO_FEW_COPIES",
+        lacking.stream().allMatch(GroupState::isInReach)
+            ? "some files of " + subject + " are not on three machines yet; see 'spinecut status'"
+            : "no copy of some files of "
+                + subject
+                + " is in reach. Start the workers that have them,"
+                + " or if they are gone, remove that version");
+  }
+
+  private Map<String, Assignment> assignments() {
+    peers.view().refresh();
+    Map<String, Assignment> assignments = new LinkedHashMap<>();
+    segments.forEach(it -> assignments.put(it, Assignment.of(peers.view().placement(version, it))));
+    return assignments;
+  }
+
+  private static Stream<GroupState> groups(Map<String, Assignment> assignments, Survey survey) {
+    return assignments.values().stream()
+        .map(Assignment::placement)
+        .flatMap(it ->
+            IntStream.range(0, it.getGroupsCount())
+                .mapToObj(group -> new GroupState(it, group, survey)));
+  }
+}

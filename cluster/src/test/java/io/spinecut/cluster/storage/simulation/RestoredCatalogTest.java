@@ -1,0 +1,218 @@
+package io.spinecut.cluster.storage.simulation;
+
+import static io.spinecut.cluster.storage.simulation.GrowingDocument.NAME;
+import static io.spinecut.cluster.storage.simulation.GrowingDocument.RECORDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
+import io.spinecut.tree.error.SpinecutException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a restore does to versions that share files, and to those that it has forgotten. */
+final class RestoredCatalogTest {
+  private final GrowingDocument document = new GrowingDocument(1, 4);
+  private final Catalog catalog = document.catalog;
+
+  @AfterEach
+  void stop() {
+    document.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "keep", "rm"})
+  void itDeletesNothingThatAForgottenVersionShares(String operatorDoes) {
+    document.growWasteful();
+    catalog.setRetention(NAME, 1);
+    Runnable older = document.backUp();
+    document.append("<late/>");
+    Runnable newer = document.backUp();
+
+    older.run();
+    switch (operatorDoes) {
+      case "keep" -> catalog.setRetention(NAME, 1);
+      case "rm" -> catalog.removeDocument(NAME);
+      default -> {}
+    }
+    document.settle();
+    newer.run();
+
+    document.settle();
+    document.assertExact(document.latest());
+  }
+
+  @Test
+  void itCompactsNoVersionOfTheBackupUntilARetentionIsSet() {
+    Version first = document.growWasteful();
+    catalog.setRetention(NAME, 1);
+    String appended = document.latest().getUploadId();
+    document.backUp().run();
+
+    document.settle();
+    assertThat(document.latest().getUploadId()).isEqualTo(appended);
+
+    catalog.setRetention(NAME, 1);
+    document.settle();
+    assertThat(document.holders(first, "")).isEmpty();
+  }
+
+  @Test
+  void itFreesAVersionOfTheBackupOnlyOnceItCanRuleOutAForgottenOne() {
+    Version first = document.ingest(RECORDS, RECORDS.repeat(20));
+    document.backUp().run();
+    List<Worker> workers = document.cluster.workers;
+    workers.subList(0, 3).forEach(Worker::kill);
+    catalog.removeDocument(NAME);
+
+    document.settle();
+    assertThat(document.holders(first, "chunk")).contains(workers.getLast());
+
+    workers.getFirst().start();
+    document.settle();
+    assertThat(document.holders(first, "chunk")).doesNotContainAnyElementsOf(document.running());
+  }
+
+  @Test
+  void anAppendToAVersionWhoseFilesAreGoneIsRefused() {
+    Version first = document.growWasteful();
+    catalog.setRetention(NAME, 1);
+    Version listed = document.latest();
+    Runnable restore = document.backUp();
+    document.append("<late/>");
+    catalog.removeDocument(NAME);
+    for (Worker worker : document.cluster.workers) {
+      Map<String, byte[]> files = new HashMap<>(worker.disk.durable().files());
+      files.keySet().removeIf(path -> path.contains(first.getUploadId()));
+      worker.disk.restore(new SimulatedDisk.Snapshot(files));
+    }
+    restore.run();
+
+    assertThatThrownBy(() -> document.append("<later/>"))
+        .isInstanceOfSatisfying(SpinecutException.class, e -> assertThat(e.retryable()).isTrue())
+        .hasMessageContaining("no copy of some files of version 3");
+    assertThat(document.latest().getNumber()).isEqualTo(listed.getNumber());
+  }
+
+  @Test
+  void aConvertedVersionIsFoundWithTwoMachinesDown() {
+    Version old = document.plantOld();
+    Runnable restore = document.backUp();
+    document.settle();
+    assertThat(document.holders(old, "")).isEmpty();
+    document.cluster.workers.subList(0, 2).forEach(Worker::kill);
+    restore.run();
+
+    assertThat(document.convert()).isTrue();
+    document.assertExact(document.latest());
+
+    document.cluster.workers.forEach(Worker::start);
+    document.settle();
+    document.invariants.healed(document.cluster.workers);
+  }
+
+  @Test
+  void andOnWorkersThatRegisterAfterTheFirstSearch() {
+    document.plantOld();
+    Runnable restore = document.backUp();
+    List<Worker> earlier = document.running();
+    List<Worker> later = Stream.generate(document::addWorker).limit(3).toList();
+    earlier.forEach(it -> it.setState(Member.State.DRAINING));
+    document.settle();
+    later.forEach(Worker::kill);
+    restore.run();
+    assertThat(document.convert()).isFalse();
+
+    later.forEach(Worker::start);
+
+    assertThat(document.convert()).isTrue();
+    document.assertExact(document.latest());
+  }
+
+  @Test
+  void andAfterTwoCompactions() {
+    document.growWasteful();
+    String appended = document.latest().getUploadId();
+    Runnable restore = document.backUp();
+    catalog.noteConversion(appended, 1);
+    document.settle();
+    catalog.setRetention(NAME, 1);
+    document.settle();
+    restore.run();
+
+    assertThat(document.convert()).isTrue();
+
+    assertThat(document.latest().getUploadId()).isEqualTo(Conventions.compactions(appended).get(1));
+    document.assertExact(document.latest());
+  }
+
+  @Test
+  void aDrainMovesTheFilesOfForgottenVersions() {
+    Runnable older = document.backUp();
+    Version forgotten = document.ingest(RECORDS, RECORDS);
+    Runnable newer = document.backUp();
+    older.run();
+
+    for (Worker worker : document.holders(forgotten, "manifest")) {
+      document.addWorker();
+      worker.setState(Member.State.DRAINING);
+      assertThat(document.isDrained(worker)).isFalse();
+      assertThat(document.retire(worker)).isTrue();
+    }
+
+    newer.run();
+    document.settle();
+    document.assertExact(document.latest());
+  }
+
+  @Test
+  void underKeepOneTheLastTwoBackupsStayReadable() {
+    Version first = document.ingest("<a/>", "<b/>");
+    catalog.setRetention(NAME, 1);
+    List<Runnable> backups = new ArrayList<>();
+    for (int day = 0; day < 3; day++) {
+      backups.add(document.backUp());
+      document.append(RECORDS.substring(0, 210));
+      document.append(RECORDS.substring(0, 420));
+      document.settle();
+    }
+    assertThat(document.holders(first, "")).isEmpty();
+
+    for (Runnable restore : backups.subList(1, 3)) {
+      restore.run();
+      document.settle();
+      document.assertExact(document.latest());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatIsKeptForABackupGoesWithItsDocument(boolean replaced) {
+    Version first = document.ingest("<a/>", "<b/>");
+    catalog.setRetention(NAME, 1);
+    var _ = document.backUp();
+    document.append(RECORDS);
+    document.settle();
+    assertThat(document.holders(first, "chunk")).hasSize(3);
+
+    if (replaced) {
+      document.ingest("", "");
+    } else {
+      catalog.removeDocument(NAME);
+    }
+    document.settle();
+
+    document.invariants.healed(document.cluster.workers);
+  }
+}

@@ -1,0 +1,106 @@
+package io.spinecut.cluster.storage.simulation;
+
+import static io.spinecut.cluster.storage.simulation.GrowingDocument.NAME;
+import static io.spinecut.cluster.storage.simulation.GrowingDocument.RECORDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The copies, the health and the compaction of versions that share files. */
+final class SharedFilesTest {
+  private final GrowingDocument document = new GrowingDocument(1, 5);
+
+  @AfterEach
+  void stop() {
+    document.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"silent", "dead", "wiped", "rolled back"})
+  void anAppendFirstRepairsWhatItShares(String fault) {
+    Worker lost = document.cluster.workers.getFirst();
+    SimulatedDisk.Snapshot before = lost.disk.durable();
+    assertThat(document.holders(document.ingest(RECORDS, RECORDS.repeat(30)), "chunk"))
+        .contains(lost);
+    lost.kill();
+    switch (fault) {
+      case "dead" -> lost.setState(Member.State.DEAD);
+      case "wiped", "rolled back" -> {
+        lost.disk.restore(fault.equals("wiped") ? new SimulatedDisk.Snapshot(Map.of()) : before);
+        lost.start();
+      }
+      default -> {}
+    }
+
+    Version appended = document.append("<late/>");
+
+    assertThat(document.invariants.fewestCopies(appended)).isEqualTo(3);
+    document.cluster.workers.subList(1, 3).forEach(document::destroy);
+    document.assertExact(appended);
+  }
+
+  @Test
+  void aManifestAloneCountsInTheHealth() {
+    document.ingest(RECORDS, RECORDS.repeat(5));
+    Version empty = document.append("");
+    document.heal();
+    assertThat(document.catalog.placement(empty.getUploadId()).orElseThrow().getGroupsList())
+        .allMatch(it -> it.getChunks() == 0);
+
+    for (Worker holder : document.holders(empty, "manifest")) {
+      Stage.paths(holder, empty.getUploadId())
+          .forEach(it -> holder.disk.flipBit(it, document.cluster.scheduler.random));
+      holder.scrub();
+    }
+    document.heal();
+
+    assertThat(document.health().unavailable()).isOne();
+    assertThat(document.health().underReplicated()).isOne();
+    assertThat(document.unavailable()).containsExactly(empty.getNumber());
+  }
+
+  @Test
+  void anInterruptedCompactionIsFinishedByTheNextCoordinator() {
+    Version first = document.growWasteful();
+    document.catalog.setRetention(NAME, 1);
+    String compacted = Conventions.converted(document.latest().getUploadId());
+    document.convert();
+    document.coordinator.process.fork(document.coordinator.conversions()::pass);
+    while (document.holders(compacted, "chunk").isEmpty()) {
+      document.cluster.sleep(Duration.ofMillis(1));
+    }
+    document.coordinator.kill();
+    document.coordinator.start();
+
+    assertThat(document.convert()).isTrue();
+
+    assertThat(document.latest().getUploadId()).isEqualTo(compacted);
+    assertThat(document.catalog.sharedBy(compacted)).doesNotContain(first.getUploadId());
+    document.assertExact(document.latest());
+  }
+
+  @Test
+  void aCompactedVersionIsCompactedAgainForALaterRetention() {
+    Version first = document.growWasteful();
+    String appended = document.latest().getUploadId();
+    document.catalog.noteConversion(appended, 1);
+    document.settle();
+    assertThat(document.latest().getUploadId()).isEqualTo(Conventions.converted(appended));
+
+    document.catalog.setRetention(NAME, 1);
+    document.settle();
+
+    assertThat(document.holders(first, "")).isEmpty();
+    document.invariants.healed(document.cluster.workers);
+    document.assertExact(document.latest());
+  }
+}
