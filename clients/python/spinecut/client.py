@@ -111,7 +111,7 @@ class Client:
                 order["dtd"] = base64.b64encode(dtd).decode()
             return self._fetch_sources(document, order, id, if_version)
         with ExitStack() as cleanup:
-            content = open_sources(source, cleanup)
+            content = open_sources(source, cleanup, format)
             format = format or content.format
             prefix = dtd or b""
             version = self._ingest(

@@ -98,7 +98,8 @@ class Form:
         self._names = [source.name for source in sources if source.name]
         self._pieces: list[Source] = []
         for source in sources:
-            name = re.sub(r'["\x00-\x1f]', "_", source.name.replace("\\", "/"))
+            path = _partitioned(source.name) or source.name
+            name = re.sub(r'["\x00-\x1f]', "_", path.replace("\\", "/"))
             header = f'Content-Disposition: form-data; name="source"; filename="{name}"'
             start = f"--{boundary}\r\n{header}\r\n\r\n".encode(errors="replace")
             self._pieces += [Source(start), source, Source(b"\r\n")]
@@ -117,11 +118,22 @@ class Form:
             yield from piece.blocks()
 
 
-def open_sources(given: Content | Sequence[Content], cleanup: ExitStack) -> Source | Form:
+def open_sources(
+    given: Content | Sequence[Content], cleanup: ExitStack, format: str | None = None
+) -> Source | Form:
     """What can be read only once is first copied to a file, which `cleanup` deletes."""
     if isinstance(given, (list, tuple)):
         return Form([_open(each, cleanup) for each in given])
-    return _open(given, cleanup)
+    source = _open(given, cleanup)
+    # Only a form takes the name along.
+    is_table = (format or source.format).lower() in ("csv", "parquet")
+    return Form([source]) if is_table and _partitioned(source.name) else source
+
+
+def _partitioned(name: str) -> str:
+    """The whole path of a file below a folder such as year=2024, which holds a column; or ""."""
+    path = os.path.abspath(name)
+    return path if "=" in os.path.dirname(path) and os.path.isfile(path) else ""
 
 
 def _open(given: Any, cleanup: ExitStack) -> Source:
@@ -132,9 +144,9 @@ def _open(given: Any, cleanup: ExitStack) -> Source:
         raise TypeError("a source is a path, bytes, a binary file, a DataFrame or a list of them")
     copy = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="spinecut-"))) / "source"
     if is_frame:
-        # An index without a name only numbers the rows.
-        named = any(name is not None for name in given.index.names)
-        given.reset_index(drop=not named).to_parquet(copy, index=False)
+        from . import frame_source
+
+        frame_source.write(given, copy)
         return Source(copy, "frame.parquet")
     try:
         with copy.open("wb") as out:

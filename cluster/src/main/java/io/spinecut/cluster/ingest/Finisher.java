@@ -124,7 +124,7 @@ final class Finisher {
 
   /** Throws the source's first error if it has one. */
   Version finish(SkippedLines skipped) {
-    return commit(sealAll(), skipped, Optional.empty());
+    return commit(sealAll().with(skipped.columns()), skipped, Optional.empty());
   }
 
   /**

@@ -25,7 +25,7 @@ import java.util.Optional;
 record Splicing(
     Services services, Finisher finisher, OpenUpload upload, Version base, Manifest before) {
   Version run(Targets.Element target, SkippedLines skipped) {
-    Manifest source = finisher.sealBelow(target.depth());
+    Manifest source = finisher.sealBelow(target.depth()).with(skipped.columns());
     int chunkBytes =
         SliceSizes.of(
                 before.sourceBytes() + source.sourceBytes(),

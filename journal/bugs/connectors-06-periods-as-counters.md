@@ -1,0 +1,12 @@
+# connectors/06: a DataFrame's month was stored as 648
+
+**Found** by a model testing the connectors. One second was also stored as 1 or as 1000000000, `'ada'` beside some bytes in Base64, and a datetime after a date without its time.
+
+**Cause.** pyarrow writes periods and durations as integers, with their meaning only in its own schema. And it converts a column of objects to one type.
+
+**Fix.** The first plan was to mend the client alone. But a file from `to_parquet` has the same integers, so the reader now looks at Arrow's schema (`ArrowHint`): a duration becomes seconds, and a period is refused.
+The client turns periods into their names, and refuses objects of several types, in lists and dicts too.
+
+**Cost.** Two small libraries that the release already had. The client looks at each value of a column of objects, unless pandas knows them all to be strings or numbers.
+
+**Tests.** `ParquetTest.aDurationIsItsSecondsAndAPeriodIsRefused`, and two in `test_sources.py`.
