@@ -15,7 +15,8 @@ a file of 639 bytes can hold one row of 3 GB, by naming a dictionary's entry 3,0
 - Small batches and no threads weren't enough: texts after five million blanks held 392 MiB against 83 reserved.
 - We blamed the look-ahead, which goes by a row group's mean, and went to the library's inner classes to turn it off. That changed nothing on this file.
 - The cause was a pool of used batches. The blanks had made thousands, and each kept the most bytes that it ever held. Used batches are now dropped, and the file holds 74 MiB.
-- The library counts one batch of lists, but holds four. The test showed 215 MiB against 74, so what it asks for beyond the measure is reserved four times over.
+- Long lists held 215 MiB against 74. We blamed the batches, of which the library counts one and holds four, and reserved for those. Again that wasn't it.
+  Without a page index, the library can't tell which rows a page of lists has, and decodes all that it has fetched. So such a column now reserves its whole row group.
 
 **Dropped.** Apache's `parquet-column` streams within a page, which would take less memory. It would need our own reading of pages and a second mapping of every type, a likelier source of wrong values than this.
 Reading in windows with the public `skip` and `head` would read a row group again for each window.
@@ -23,5 +24,7 @@ Reading in windows with the public `skip` and `head` would read a row group agai
 **Cost.** One thread decodes. `ParquetLibrary` and `ParquetMemory` use inner classes of Hardwood, so its next version may need work; the tests would show it.
 A file whose pages don't fit is refused with `TOO_LONG`: 40 columns of random doubles reserve 192 MiB and hold 105, so a worker of 256 MiB refuses them.
 The bound on lists is measured, not proved.
+
+**Still open, as libs/01b.** A large row group of lists with no page index is refused, where a reader that streams could store it. That takes `parquet-column`.
 
 **Tests.** `ParquetMemoryTest`, which compares the reservation with the live heap.

@@ -60,6 +60,7 @@ for name, chunks, more in (
         {"column_encoding": "DELTA_BYTE_ARRAY"},
     ),
     ("lists-after-blanks", lists, {}),
+    ("lists-with-an-index", lists, {"write_page_index": True}),
     ("one-long-row", [pa.ListArray.from_arrays([0, 500], repeats)], {"use_dictionary": True}),
 ):
     options = {"compression": "zstd", "use_dictionary": False, "write_statistics": False, **more}

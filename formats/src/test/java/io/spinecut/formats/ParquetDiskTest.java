@@ -9,6 +9,7 @@ import io.spinecut.formats.input.Inputs;
 import io.spinecut.formats.input.Reading;
 import io.spinecut.formats.input.SnappyCodec;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.file.NativeCodecs;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -63,6 +64,7 @@ class ParquetDiskTest {
     public static void main(String[] arguments) throws IOException {
       Path file = Path.of(arguments[0]);
       String way = arguments[1];
+      NativeCodecs.load(file.resolveSibling("native"));
       SnappyCodec.load(file.resolveSibling("native"));
       var input = new Inputs.Input("f", watched(file), way.equals("stream") ? null : file);
       try (var text =

@@ -23,6 +23,7 @@ import org.apache.commons.io.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares what reading Parquet reserves with what it holds. See resources/parquet/write.py. */
 class ParquetMemoryTest {
@@ -35,7 +36,8 @@ class ParquetMemoryTest {
     "texts-in-small-groups, 330220001, 100",
     "texts-after-blanks, 332020001, 100",
     "texts-with-one-beginning, 66036001, 256",
-    "lists-after-blanks, 16453201, 256"
+    "lists-after-blanks, 16453201, 512",
+    "lists-with-an-index, 16453201, 256"
   })
   void aFileIsReadInWhatIsReserved(String name, long textBytes, long mostMebibytes)
       throws IOException {
@@ -49,6 +51,12 @@ class ParquetMemoryTest {
     }
     assertThat(total).isEqualTo(textBytes);
     assertThat(reserved.get()).isLessThan(mostMebibytes << 20);
+  }
+
+  @Test
+  @ExpectedToFail("libs/01b")
+  void listsWithoutAnIndexAreReadAPageAtATime() throws IOException {
+    aFileIsReadInWhatIsReserved("lists-after-blanks", 16453201, 256);
   }
 
   @Test

@@ -61,11 +61,12 @@ final class ParquetMemory {
   }
 
   /**
-   * All that a read takes, if the library may count this much. What it needs beyond the measure is
-   * for batches that are longer than expected, of which it counts only one.
+   * All that a read takes, if the library may count this much. With lists, what it needs beyond the
+   * measure may be for long batches, of which it counts only one.
    */
   long heapBytes(long allowedBytes, int batchRows) {
-    double unexpected = (double) Math.max(0, allowedBytes - decodedBytes());
+    boolean hasLists = columns.stream().anyMatch(it -> it.schema.maxRepetitionLevel() > 0);
+    double unexpected = hasLists ? (double) Math.max(0, allowedBytes - decodedBytes()) : 0;
     return (long) (unexpected * (BATCHES - 1) + allowedBytes + otherBytes(batchRows));
   }
 
@@ -91,6 +92,7 @@ final class ParquetMemory {
     private double rowBytes;
     private double pageRows;
     private double shortPageBytes;
+    private double wholeChunk;
 
     Column(ColumnSchema schema) {
       this.schema = schema;
@@ -102,15 +104,22 @@ final class ParquetMemory {
       long[] left = {part.metaData().numValues()};
       chunk = Math.max(chunk, (double) length);
       shortPageBytes = 0;
+      double[] all = {0};
       var _ =
           PageFormatProbe.walk(
               file,
               part.chunkStartOffset(),
               part.chunkStartOffset() + length,
               page -> {
-                left[0] -= add(page, valuesPerRow);
+                int values = add(page, valuesPerRow);
+                all[0] += 2.0 * page.uncompressedPageSize() + 2.0 * values * BYTES_PER_VALUE;
+                left[0] -= values;
                 return left[0] > 0;
               });
+      if (schema.maxRepetitionLevel() > 0 && part.offsetIndexOffset() == null) {
+        // Nothing says which rows a page has, so the library may decode them all at once.
+        wholeChunk = Math.max(wholeChunk, all[0]);
+      }
     }
 
     /** Returns how many of the column's values it has. */
@@ -170,6 +179,7 @@ final class ParquetMemory {
       double batches = BATCHES + pageRows / batchRows;
       return 2 * Math.min(chunk, stored + rangeBytes)
           + strings
+          + Math.max(0, wholeChunk - decoded)
           + batches * BYTES_PER_BATCH
           + rowBytes * BATCHES * batchRows;
     }

@@ -127,7 +127,7 @@ final class ParquetRows implements TableRows {
         "TOO_LONG",
         "reading this file takes at least "
             + (needed >> 20)
-            + " MiB of memory, which is more than can be spared here; write it with smaller pages"
+            + " MiB of memory, which is more than can be spared here; write it with a page index, or smaller row groups, pages"
             + " and rows, or give it to 'spinecut ingest' on a machine with more");
   }
 
