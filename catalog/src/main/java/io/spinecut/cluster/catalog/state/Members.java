@@ -15,6 +15,9 @@ final class Members {
   private final Table<Member> members;
   private final Table<StringValue> diskOwners;
 
+  /** The disks of workers that were forgotten while they drained, until they come back. */
+  private final Table<StringValue> retiredDisks;
+
   /** Here a lease's {@code millis} is when it ends. */
   private final Table<Command.Lease> leases;
 
@@ -23,6 +26,7 @@ final class Members {
     this.feed = feed;
     members = new Table<>(store, "member", Member.parser());
     diskOwners = new Table<>(store, "disk", StringValue.parser());
+    retiredDisks = new Table<>(store, "retired-disk", StringValue.parser());
     leases = new Table<>(store, "lease", Command.Lease.parser());
   }
 
@@ -58,6 +62,11 @@ final class Members {
       diskOwners.put(StringValue.of(member.getId()), Long.toHexString(member.getDiskId()));
     }
     boolean draining = former.filter(MemberStates::isDraining).isPresent();
+    String disk = Long.toHexString(member.getDiskId());
+    if (retiredDisks.get(disk).isPresent()) {
+      retiredDisks.delete(disk);
+      draining = true;
+    }
     Member.Builder next =
         member.toBuilder().setState(draining ? Member.State.DRAINING : Member.State.ACTIVE);
     if (timeline.isGuarded()) {
@@ -102,6 +111,11 @@ final class Members {
     get(id)
         .ifPresent(member -> {
           forgetDisk(member);
+          if (timeline.isFormat6()
+              && member.getRole() == Member.Role.WORKER
+              && MemberStates.isDraining(member)) {
+            retiredDisks.put(StringValue.of(id), Long.toHexString(member.getDiskId()));
+          }
           members.delete(id);
           feed.note(ChangeFeed.Subject.MEMBER, id);
         });

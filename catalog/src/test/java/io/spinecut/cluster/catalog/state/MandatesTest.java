@@ -154,6 +154,21 @@ class MandatesTest {
     assertThat(catalog.members()).hasSize(3);
   }
 
+  @Test
+  void aDrainedWorkerThatWasForgottenComesBackDraining() {
+    catalog.setMemberState("w4", 4, Member.State.DRAINING);
+    withTicket().removeMember("w4");
+    assertThat(catalog.register(worker(4)).getState()).isEqualTo(Member.State.DRAINING);
+
+    withTicket().undoDrain("w4", 4);
+    assertThat(catalog.register(worker(4)).getState()).isEqualTo(Member.State.ACTIVE);
+
+    catalog.setMemberState("w4", 4, Member.State.DRAINING);
+    withTicket().removeMember("w4");
+    Member withNewDisk = worker(4).toBuilder().setDiskId(44).build();
+    assertThat(catalog.register(withNewDisk).getState()).isEqualTo(Member.State.ACTIVE);
+  }
+
   private Catalog withTicket() {
     return catalog.under(
         Mandate.newBuilder()
