@@ -1,4 +1,4 @@
-# libs/02: a fetched body that was cut short was stored as the whole file
+# libs/02, clients9/05: a fetched body that was cut short was stored as the whole file
 
 **Found by** a model testing the use of libraries and outside services.
 
@@ -11,6 +11,7 @@ a body that ends with its connection, a resumed range that ends early, or a repl
 A whole reply with neither a length nor chunks is refused. `PinnedStream` adopts a length from any reply, and drops a range that doesn't give the file's length.
 
 The same mistake was in two more places. The S3 library takes a listing that is cut in its headers for an empty last page, so a glob silently lost its later files.
+A model testing the connectors found that by itself on 0.4.0, as clients9/05: 1,000 of 1,200 files were acknowledged.
 And nothing can show that a reply to `HEAD` is whole, so a single object is now found by `GET`.
 
 **Dropped.** Believing an end that comes with TLS's closing alert: a proxy sends that when the server behind it dies. Reading twice and comparing the lengths: a proxy's limit cuts at the same byte each time.

@@ -11,3 +11,5 @@
 **Cost.** A copy of each stored page, which is reserved. A malformed file is read to its end before it is refused.
 
 **Test.** `ParquetDiskTest.aFileThatIsEmptiedHasChanged`.
+
+The find's script first couldn't tell: it watches the file's mappings and position, and reads by offset move neither. Reads now seek.

@@ -12,7 +12,6 @@ import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -42,11 +41,11 @@ class ParquetMemoryTest {
   void aFileIsReadInWhatIsReserved(String name, long textBytes, long mostMebibytes)
       throws IOException {
     var reserved = new LongAccumulator(Math::max, 0);
-    long before = heapInUse();
+    long before = Heap.inUse();
     long total = 0;
     try (InputStream text = open(name, reserved::accumulate)) {
       for (long count; (count = IOUtils.skip(text, textBytes / 7)) > 0; total += count) {
-        assertThat(heapInUse() - before).isLessThan(reserved.get() + UNRESERVED_BYTES);
+        assertThat(Heap.inUse() - before).isLessThan(reserved.get() + UNRESERVED_BYTES);
       }
     }
     assertThat(total).isEqualTo(textBytes);
@@ -90,10 +89,5 @@ class ParquetMemoryTest {
     var input = new Inputs.Input(name, Files.newInputStream(file));
     return new ConvertedText(
         Inputs.of(input), new Reading(InputFormat.PARQUET, false), null, null, heap);
-  }
-
-  private static long heapInUse() {
-    ManagementFactory.getMemoryMXBean().gc();
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 }

@@ -20,10 +20,8 @@ import java.util.stream.Gatherers;
 
 /** Goes from the documents that a query's text names to what the catalog and the engine take. */
 public final class NamedDocuments {
-  /** Roughly what a set and its manifests take on the heap. */
-  private static final int BYTES_PER_CHUNK = 500;
-
-  private static final int BYTES_PER_MEMBER = 64 << 10;
+  /** Roughly what a set takes on the heap, beside its manifests. */
+  private static final int BYTES_PER_CHUNK = 200;
 
   private static final int READS_AT_ONCE = 16;
 
@@ -39,7 +37,9 @@ public final class NamedDocuments {
               .weigher((Files _, DocumentSet set) ->
                   Math.clamp(
                       (long) BYTES_PER_CHUNK * set.chunkCount()
-                          + (long) BYTES_PER_MEMBER * set.members().size(),
+                          + set.members().stream()
+                              .mapToLong(it -> ((Manifest) it).heapBytes())
+                              .sum(),
                       0,
                       Integer.MAX_VALUE))
               .build());

@@ -20,11 +20,6 @@ public final class Manifests {
   private static final Duration POLL = Duration.ofMillis(1);
   private static final long HEDGE_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** Roughly what a manifest takes on the heap. */
-  private static final int BYTES_PER_CHUNK = 300;
-
-  private static final int BYTES_PER_MANIFEST = 64 << 10;
-
   private record Key(String upload, ByteString info) {}
 
   private final CatalogView view;
@@ -36,9 +31,7 @@ public final class Manifests {
               .executor(Runnable::run)
               .maximumWeight(MemoryUse.MANIFESTS.limit())
               .weigher((Key _, Manifest manifest) ->
-                  BYTES_PER_MANIFEST
-                      + BYTES_PER_CHUNK * manifest.chunkCount()
-                      + manifest.ranges().bytes())
+                  Math.clamp(manifest.heapBytes(), 0, Integer.MAX_VALUE))
               .build());
 
   public Manifests(CatalogView view, StorageService.Network network, Concurrency concurrency) {

@@ -88,14 +88,15 @@ final class ParquetBytes implements InputFile {
   public void open() {}
 
   @Override
-  public ByteBuffer readRange(long offset, int length) throws IOException {
+  public synchronized ByteBuffer readRange(long offset, int length) throws IOException {
     if (offset < 0 || offset + length > channel.size()) {
       throw new EOFException("it ends too soon");
     }
     ByteBuffer range = ByteBuffer.allocate(length);
+    channel.position(offset);
     while (range.position() < length) {
       range.limit(range.position() + Math.min(BLOCK_BYTES, length - range.position()));
-      if (channel.read(range, offset + range.position()) < 0) {
+      if (channel.read(range) < 0) {
         throw new EOFException("it ends too soon");
       }
     }

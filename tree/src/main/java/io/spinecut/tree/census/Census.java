@@ -40,6 +40,8 @@ public final class Census implements Profile {
   private static final int MAX_NAMES_WITH_FIELDS = MAX_NAMES + 128;
   private static final int MAX_NAME_LENGTH = 128;
   private static final int HASH_BITS = 20;
+  private static final int HEAP_PER_NAME = 640;
+  private static final int HEAP_PER_COLUMN = 128;
 
   private final Map<Key, Tally> listed = new LinkedHashMap<>();
   private final Map<NodeKind, Tally> unlisted = new EnumMap<>(NodeKind.class);
@@ -204,6 +206,18 @@ public final class Census implements Profile {
             .thenComparing(Description.Name::name));
     long others = unlisted.values().stream().mapToLong(tally -> tally.count).sum();
     return new Description(Collections.unmodifiableList(names), others, depths);
+  }
+
+  /** About what it takes on the heap: some objects for each name, and all its text and digits. */
+  public long heapBytes() {
+    var stored = new ByteWriter();
+    write(stored);
+    writeAllForms(stored);
+    columns().write(stored);
+    return (long) HEAP_PER_NAME * listed.size()
+        + (long) HEAP_PER_COLUMN * columns().byName().size()
+        + 2L * stored.size()
+        + (hidden == null ? 0 : hidden.size() / Byte.SIZE);
   }
 
   public void write(ByteWriter out) {

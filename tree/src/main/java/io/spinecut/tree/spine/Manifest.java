@@ -35,6 +35,10 @@ public final class Manifest implements IndexedLayout {
    */
   private static final int SEGMENTED = 3;
 
+  private static final int FIXED_HEAP = 64 << 10;
+  private static final int HEAP_PER_CHUNK = 300;
+  private static final int HEAP_PER_LABEL_BYTE = 24;
+
   private final String format;
   private final long sourceBytes;
   private final List<StoredChunk> chunks;
@@ -365,6 +369,18 @@ public final class Manifest implements IndexedLayout {
   /** What {@link ChunkFile#verify} returns for a good copy. */
   public int chunkChecksum(int chunk) {
     return chunks.get(chunk).checksum();
+  }
+
+  /** About what it takes on the heap, and no less. */
+  public long heapBytes() {
+    var labels = new ByteWriter();
+    crown.write(labels);
+    long crownBytes = (long) HEAP_PER_LABEL_BYTE * Math.max(0, labels.size() - skeleton.size());
+    return FIXED_HEAP
+        + (long) HEAP_PER_CHUNK * chunkCount()
+        + ranges.bytes()
+        + census.heapBytes()
+        + crownBytes;
   }
 
   public Description description() {
