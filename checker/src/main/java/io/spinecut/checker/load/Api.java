@@ -387,9 +387,23 @@ public final class Api implements AutoCloseable {
   /** A request under {@code /v1} and an ingest's key, whose bytes no recipe makes. Not recorded. */
   Reply underKey(String url, String key, String method, String path, byte[] text)
       throws InterruptedException {
-    var request =
-        request(url, "/v1" + path).method(method, HttpRequest.BodyPublishers.ofByteArray(text));
-    return send(url, request.header("Idempotency-Key", key), INGEST_PATIENCE);
+    return send(url, keyed(url, key, method, path, text), INGEST_PATIENCE);
+  }
+
+  /** The same for a request that names the upload which was begun for it. */
+  Reply underUpload(String url, String key, String upload, String method, String path, byte[] text)
+      throws InterruptedException {
+    return send(
+        url,
+        keyed(url, key, method, path, text).header("Spinecut-Upload", upload),
+        INGEST_PATIENCE);
+  }
+
+  private HttpRequest.Builder keyed(
+      String url, String key, String method, String path, byte[] text) {
+    return request(url, "/v1" + path)
+        .method(method, HttpRequest.BodyPublishers.ofByteArray(text))
+        .header("Idempotency-Key", key);
   }
 
   /** Not recorded. */

@@ -60,6 +60,7 @@ public final class Workload implements AutoCloseable {
   private final SetReaders sets;
   private final Derivers derivers;
   private final Importers importers;
+  private final Quitters quitters;
   private final Shelf shelf;
   private final List<Thread> threads = new ArrayList<>();
   private final Map<Thread, Long> busySince = new ConcurrentHashMap<>();
@@ -143,6 +144,8 @@ public final class Workload implements AutoCloseable {
         (client, random) -> wasters.provokeCompaction(client, random, scale),
         new Random(seeds.nextLong()),
         5);
+    quitters = new Quitters(api, "quit-" + seed);
+    start(quitters::take, new Random(seeds.nextLong()), 10);
   }
 
   /** Sends one coordinator several queries at once, which differ only in their literals. */
@@ -411,6 +414,7 @@ public final class Workload implements AutoCloseable {
           for (String member : sets.documents()) {
             client.remove(member);
           }
+          client.remove(quitters.document());
           for (String document : derivers.documents()) {
             client.remove(document);
           }
