@@ -9,7 +9,6 @@ import secrets
 import ssl
 import time
 import uuid
-import warnings
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
@@ -26,7 +25,7 @@ from .errors import SpinecutError
 from .failover import Failover
 from .parameters import Parameters, to_json
 from .source import Content, Form, Source, open_sources, remote_urls
-from .writes import UPLOAD_HEADER, call_off, telling_id
+from .writes import UPLOAD_HEADER, call_off, calling_off, telling_id
 
 if TYPE_CHECKING:
     from pandas import DataFrame
@@ -38,7 +37,6 @@ _PAGE_ROWS = 10_000
 # Formats that are stored as JSON Lines.
 _TABLES = ("csv", "parquet")
 _RELEASE_PATIENCE_SECONDS = 5.0
-_ABORT_PATIENCE_SECONDS = 10.0
 # Lets the cluster say that the time is up, and stop the query.
 _TIMEOUT_GRACE_SECONDS = 1.0
 # An upload's activity ends this wait long before.
@@ -142,7 +140,7 @@ class Client:
             silence=_INGEST_SILENCE_SECONDS,
             has_stopped=activity.has_stopped,
         )
-        with telling_id(headers["Idempotency-Key"]):
+        with self._writing(document, request, id):
             return read_version(self._cluster.send(request))
 
     def _ingest(
@@ -200,7 +198,7 @@ class Client:
             silence=_INGEST_SILENCE_SECONDS,
             has_stopped=activity.has_stopped,
         )
-        with telling_id(identity["Idempotency-Key"]):
+        with self._writing(document, request, id):
             try:
                 return read_version(self._cluster.send(request))
             except SpinecutError as error:
@@ -215,6 +213,14 @@ class Client:
                 raise SpinecutError(
                     "SOURCE_CHANGED", f"{message}, and that is stored", False
                 ) from error
+
+    @contextmanager
+    def _writing(self, document: str, request: Request, id: str | None) -> Iterator[None]:
+        """After Ctrl-C, only a caller who has chosen the ID can resume the upload."""
+        unwanted = request.headers if id is None else {}
+        with telling_id(request.headers["Idempotency-Key"]):
+            with calling_off(self._cluster, document, unwanted):
+                yield
 
     def query(
         self,
@@ -303,26 +309,12 @@ class Client:
             if error.code != "NO_SUCH_ROUTE":  # Release 0.4.0 lacks it.
                 raise
         deadlines: dict[str, float] = {}
-        try:
-            with telling_id(id):
-                while "progress" in (reply := self._cluster.send(work, deadlines=deadlines)):
-                    headers[UPLOAD_HEADER] = reply["upload"]
-                    if on_progress:
-                        on_progress(reply["progress"])
-        except SpinecutError:
-            raise
-        except BaseException:
-            if UPLOAD_HEADER in headers:
-                self._call_off(headers[UPLOAD_HEADER], into)
-            raise
+        with telling_id(id), calling_off(self._cluster, into, headers):
+            while "progress" in (reply := self._cluster.send(work, deadlines=deadlines)):
+                headers[UPLOAD_HEADER] = reply["upload"]
+                if on_progress:
+                    on_progress(reply["progress"])
         return read_version(reply)
-
-    def _call_off(self, upload: str, into: str) -> None:
-        try:
-            if version := call_off(self._cluster, upload, _ABORT_PATIENCE_SECONDS):
-                warnings.warn(f"too late to call it off: {into} has version {version.version}")
-        except SpinecutError as error:
-            warnings.warn(f"could not call it off, so {into} may yet be replaced: {error}")
 
     def scalar(
         self,

@@ -25,7 +25,7 @@ NEST = ["--rows", "/json/_", "--id", "id", "--parent", "up", "--request-id", "k"
 IN_PYTHON = """
 import signal, spinecut
 signal.signal(signal.SIGTERM, signal.default_int_handler)
-spinecut.Client.from_environment().query_into("few-rows", "/json/_", "off-python", id="k")
+client = spinecut.Client.from_environment()
 """
 
 
@@ -45,7 +45,7 @@ class WritesTest(unittest.TestCase):
         held: list[Sent] = []
 
         def hold(request: Sent) -> bool:
-            if is_work := "?wait=" in request.path or "?offset=" in request.path:
+            if is_work := "?wait=" in request.path or request.method == "PUT":
                 held.append(request)
             return is_work
 
@@ -65,7 +65,16 @@ class WritesTest(unittest.TestCase):
     def test_work_that_is_called_off_at_once_stays_so_and_can_run_again(self) -> None:
         commands = {
             "off-command": [str(LAUNCHER), "nest", "few-rows", "off-command", *NEST],
-            "off-python": [sys.executable, "-c", IN_PYTHON],
+            "off-python": [
+                sys.executable,
+                "-c",
+                IN_PYTHON + "client.query_into('few-rows', '/json/_', 'off-python', id='k')",
+            ],
+            "off-ingest": [
+                sys.executable,
+                "-c",
+                IN_PYTHON + "client.ingest('off-ingest', b'<r/>')",
+            ],
         }
         access = {"SPINECUT_URL": cluster().urls[1], "SPINECUT_TOKEN": cluster().token}
         for document, command in commands.items():

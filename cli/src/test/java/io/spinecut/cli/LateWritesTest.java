@@ -6,12 +6,18 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.spinecut.client.ApiException;
 import io.spinecut.client.Request;
+import io.spinecut.client.Source;
 import io.spinecut.client.SpinecutClient;
+import io.spinecut.client.Upload;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -116,6 +122,22 @@ final class LateWritesTest {
     assertThat(send(PUT, "Content-Type: multipart/form-data; boundary=b\r\n", form))
         .contains("BAD_REQUEST", "field 'append'");
     assertThat(content()).isEqualTo("0\n");
+  }
+
+  @Test
+  void aRefusalReachesAClientThatHasMuchLeftToSend(@TempDir Path dir) throws IOException {
+    Path good =
+        Files.writeString(dir.resolve("good"), ("\"" + "x".repeat(997) + "\"\n").repeat(1_000));
+    List<Path> files = new ArrayList<>(Collections.nCopies(200, good));
+    client.ingest(Upload.of("d", "jsonl", Source.of(List.of(good))).withId("k"));
+    Upload longer = Upload.of("d", "jsonl", Source.of(files)).withId("k");
+    assertThat(catchThrowableOfType(ApiException.class, () -> client.ingest(longer)).code())
+        .isEqualTo("SOURCE_CHANGED");
+
+    files.set(1, Files.writeString(dir.resolve("bad"), "x\n"));
+    Upload malformed = Upload.of("d", "jsonl", Source.of(files));
+    assertThat(catchThrowableOfType(ApiException.class, () -> client.ingest(malformed)))
+        .hasMessageContaining("bad: Line 1,");
   }
 
   private static String naming(String upload) {

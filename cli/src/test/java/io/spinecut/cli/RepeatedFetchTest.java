@@ -96,6 +96,18 @@ final class RepeatedFetchTest {
   }
 
   @Test
+  void afterAServersRefusalOnlyANewBeginningResumes() {
+    String upload = begin();
+    Request copy = fetch("").header("Spinecut-Upload", upload);
+    status = 403;
+    assertThat(refusal(copy)).contains("SOURCE_REFUSED");
+    status = 200;
+    assertThat(refusal(copy)).contains("SOURCE_REFUSED");
+    assertThat(begin()).isEqualTo(upload);
+    assertThat(client.call(copy).number("version")).isOne();
+  }
+
+  @Test
   void aQueryTellsFilesApartButASignatureDoesNot() {
     client.call(fetch("?day=1&X-Amz-Date=1&X-Amz-Signature=a"));
     assertThat(client.call(fetch("?day=1&X-Amz-Date=2&X-Amz-Signature=b")).number("version"))

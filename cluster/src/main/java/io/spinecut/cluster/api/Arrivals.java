@@ -95,8 +95,8 @@ public final class Arrivals {
     return OptionalLong.of(earliest.position.revision());
   }
 
-  /** Whether this time is before the last stall's backlog had been read. */
+  /** Whether this time is before the last stall's backlog had been read. A pause leaves more. */
   private boolean followsStall(long nanos) {
-    return nanos - stalledNanos < BACKLOG.toNanos();
+    return nanos - stalledNanos < STALL.toNanos();
   }
 }

@@ -32,6 +32,8 @@ public final class Tickets {
   /** The header in which a write names the upload that was begun for it. */
   private static final String UPLOAD = "Spinecut-Upload";
 
+  private static final Pattern BEGINNING =
+      Pattern.compile("/v1/(uploads(/append)?|documents/[^/]+/[^/]+/begin)");
   private static final Pattern TICKET = Pattern.compile("(\\d{1,18})-(\\d{1,18})-[0-9a-f-]{36}");
 
   private final Catalog catalog;
@@ -102,7 +104,8 @@ public final class Tickets {
     return new Delivery(
         Optional.ofNullable(context.header(UPLOAD)).map(id -> Requests.name(UPLOAD, id)),
         () -> arrivals.lateSince(readNanos),
-        () -> hasLeft(context));
+        () -> hasLeft(context),
+        !BEGINNING.matcher(context.path()).matches());
   }
 
   /** A body may go on a little after its source, and only Jetty may read that. */

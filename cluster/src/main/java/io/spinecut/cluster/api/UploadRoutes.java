@@ -313,16 +313,20 @@ public final class UploadRoutes {
       try {
         handler.handle(context, caller);
       } catch (SpinecutException e) {
-        drain(context);
+        // A client that streams learns of other refusals from the status, but this one isn't there.
+        boolean isStreamed = context.req().getContentLengthLong() < 0;
+        drain(
+            context,
+            isStreamed && e.code().equals("SOURCE_CHANGED") ? Long.MAX_VALUE : DRAIN_BYTES);
         throw e;
       }
-      drain(context);
+      drain(context, DRAIN_BYTES);
     };
   }
 
-  private static void drain(Context context) {
+  private static void drain(Context context, long bytes) {
     try {
-      context.req().getInputStream().skipNBytes(DRAIN_BYTES);
+      context.req().getInputStream().skipNBytes(bytes);
     } catch (IOException endOfBody) {
       // The reply is ready, whether or not anyone is left to read it.
     }

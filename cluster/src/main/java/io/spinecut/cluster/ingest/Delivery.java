@@ -20,6 +20,7 @@ public final class Delivery {
   private final Optional<String> upload;
   private final Supplier<OptionalLong> lateSince;
   private final BooleanSupplier hasLeft;
+  private final boolean stores;
   private boolean mayBeStale;
 
   /**
@@ -27,17 +28,22 @@ public final class Delivery {
    *
    * @param lateSince if it may have been held up until now, a revision from before it came
    * @param hasLeft whether its client has hung up. It is asked only once the source has been read
+   * @param stores false if it only begins the upload
    */
   public Delivery(
-      Optional<String> upload, Supplier<OptionalLong> lateSince, BooleanSupplier hasLeft) {
+      Optional<String> upload,
+      Supplier<OptionalLong> lateSince,
+      BooleanSupplier hasLeft,
+      boolean stores) {
     this.upload = upload;
     this.lateSince = lateSince;
     this.hasLeft = hasLeft;
+    this.stores = stores;
   }
 
   /** A call from within this process. */
   static Delivery direct() {
-    return new Delivery(Optional.empty(), OptionalLong::empty, () -> false);
+    return new Delivery(Optional.empty(), OptionalLong::empty, () -> false, true);
   }
 
   public Optional<String> upload() {
@@ -45,7 +51,7 @@ public final class Delivery {
   }
 
   public Delivery naming(String id) {
-    return new Delivery(Optional.of(id), lateSince, hasLeft);
+    return new Delivery(Optional.of(id), lateSince, hasLeft, stores);
   }
 
   boolean hasLeft() {
@@ -68,7 +74,9 @@ public final class Delivery {
   }
 
   /** Has {@code begin} open or resume the key's upload, unless this copy is of an ended one. */
-  Upload begin(Catalog catalog, String user, String document, Supplier<Upload> begin) {
+  Upload begin(Catalog catalog, Uploads.Request request, Supplier<Upload> begin) {
+    String user = request.user();
+    String document = request.document();
     var _ = named(catalog, user, document);
     Upload record = begin.get();
     if (upload.isPresent() && !upload.get().equals(record.getId())) {
@@ -80,6 +88,7 @@ public final class Delivery {
     OptionalLong since = lateSince.get();
     mayBeStale = since.isPresent() || record.getFormerEndedRevision() > 0;
     if (upload.isEmpty()
+        && !request.key().isEmpty()
         && !record.hasVersion()
         && since.isPresent()
         && mayHaveEndedAfter(record, since.getAsLong())) {
@@ -91,9 +100,11 @@ public final class Delivery {
     return record;
   }
 
-  /** Before format 6 the catalog doesn't say when the key's former upload ended. */
-  private static boolean mayHaveEndedAfter(Upload record, long revision) {
-    return !record.hasFormerEndedRevision() || record.getFormerEndedRevision() > revision;
+  /**
+   * Before format 6 the catalog doesn't say, and only a request that stores must fear the worst.
+   */
+  private boolean mayHaveEndedAfter(Upload record, long revision) {
+    return record.hasFormerEndedRevision() ? record.getFormerEndedRevision() > revision : stores;
   }
 
   /** Call this before work that leads to the commit with no more help from the client. */

@@ -3,6 +3,7 @@ package io.spinecut.cluster.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -46,6 +47,11 @@ public final class Fetches {
   /** The part of an upload's progress that holds a {@link FetchProgress}. */
   private static final String PROGRESS_PART = "fetching";
 
+  /** The part that holds a server's refusal, until the upload is begun again. */
+  private static final String REFUSAL_PART = "refused";
+
+  private static final String REFUSED = "SOURCE_REFUSED";
+
   /** About how much text a byte of a compressed file or of Parquet makes. */
   private static final int PACKING = 6;
 
@@ -55,7 +61,7 @@ public final class Fetches {
   private static final String UNLISTED = "unlisted";
 
   /** After these a rerun goes on from what is saved: the keys have expired, or the client left. */
-  private static final Set<String> RESUMABLE = Set.of("SOURCE_REFUSED", "CANCELLED");
+  private static final Set<String> RESUMABLE = Set.of(REFUSED, "CANCELLED");
 
   /**
    * What some sources stood for at one time.
@@ -226,6 +232,9 @@ public final class Fetches {
     Upload record = uploads.openFetched(request, order.dtd, order.digest(), digest);
     OpenUpload upload = upload(record);
     if (upload.listing().equals(digest)) {
+      if (!record.hasVersion() && record.getAttempt() > 1) {
+        resume(order, upload);
+      }
       return record;
     }
     if (upload.listing().equals(UNLISTED)) {
@@ -269,6 +278,8 @@ public final class Fetches {
     if (!record.hasVersion()
         && (upload.listing().equals(UNLISTED) || (isOwn && !RESUMABLE.contains(failure.code())))) {
       record = refuse(upload, failure);
+    } else if (!record.hasVersion() && isOwn) {
+      record = suspend(upload, failure);
     }
     if (!record.hasVersion()) {
       throw failure;
@@ -291,6 +302,38 @@ public final class Fetches {
     return uploads.settle(upload, failure);
   }
 
+  /** The same, but what is saved stays for a new run, and only the copies of this one end. */
+  private Upload suspend(OpenUpload upload, SpinecutException failure) {
+    try {
+      upload.saveProgress(REFUSAL_PART, StringValue.of(String.valueOf(failure.getMessage())));
+    } catch (SpinecutException e) {
+      if (e.retryable()) {
+        throw e;
+      }
+    }
+    return uploads.settle(upload, failure);
+  }
+
+  private void resume(Order order, OpenUpload upload) {
+    if (order.request.delivery().upload().isPresent()) {
+      requireNotSuspended(upload);
+    } else if (!suspension(upload).isEmpty()) {
+      upload.saveProgress(REFUSAL_PART, StringValue.of(""));
+    }
+  }
+
+  private void requireNotSuspended(OpenUpload upload) {
+    String refusal = suspension(upload);
+    if (!refusal.isEmpty()) {
+      throw new SpinecutException(SpinecutException.Kind.CONFLICT, REFUSED, refusal);
+    }
+  }
+
+  private String suspension(OpenUpload upload) {
+    ByteString part = services.peers().catalog().progress(upload.id()).get(REFUSAL_PART);
+    return part == null ? "" : Envelope.unwrap(part.toByteArray(), StringValue.parser()).getValue();
+  }
+
   /** Fetches what isn't saved yet, and returns once the version is on three machines. */
   public Version fetch(Order order) {
     Opened opened = open(order);
@@ -306,6 +349,8 @@ public final class Fetches {
         upload.abort();
       } else if (!e.retryable() && !RESUMABLE.contains(e.code())) {
         upload.refuseAll(e);
+      } else if (e.code().equals(REFUSED)) {
+        return suspend(upload, e).getVersion();
       }
       return uploads.settle(upload, e).getVersion();
     }
@@ -335,6 +380,7 @@ public final class Fetches {
                           services, checkpoints, upload, tasks, files.getFirst(), uploads::newPart)
                       .fetch()
                   : runs.fetch(checkpoints.loadRuns(upload)));
+      requireNotSuspended(upload);
       return uploads.finish(upload, work, runs.skipped());
     } catch (SpinecutException e) {
       throw isOwnText ? Origins.named(listing.names().getFirst(), e) : runs.explain(e);

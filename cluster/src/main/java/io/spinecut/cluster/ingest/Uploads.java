@@ -38,6 +38,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -152,7 +153,7 @@ public final class Uploads {
   public Version put(Request request, byte @Nullable [] dtd, InputStream body) throws IOException {
     try (var share = decoders.share();
         InputStream unpacked = Compression.unpack(body, share)) {
-      return put(request, dtd, unpacked, () -> SkippedLines.NONE);
+      return put(request, dtd, unpacked, () -> SkippedLines.NONE, error -> error);
     }
   }
 
@@ -163,7 +164,7 @@ public final class Uploads {
         var heap = prologs.share();
         var text = new ConvertedText(inputs, reading, dtd, share, heap::grow)) {
       try {
-        return put(request, dtd, text, text::skipped);
+        return put(request, dtd, text, text::skipped, text::explain);
       } catch (SpinecutException e) {
         throw text.explain(e);
       }
@@ -171,13 +172,19 @@ public final class Uploads {
   }
 
   private Version put(
-      Request request, byte @Nullable [] dtd, InputStream text, Supplier<SkippedLines> skipped)
+      Request request,
+      byte @Nullable [] dtd,
+      InputStream text,
+      Supplier<SkippedLines> skipped,
+      UnaryOperator<SpinecutException> explain)
       throws IOException {
     Upload record = open(request, checksum(dtd), digest(dtd), 0);
     RangeInput input =
         request.key().isEmpty() ? new RangeInput(text, 0, true) : RangeInput.digesting(text);
     Optional<Version> made =
-        record.hasVersion() ? Optional.empty() : store(request, record, dtd, input, skipped);
+        record.hasVersion()
+            ? Optional.empty()
+            : store(request, record, dtd, input, skipped, explain);
     Version version = made.orElseGet(() -> find(request.user(), record.getId()).getVersion());
     if (!isSource(request, dtd, input, version)) {
       throw madeFromOtherBytes(version);
@@ -252,7 +259,8 @@ public final class Uploads {
       Upload record,
       byte @Nullable [] dtd,
       RangeInput input,
-      Supplier<SkippedLines> skipped)
+      Supplier<SkippedLines> skipped,
+      UnaryOperator<SpinecutException> explain)
       throws IOException {
     OpenUpload upload = new OpenUpload(catalog, record);
     try {
@@ -266,7 +274,8 @@ public final class Uploads {
       }
       if (e instanceof SpinecutException refusal && isFinal(refusal)) {
         // Ranges under this key may be its client's retry, but may also bring another source.
-        String message = "in a whole body sent under this ID: " + refusal.getMessage();
+        String message =
+            "in a whole body sent under this ID: " + explain.apply(refusal).getMessage();
         upload.refuse(new SpinecutException(refusal.kind(), refusal.code(), message));
       }
       Optional<Upload> now = catalog.upload(upload.id());
@@ -277,6 +286,9 @@ public final class Uploads {
         throw outrun.get();
       }
       if (now.filter(Upload::hasVersion).isEmpty()) {
+        if (e instanceof SpinecutException own && now.isPresent()) {
+          throw unlessAborted(now.get(), own);
+        }
         throw e;
       }
       return Optional.empty();
@@ -369,7 +381,7 @@ public final class Uploads {
                 request.ifMatch(),
                 description,
                 lease);
-    return request.delivery().begin(catalog, request.user(), request.document(), begin);
+    return request.delivery().begin(catalog, request, begin);
   }
 
   /** How many uploads and exports are passing through this coordinator. */
@@ -771,9 +783,16 @@ public final class Uploads {
     }
     Upload record = catalog.upload(upload.id()).orElseThrow(() -> failure);
     if (!record.hasVersion()) {
-      throw OpenUpload.refusal(record).orElse(failure);
+      throw OpenUpload.refusal(record).orElse(unlessAborted(record, failure));
     }
     return show(record.getUser(), record.getId());
+  }
+
+  /**
+   * An aborted upload's drafts are deleted. That looks like a fault, but a retry must not follow.
+   */
+  private static SpinecutException unlessAborted(Upload record, SpinecutException failure) {
+    return failure.retryable() && record.getState() == Upload.State.ABORTED ? closed() : failure;
   }
 
   /** Whether the failure shows that the upload can never commit. */

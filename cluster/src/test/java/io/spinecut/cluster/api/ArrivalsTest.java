@@ -43,7 +43,7 @@ class ArrivalsTest {
     assertThat(arrivals.lateSince(nanos)).isEmpty();
     nanos += Duration.ofMillis(700).toNanos();
     revision = 2;
-    for (int ticks = 0; ticks < 5; ticks++) {
+    for (int ticks = 0; ticks < 3; ticks++) {
       assertThat(arrivals.lateSince(nanos)).hasValue(1);
       run(Arrivals.TICK);
     }

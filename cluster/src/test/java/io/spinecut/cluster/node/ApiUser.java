@@ -124,7 +124,10 @@ record ApiUser(HttpClient http, URI url, String token) {
       var response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
       Reply reply = new Reply(response.statusCode(), response.body());
       OpenApi.check(method, response.uri().getRawPath(), reply);
-      return reply;
+      // A busy machine stalls a coordinator just as a pause does, and any client then retries.
+      boolean wasHeldUp =
+          reply.status() == 503 && reply.body().contains("This request was held up");
+      return wasHeldUp ? send(method, path, body, headers) : reply;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

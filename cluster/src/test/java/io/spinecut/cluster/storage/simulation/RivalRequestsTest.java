@@ -195,6 +195,16 @@ final class RivalRequestsTest {
     assertFinal("VERSION_MISMATCH", earlier::join);
   }
 
+  @Test
+  void aCommitThatAnAbortOvertakesIsToldSo() {
+    assertThat(send(FIRST, 0).complete()).isTrue();
+    cluster.workers.forEach(worker -> worker.process.pause(Duration.ofHours(1)));
+    var committing = coordinator.process.fork(() -> coordinator.uploads().commit("ada", id));
+    cluster.sleep(Duration.ofSeconds(1));
+    cluster.catalog.abortUpload(id, 1, ByteString.EMPTY);
+    assertFinal("UPLOAD_CLOSED", committing::join);
+  }
+
   private Version put(ByteArrayInputStream body) {
     try {
       return coordinator.uploads().put(REQUEST, null, body);

@@ -1,0 +1,24 @@
+# races/10: a refused append was applied later
+
+**Found by** a model testing races, over plain HTTP. An append timed out on a paused coordinator, and got `NO_SUCH_DOCUMENT` from another. The program stored the rows as a first version.
+The paused coordinator then appended them too.
+
+**Cause.** That of [connectors/01](connectors-01-called-off-nest-commits-later.md). Also, a refusal closed the upload only for its own attempt, and `NO_SUCH_DOCUMENT` only for the first.
+
+**Fix.** This request names no upload, so the server must judge it.
+
+- From format 6 an upload records the revision at which its key's former one ended.
+- `Arrivals` says whether a request may have been held up, and gives a revision from before it came. If the key ended after that, it gets the retryable `REQUEST_OVERTAKEN`.
+  This is asked after the catalog's reply, so a pause between the check and the command can't defeat it.
+- If it was held up or its key has ended before, its client must still be connected once the body is read. That covers requests without a key, and pauses too short to notice.
+- A refusal that depends on the document or on remote files closes every attempt before it is sent (`OpenUpload.refuseAll`).
+
+The same rules stop a late `PUT` from bringing back a removed document, which was a lead.
+
+**Rejected.** Refusing every write whose client has hung up: some clients close their sending side and still read. Refusing every late write: a starved coordinator would take none.
+The first version did that in format 5 even to beginnings, which store nothing.
+
+**Cost.** A key that is reused during a stall may get a 503. In format 5 so does any keyed write that names no upload and is held up.
+A proxy that holds back such a write and keeps its connection open sends exactly what a new run would, so only the header helps there.
+
+**Tests.** `LateWritesTest`, and `ArrivalsTest.aWriteIsLateAfterAShortStallToo`.
