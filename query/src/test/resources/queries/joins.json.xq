@@ -9,6 +9,7 @@ return $u/name || $i || $d  (: => annpen1; annink1; cypen1; cypen1.0; cyink1; cy
 (: A correlation takes each node once :)
 for $u in //users/_, $o in //orders/_ where $o/user = $u/id group by $all := 1 return corr($u/age, $u/pay)  (: => 0.5 :)
 let $buyers := for $u in //users/_, $o in //orders/_ where $o/user = $u/id return $u return corr($buyers/age, $buyers/pay)  (: => 0.5 :)
+let $s := reverse(//users/_) return corr($s/age, $s/position())  (: => 0.5 :)
 (: Arithmetic on pairs :)
 for $u in //users/_, $o in //orders/_ where $o/user = $u/id
 group by $c := $u/in where $c != 'xx' return sum($o/price div $u/rate)  (: => 3 :)
@@ -25,7 +26,9 @@ group by $c := $u/in return sum($o/price * $u/rate * $two)  (: => 72; 0 :)
 for $u in //users/_, $o in //orders/_ where $o/user = $u/id
 group by $c := $u/in return stddev-pop($o/price * $u/rate)  (: => 14; 0 :)
 for $u in //users/_, $o in //orders/_ where $o/user = $u/id
-group by $c := $u/in return sum(($o/price - avg($o/price)) * ($u/rate - $u[1]/rate))  (: => 6; 0 :)
+group by $c := $u/in return sum(($o/price - avg($o/price)) * ($u/rate - min($u/rate)))  (: => 6; 0 :)
+for $u in //users/_, $o in //orders/_ where $o/user = $u/id
+group by $c := $u/in return sum($o/price * $u/rate * (if ($u/age > 25) then 2 else 1))  (: => error MORE_THAN_ONE :)
 for $u in //users/_, $o in //orders/_ where $o/user = $u/id
 group by $c := $u/in return sum(round($o/price div $u/age, 1))  (: => 0.4; 0.5 :)
 (: On one side it is the standard's :)

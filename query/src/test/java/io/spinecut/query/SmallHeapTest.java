@@ -41,6 +41,7 @@ public class SmallHeapTest {
     "long-string, " + REFUSED,
     "parts, " + REFUSED,
     "fits-alone, 400000",
+    "correlations, 3",
     // Each column has a few rows of the tile, and numbers of many limbs.
     "sparse-numbers, 300"
   })
@@ -73,6 +74,12 @@ public class SmallHeapTest {
     IntFunction<String> small = at -> "<a w='" + at + "'/>";
     switch (arguments[0]) {
       case "operators" -> run(source, 100_000, small, products(300));
+      case "correlations" ->
+          run(
+              source,
+              5_000,
+              at -> "<a><x>%1$s</x><y>%1$s</y><z>%1$s</z></a>".formatted(StrictMath.sin(at)),
+              "corr(//x, //y) + corr(//x, //z) + corr(//y, //z)");
       case "fits-alone" -> run(source, 400_000, small, products(60));
       case "sparse-numbers" ->
           run(

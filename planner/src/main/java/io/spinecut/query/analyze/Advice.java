@@ -25,7 +25,7 @@ public record Advice(boolean json, List<String> hints, List<Misreading> prefixes
         && profile.documents().entries().size() > 1
         && profile.mayHaveType(elements, JsonType.NONE)) {
       // What is a slip in one format is the right way in the other.
-      return new Advice(false, Hints.of(plan, profile, true), List.of());
+      return new Advice(false, Hints.of(plan, profile, true), Prefixes.of(plan, profile));
     }
     return new Advice(
         json, Hints.of(plan, profile, json), json ? List.of() : Prefixes.of(plan, profile));

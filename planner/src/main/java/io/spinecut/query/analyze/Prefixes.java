@@ -9,6 +9,7 @@ import io.spinecut.query.logical.NodeTest;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.operator.sink.Vocabulary;
 import io.spinecut.query.operator.sink.Vocabulary.Declaration;
+import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +72,34 @@ final class Prefixes {
       }
     }
     return found;
+  }
+
+  /** Those of all the XML names that have been found which a name test can't have. */
+  static Stream<String> misleading(Vocabulary.Found found) {
+    return found.labels().stream()
+        .filter(it -> it.type() == JsonType.NONE && isInNamespace(it.kind(), prefixOf(it)))
+        .collect(Collectors.groupingBy(it -> it.name().substring(prefixOf(it).length())))
+        .entrySet()
+        .stream()
+        .filter(it -> it.getValue().size() > 1)
+        .flatMap(namesakes ->
+            namesakes.getValue().stream().filter(it -> misleads(it, namesakes.getKey(), found)))
+        .map(Label::name);
+  }
+
+  private static boolean misleads(Label label, String local, Vocabulary.Found found) {
+    String prefix = prefixOf(label);
+    return verdict(
+            new Alternative(label.kind(), prefix, local),
+            new Others(label.kind(), prefix, local),
+            found)
+        .isPresent();
+  }
+
+  static boolean mayShareANamespace(Vocabulary.Found found) {
+    var all = found.declarations();
+    return !all.isComplete()
+        || all.stream().map(Declaration::namespace).distinct().count() < all.stream().count();
   }
 
   /** The default namespace doesn't apply to attributes. */

@@ -23,8 +23,7 @@ public final class ArithmeticOnPairs {
   public static final String OF_GROUP = "for the group";
 
   private static final Pattern AGGREGATES =
-      Pattern.compile(
-          "sum|avg|min|max|median|quantile|count|(variance|stddev)(-pop)?|exists|empty");
+      Pattern.compile("sum|avg|min|max|median|quantile|count|(variance|stddev)(-pop)?");
   private static final Pattern OF_SINGLE_VALUES =
       Pattern.compile(
           "(xs|math):.*|.*-from-date(Time)?|number|abs|floor|ceiling|round(-half-to-even)?|string(-length)?|data|(to|from)-unix-time|parse-ietf-date|day-of-week");
@@ -80,7 +79,7 @@ public final class ArithmeticOnPairs {
     int at = argument.position();
     List<String> names = new ArrayList<>();
     List<Expr> parts = new ArrayList<>(List.of(markOperands(argument, sides, names)));
-    if (names.size() < 2 || !sides.areOfBoth(names)) {
+    if (names.size() < 2 || !sides.areOfBoth(names) || isAmbiguous(parts.getFirst(), sides)) {
       return argument;
     }
     names.stream().distinct().forEach(name -> parts.add(new Expr.Variable(at, name)));
@@ -101,6 +100,23 @@ public final class ArithmeticOnPairs {
       return expr;
     }
     return new Expr.Call(expr.position(), OF_GROUP, List.of(expr));
+  }
+
+  /**
+   * Whether an operand may be meant of the pair or of the group, as in {@code if ($a/x > 1)}. Only
+   * an aggregate of a path is plainly the group's.
+   */
+  private static boolean isAmbiguous(Expr marked, Sides sides) {
+    if (!(marked instanceof Expr.Call(_, String name, List<Expr> inner) && name.equals(OF_GROUP))) {
+      return Exprs.operands(marked).stream().anyMatch(it -> isAmbiguous(it, sides));
+    }
+    boolean isAggregate =
+        inner.getFirst() instanceof Expr.Call(_, String function, List<Expr> given)
+            && !given.isEmpty()
+            && AGGREGATES.matcher(function).matches()
+            && member(given.getFirst(), sides) != null;
+    return !isAggregate
+        && Exprs.variables(marked).stream().anyMatch(it -> sides.grouping(it) != null);
   }
 
   /** The group's variable that a path starts from, unless the path needs the whole group. */
@@ -127,6 +143,7 @@ public final class ArithmeticOnPairs {
     return test instanceof Expr.Comparison
         || test instanceof Expr.And
         || test instanceof Expr.Or
-        || test instanceof Expr.Step;
+        || test instanceof Expr.Step
+        || (test instanceof Expr.Call call && call.name().matches("not|exists|empty"));
   }
 }

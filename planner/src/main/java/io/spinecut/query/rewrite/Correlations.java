@@ -13,7 +13,7 @@ import java.util.List;
 
 /**
  * {@code corr(s/x, s/y)} pairs the values that two paths reach from each node at which they part.
- * So it becomes a function of {@code s/./[x, y]}, in which every part of the query still stands
+ * So it becomes a function of {@code s/. ! [x, y]}, in which every part of the query still stands
  * once.
  */
 public final class Correlations {
@@ -44,17 +44,18 @@ public final class Correlations {
               "corr takes two paths with one start, such as corr(//post/@score, //post/@views)")
           .at(pointer.pointAt(at));
     }
-    // Unlike a path, a variable may hold a node twice.
-    Expr start =
-        shared == 1
-            ? new Expr.Path(at, first.getFirst(), new Expr.ContextItem(at))
-            : path(first.subList(0, shared));
+
     List<Expr> ends =
         List.of(
             path(first.subList(shared, first.size())), path(second.subList(shared, second.size())));
+    // Unlike a path, a variable may hold a node twice. Positions count in it as it is.
+    Expr start =
+        shared == 1 && ends.stream().noneMatch(Exprs::usesPosition)
+            ? new Expr.Path(at, first.getFirst(), new Expr.ContextItem(at))
+            : path(first.subList(0, shared));
     Expr pair = new Expr.ArrayConstructor(at, ends, List.of("x", "y"));
     return new Expr.Call(
-        at, FUNCTION, List.of(new Expr.Path(at, withoutLeaves(start, ends), pair)));
+        at, FUNCTION, List.of(new Expr.SimpleMap(at, withoutLeaves(start, ends), pair)));
   }
 
   /** Where the paths part at {@code //}, texts have no pairs, and so need no rows. */
@@ -64,12 +65,18 @@ public final class Correlations {
         instanceof Expr top)) {
       return start;
     }
-    Expr elements =
-        new Expr.Step(at, Axis.DESCENDANT, new NodeTest(NodeKind.ELEMENT, null), List.of());
     return new Expr.Path(
         at,
         top,
-        new Expr.SetOperation(at, Expr.SetOperator.UNION, new Expr.ContextItem(at), elements));
+        new Expr.SetOperation(
+            at,
+            Expr.SetOperator.UNION,
+            atOrBelow(at, NodeKind.DOCUMENT),
+            atOrBelow(at, NodeKind.ELEMENT)));
+  }
+
+  private static Expr atOrBelow(int at, NodeKind kind) {
+    return new Expr.Step(at, Axis.DESCENDANT_OR_SELF, new NodeTest(kind, null), List.of());
   }
 
   private static List<Expr> steps(Expr path) {

@@ -9,6 +9,8 @@ import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Loops inside a node or a group, and paths, at sizes where copying for each row would not end. */
 class InnerLoopsTest {
@@ -47,6 +49,26 @@ class InnerLoopsTest {
     for (String value : List.of("1", "2", "3", "4")) {
       String path = Answers.of("path(//*[text() = " + value + "])", json);
       assertThat(Answers.of("string(" + path + ")", json)).as(path).isEqualTo(value);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<f xmlns='urn:a' xmlns:a='urn:a' xmlns:b='urn:a'><link a:id='1' b:id='2' id='3'>7</link><a:link>8</a:link></f>",
+        "{\"km\": {\"h\": 7}, \"km/h\": 8, \"kg\": {\"m\": {\"s\": 1}}, \"kg/m/s\": 2, \"a&b\": 3, \"&lt;\": 4}",
+        "{\"k\": 1, \"k\": [2, 3], \"a b\": {\"k\": 4}, \"a b\": [5], \"k\": {\"k\": 6}}"
+      })
+  void aPathLeadsToItsNodeAloneThoughPlainNamesWouldMislead(String text) {
+    LocalDocument document =
+        LocalIngest.inMemory(
+            text, IngestOptions.of(text.startsWith("<") ? Format.XML : Format.JSON));
+    String[] paths = Answers.of("(//* | //@*)/path()", document).split("; ", -1);
+    assertThat(paths).hasSizeGreaterThan(5);
+    for (int at = 0; at < paths.length; at++) {
+      assertThat(Answers.of("(%s) is (//* | //@*)[%d]".formatted(paths[at], at + 1), document))
+          .as(paths[at])
+          .isEqualTo("true");
     }
   }
 }

@@ -8,8 +8,11 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
+import io.spinecut.formats.LocalSet;
 import io.spinecut.query.Query;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -140,5 +143,14 @@ class MisreadingTest {
           .hasMessageContaining("may be in the same namespace");
       assertThat(Answers.of("count(/r/*:a)", document)).isEqualTo("10001");
     }
+  }
+
+  @Test
+  void aJsonDocumentInACollectionHidesNoSecondPrefix() {
+    var both = new TreeMap<>(Map.of("rows", JSONS.getFirst(), "set", XMLS.getFirst()));
+    assertThat(Answers.of("sum(collection('*')//mass)", Map.of(), LocalSet.of(both, "set")))
+        .isEqualTo("error MISLEADING_PATH");
+    assertThat(Answers.of("sum(collection('*')//*:mass)", Map.of(), LocalSet.of(both, "set")))
+        .isEqualTo("9");
   }
 }

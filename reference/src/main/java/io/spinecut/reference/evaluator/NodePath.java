@@ -29,11 +29,19 @@ final class NodePath {
       default ->
           node.jsonType == JsonType.NONE || node.name.equals("_")
               ? node.name + position
-              : member(node.name);
+              : member(node, position);
     };
   }
 
-  private static String member(String key) {
+  private static String member(TreeNode node, String position) {
+    long namesakes =
+        node.along(Axis.PARENT).getFirst().children.stream()
+            .filter(it -> it.name.equals(node.name))
+            .count();
+    return namesakes == 1 ? key(node.name) : "*[self::" + key(node.name) + "]" + position;
+  }
+
+  private static String key(String key) {
     return key.matches("[A-Za-z_][A-Za-z_0-9]*")
         ? key
         : "*[name() = '" + key.replace("'", "''") + "']";

@@ -31,9 +31,7 @@ final class Pairs {
           "variance",
           "variance-pop",
           "stddev",
-          "stddev-pop",
-          "exists",
-          "empty");
+          "stddev-pop");
   private static final Set<String> CONVERSIONS =
       Set.of(
           "number",
@@ -131,6 +129,7 @@ final class Pairs {
         ofPair.stream().map(it -> Objects.requireNonNull(group.gathered().get(it))).toList();
     List<String> lineages = sides.stream().flatMap(it -> it.lineages.stream()).toList();
     if (sides.size() < 2
+        || !ofGroup.values().stream().allMatch(this::isPlainlyOfGroup)
         || sides.stream().map(Gathered::grouping).distinct().count() > 1
         || lineages.stream().allMatch(Lineages.longest(lineages)::startsWith)) {
       return Optional.empty();
@@ -164,17 +163,30 @@ final class Pairs {
     if (converts || expr instanceof Expr.Arithmetic || expr instanceof Expr.Negation) {
       return Exprs.map(expr, this::split);
     }
-    Expr start = expr;
-    while (isPath(start) && takesItemsOneByOne(start)) {
-      start = Exprs.operands(start).getFirst();
-    }
-    if (start instanceof Expr.Variable(_, String name) && group.gathered().containsKey(name)) {
+    if (variableOf(expr).orElse(null) instanceof String name) {
       ofPair.add(name);
       return expr;
     }
     String name = "#" + ofGroup.size();
     ofGroup.put(name, expr);
     return new Expr.Variable(expr.position(), name);
+  }
+
+  private Optional<String> variableOf(Expr path) {
+    Expr start = path;
+    while (isPath(start) && takesItemsOneByOne(start)) {
+      start = Exprs.operands(start).getFirst();
+    }
+    return start instanceof Expr.Variable(_, String name) && group.gathered().containsKey(name)
+        ? Optional.of(name)
+        : Optional.empty();
+  }
+
+  private boolean isPlainlyOfGroup(Expr operand) {
+    return Collections.disjoint(Exprs.variables(operand), group.gathered().keySet())
+        || (operand instanceof Expr.Call call
+            && AGGREGATES.contains(call.name())
+            && variableOf(call.arguments().getFirst()).isPresent());
   }
 
   private boolean takesItemsOneByOne(Expr path) {
@@ -184,7 +196,9 @@ final class Pairs {
             && !(last instanceof Expr.Comparison
                 || last instanceof Expr.And
                 || last instanceof Expr.Or
-                || last instanceof Expr.Step);
+                || last instanceof Expr.Step
+                || (last instanceof Expr.Call call
+                    && Set.of("not", "exists", "empty").contains(call.name())));
     return !mayBePosition
         && !Exprs.usesPosition(last)
         && Collections.disjoint(Exprs.variables(last), group.gathered().keySet());

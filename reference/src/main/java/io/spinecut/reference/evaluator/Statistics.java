@@ -1,6 +1,7 @@
 package io.spinecut.reference.evaluator;
 
 import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.PlanWriter;
 import io.spinecut.reference.evaluator.Values.Special;
 import io.spinecut.tree.error.SpinecutException;
@@ -42,9 +43,12 @@ final class Statistics {
             .findFirst()
             .orElseThrow(
                 () -> SpinecutException.invalid("UNSUPPORTED", "the paths have no common start"));
-    List<Object> nodes = Values.inDocumentOrder(evaluator.value(shared, scope));
+
     Expr toX = from(shared, first);
     Expr toY = from(shared, second);
+    List<Object> items = evaluator.value(shared, scope);
+    List<Object> nodes =
+        Exprs.usesPosition(toX) || Exprs.usesPosition(toY) ? items : Values.inDocumentOrder(items);
     List<Object> xs = new ArrayList<>();
     List<Object> ys = new ArrayList<>();
     for (int at = 0; at < nodes.size(); at++) {
@@ -73,12 +77,12 @@ final class Statistics {
         : Stream.empty();
   }
 
-  /** A path with the context item in place of its start. */
-  private static Expr from(Expr start, Expr path) {
-    return path instanceof Expr.Path(int at, Expr left, Expr right)
-            && starts(path).count() > starts(start).count()
-        ? new Expr.Path(at, from(start, left), right)
-        : new Expr.ContextItem(path.position());
+  /** A path without its start. */
+  private static Expr from(Expr start, Expr whole) {
+    Expr.Path path = (Expr.Path) whole;
+    return starts(path.left()).count() == starts(start).count()
+        ? path.right()
+        : new Expr.Path(path.position(), from(start, path.left()), path.right());
   }
 
   private static List<Object> cosine(List<BigDecimal> x, List<BigDecimal> y) {

@@ -48,12 +48,12 @@ class EngineAgainstEvaluatorTest {
 
   @Test
   void joinsAgree() {
-    check("joins", 200, 0.03, Cases::ofJoins);
+    check("joins", 600, 0.03, Cases::ofJoins);
   }
 
   @Test
   void innerLoopsAgree() {
-    check("inner loops", 100, 0.03, Cases::ofInnerLoops);
+    check("inner loops", 200, 0.03, Cases::ofInnerLoops);
   }
 
   @Test

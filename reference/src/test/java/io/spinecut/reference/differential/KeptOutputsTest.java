@@ -43,7 +43,7 @@ class KeptOutputsTest {
   @Test
   void outputsOfAnyQueryOnAnyVersionChangeNoAnswer() {
     var random = new SplittableRandom(1);
-    for (int round = 0; round < 6; round++) {
+    for (int round = 0; round < 12; round++) {
       String text = tree(150, round % 3, random);
       Grown grown = Grown.of(text, XML);
       byte[][] left = new byte[QUERIES.size()][0];

@@ -10,6 +10,8 @@ import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.synthetic.Notation;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,7 +77,7 @@ class LateColumnsTest {
   @Test
   void thePageIsThatOfOneThread() {
     SplittableRandom random = new SplittableRandom(1);
-    int cases = 60;
+    int cases = 80;
     int answered = 0;
     for (int seed = 0; seed < cases; seed++) {
       String report =
@@ -150,5 +152,30 @@ class LateColumnsTest {
 
   private static String any(List<String> choices, SplittableRandom random) {
     return choices.get(random.nextInt(choices.size()));
+  }
+
+  @Test
+  void keysThatAreTooLongToRankFirstDoNotFailThePage() {
+    String rows =
+        IntStream.range(0, 250)
+            .mapToObj(at ->
+                IntStream.range(0, 200)
+                        .mapToObj(other -> "{\"k\":\"k%d-%d\",\"n\":2}\n".formatted(at, other))
+                        .collect(Collectors.joining())
+                    + "{\"k\":\"%d%s\",\"n\":1}\n".formatted(at, "x".repeat(200_000)))
+            .collect(Collectors.joining());
+    Cut cut = Cut.of(rows.getBytes(UTF_8), Notation.JSONL, 16 << 20);
+    Query query =
+        Query.parse(
+            "for $p in /json/_ group by $k := $p/k order by string-length($k) descending return [substring($k, 1, 5), median($p/n)]");
+    Page page = new Page(0, 250);
+    assertThat(
+            cut.run(query, page, cut.flakyWorkers(0, _ -> ExchangeSettings.fromSystemProperties())))
+        .isInstanceOfSatisfying(
+            Outcome.Rows.class,
+            answer -> {
+              assertThat(answer.rows()).hasSize(250);
+              assertThat(answer.toString()).startsWith("100xx\t1\n101xx\t1\n");
+            });
   }
 }

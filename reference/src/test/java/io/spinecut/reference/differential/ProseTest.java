@@ -46,7 +46,7 @@ class ProseTest {
 
   private static Trial trial() {
     byte[] text =
-        IntStream.range(0, 200)
+        IntStream.range(0, 500)
             .mapToObj(id ->
                 "<e id='%d'><t>%s</t><u>%s</u><p>%s</p></e>"
                     .formatted(id, text(150), text(3), marked(3)))

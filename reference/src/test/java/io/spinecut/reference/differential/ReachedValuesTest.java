@@ -76,7 +76,7 @@ class ReachedValuesTest {
 
   @Test
   void recordsThatNestWithTheirMembersInAnyOrder() {
-    for (int round = 0; round < 2; round++) {
+    for (int round = 0; round < 4; round++) {
       boolean shuffles = round % 2 == 1;
       check("[" + repeat(6, ",", () -> thread(12, shuffles)) + "]", Notation.JSON, ON_THREADS);
     }

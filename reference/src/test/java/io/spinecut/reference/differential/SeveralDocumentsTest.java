@@ -54,7 +54,7 @@ class SeveralDocumentsTest {
 
   @Test
   void joinsAgree() {
-    check("joins", 60, 0.15, Cases::ofJoins);
+    check("joins", 100, 0.15, Cases::ofJoins);
   }
 
   @Test

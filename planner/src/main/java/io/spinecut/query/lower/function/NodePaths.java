@@ -1,5 +1,6 @@
 package io.spinecut.query.lower.function;
 
+import io.spinecut.query.analyze.MisleadingNames;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.lower.path.Amounts;
@@ -15,6 +16,7 @@ import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.DerivedTexts;
 import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.NodeSets;
+import io.spinecut.query.lower.value.RepeatedKeys;
 import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Text;
@@ -70,10 +72,26 @@ final class NodePaths {
     Nodes above = new Nodes(up, null).where(shallow.wanted());
     Atom step = Textual.of(step(shallow.enter(above)));
     Atom steps = (Atom) Joins.join(shallow, List.of(new Value.Each(above, step)));
-    String last =
-        node.attribute() == null ? "" : node.isOwnText() ? "/text()[1]" : "/@" + node.attribute();
-    Text path = DerivedTexts.join(shallow, List.of(steps, Textual.of(Text.of(last))), Text.of(""));
+    Text path =
+        DerivedTexts.join(
+            shallow, List.of(steps, Textual.of(lastStep(context, node))), Text.of(""));
     return new Textual(Text.choose(up.exists(), path, Text.of("/")), node.route().exists(), false);
+  }
+
+  /** To a node that has no row, from its element. */
+  private static Text lastStep(Context context, Nodes node) {
+    if (!(node.attribute() instanceof String name) || node.isOwnText()) {
+      return Text.of(node.isOwnText() ? "/text()[1]" : "");
+    }
+    return Text.of(
+        RowFunctions.text(
+            "step to @" + name,
+            List.of(MisleadingNames.of(context.compilation().profile())),
+            row -> "/@" + (MisleadingNames.includes(row.text(0), name) ? byName(name) : name)));
+  }
+
+  private static String byName(String name) {
+    return "*[name() = '" + name.replace("'", "''") + "']";
   }
 
   private static Text step(Context rows) {
@@ -89,7 +107,8 @@ final class NodePaths {
                 attributes.operator(),
                 is(NodeKind.TEXT),
                 is(NodeKind.COMMENT),
-                is(NodeKind.PROCESSING_INSTRUCTION)),
+                is(NodeKind.PROCESSING_INSTRUCTION),
+                MisleadingNames.of(rows.compilation().profile())),
             NodePaths::test);
     Mask siblings =
         Reach.PARENT
@@ -106,13 +125,22 @@ final class NodePaths {
     return Text.of(
         RowFunctions.text(
             "step of a path",
-            List.of(test, before.plus(Amounts.ONE).where(attributes.or(members).not()).operator()),
-            row ->
-                "/"
-                    + row.text(0)
-                    + (row.number(1) instanceof BigDecimal at
-                        ? "[" + at.toPlainString() + "]"
-                        : "")));
+            List.of(
+                test,
+                before.plus(Amounts.ONE).where(attributes.or(members).not()).operator(),
+                RepeatedKeys.positions(rows, members).operator()),
+            NodePaths::withPosition));
+  }
+
+  private static String withPosition(RowFunctions.Row row) {
+    String test = row.text(0);
+    if (row.number(2) instanceof BigDecimal at) {
+      // A position straight after a key would be refused if that holds an array.
+      return "/*[self::" + test + "][" + at.toPlainString() + "]";
+    }
+    return "/"
+        + test
+        + (row.number(1) instanceof BigDecimal at ? "[" + at.toPlainString() + "]" : "");
   }
 
   private static Operator<long[]> is(NodeKind kind) {
@@ -121,8 +149,12 @@ final class NodePaths {
 
   private static String test(RowFunctions.Row row) {
     String name = row.text(0);
+    boolean isPlain =
+        (row.holds(1) || PLAIN_KEY.matcher(name).matches())
+            && !MisleadingNames.includes(row.text(6), name);
+    String test = isPlain ? name : byName(name);
     if (row.holds(2)) {
-      return "@" + name;
+      return "@" + test;
     }
     if (row.holds(3) || row.holds(4)) {
       return row.holds(3) ? "text()" : "comment()";
@@ -130,9 +162,7 @@ final class NodePaths {
     if (row.holds(5)) {
       return "processing-instruction(" + name + ")";
     }
-    return row.holds(1) || PLAIN_KEY.matcher(name).matches()
-        ? name
-        : "*[name() = '" + name.replace("'", "''") + "']";
+    return test;
   }
 
   private static Amounts namesakesBefore(Mask wanted, Mask siblings, Operator<Texts> test) {
