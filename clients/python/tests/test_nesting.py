@@ -51,3 +51,15 @@ class NestingTest(unittest.TestCase):
         self.assertEqual(self.exported("picked"), b'{"id":2,"up":1}\n{"id":3,"up":9}')
         with self.assertRaisesRegex(SpinecutError, "VERSION_MISMATCH"):
             self.client.query_into("flat-rows", "/json/_", "picked", if_version=stored.version + 1)
+
+    def test_ids_in_csv_are_as_written(self) -> None:
+        rows = b"id,up\n4e51,\n1.1,4e51\n1.10,4e51\n1.10.1,1.10\n"
+        self.client.ingest("steps", rows, format="csv")
+        tree = self.client.nest("steps", "plan", rows="/json/_", id="id", parent="up")
+        self.assertEqual(tree.orphans, 0)
+        above = "string-join(//_[id = '1.10.1']/ancestor::_/id, ' ')"
+        self.assertEqual(self.client.scalar("plan", above), "4e51 1.10")
+
+    def test_a_row_does_not_get_a_key_twice(self) -> None:
+        with self.assertRaisesRegex(SpinecutError, "already has the key 'up'.*--children"):
+            self.client.nest("flat-rows", "no", rows="/json/_", id="id", parent="up", children="up")

@@ -1,7 +1,9 @@
 """Sources other than one file of XML or JSON, on a real cluster."""
 
+import datetime as dt
 import gzip
 import io
+import json
 import os
 import subprocess
 import tempfile
@@ -58,3 +60,50 @@ class SourcesTest(unittest.TestCase):
         self.client.export("frames", out)
         expected = b'{"id":1152921504606846977,"x":0.1,"zip":"007"}\n{"id":2,"x":null,"zip":"12"}\n'
         self.assertEqual(out.getvalue(), expected)
+
+    def stored(self, column: object) -> list[object]:
+        self.client.ingest("frames", pd.DataFrame({"x": column}))
+        out = io.BytesIO()
+        self.client.export("frames", out)
+        return [json.loads(line)["x"] for line in out.getvalue().splitlines()]
+
+    def test_a_period_is_its_name_and_a_duration_its_seconds(self) -> None:
+        months = pd.Series(["2021-03", None], dtype="period[M]")
+        for column in months, months.astype(object), months.astype("category"):
+            self.assertEqual(self.stored(column), ["2021-03", None])
+        waits = pd.Series(pd.to_timedelta(["90s", None]))
+        for kind in "timedelta64[s]", "timedelta64[ns]", "duration[ms][pyarrow]", "category":
+            self.assertEqual(self.stored(waits.astype(kind)), [90, None], kind)
+        self.assertEqual(self.stored([[dt.timedelta(milliseconds=5)]]), [[0.005]])
+
+    def test_values_that_parquet_would_change_are_refused(self) -> None:
+        day, noon = dt.date(2021, 3, 1), dt.datetime(2021, 3, 1, 12)
+        zoned = noon.replace(tzinfo=dt.timezone(dt.timedelta(hours=2)))
+        for column in (
+            ["a", b"b"],
+            [day, noon],
+            [day, 7],
+            [noon, zoned],
+            [zoned.timetz()],
+            [{"at": [day]}, {"at": [noon]}],
+        ):
+            self.assertRaisesRegex(TypeError, "'x'", self.stored, pd.Series(column, dtype=object))
+        kept = [{"n": 1, "s": "a"}, {"n": 2.5, "s": None}, None]
+        self.assertEqual(self.stored(kept), kept)
+
+    def test_a_folder_gives_its_column(self) -> None:
+        file = self.folder / "year=2021" / "part.parquet"
+        file.parent.mkdir()
+        pd.DataFrame({"n": [4]}).to_parquet(file)
+        self.client.ingest("parts", file)
+        self.client.ingest("parts", [file], append=True)
+        self.assertEqual(self.client.scalar("parts", "sum(/json/_[year = 2021]/n)"), 8)
+
+    def test_arrow_has_the_values_of_mixed_leaves(self) -> None:
+        self.client.ingest("leaves", b'{"x":1}{"x":"a"}', format="jsonl")
+        self.assertEqual(self.client.arrow("leaves", "//x").column(0).to_pylist(), ["1", '"a"'])
+
+    def test_arrow_tells_objects_from_nodes(self) -> None:
+        self.client.ingest("leaves", b'{"x":1}', format="jsonl")
+        metadata = self.client.arrow("leaves", "/json/_").schema.field(0).metadata
+        self.assertEqual(metadata, {b"spinecut.encoding": b"json", b"spinecut.type": b"json"})

@@ -10,7 +10,7 @@
 //_[id < 3][s > p]/string(id) (: => 1 :)
 count(//_[s > p]) (: => error NOT_A_NUMBER :)
 //_[n != id]/string(id) (: => 1; 3 :)
-count(//_[ok = ed]), //_[ok != ed]/string(id) (: => 0; 1; 2; 3 :)
+count(//_[ok = ed]), //_[ok != ed]/string(id) (: => 0; 1; 2 :)
 //_[id = 1]/(ok > ed) (: => true :)
 count(//_[ok > ed]) (: => error TYPE_ERROR :)
 

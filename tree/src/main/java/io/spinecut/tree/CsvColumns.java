@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 
 /**
  * The columns whose cells came without a type, and what each holds. A cell is stored as what it
@@ -52,9 +51,20 @@ public record CsvColumns(Map<String, Content> byName) {
     return new CsvColumns(both);
   }
 
-  public CsvColumns without(Predicate<String> names) {
+  /**
+   * Without the names under which a document has numbers from a format that has types.
+   *
+   * @param untyped that document's own columns
+   */
+  public CsvColumns withoutTypedIn(Profile document, CsvColumns untyped) {
     Map<String, Content> kept = new HashMap<>(byName);
-    kept.keySet().removeIf(names);
+    kept.keySet()
+        .removeIf(name -> {
+          LabelTest test = LabelTest.named(NodeKind.ELEMENT, name);
+          return !untyped.byName.containsKey(name)
+              && (document.mayHaveType(test, JsonType.NUMBER)
+                  || document.mayHaveType(test, JsonType.BOOLEAN));
+        });
     return new CsvColumns(kept);
   }
 

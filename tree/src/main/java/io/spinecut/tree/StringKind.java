@@ -39,7 +39,9 @@ public enum StringKind {
   /** {@code false}, {@code False} or {@code FALSE}. */
   FALSE,
   /** An ISO date and a time whose hour isn't padded, or that has AM or PM. */
-  LOOSE_TIMESTAMP;
+  LOOSE_TIMESTAMP,
+  /** See {@link NamedDates}. */
+  NAMED_DATE;
 
   /** No form depends on more bytes than these. */
   public static final int MOST_BYTES = Numeral.MAX_BYTES + 1;
@@ -89,7 +91,7 @@ public enum StringKind {
   /** The kind that the census counts it under. */
   StringKind counted() {
     return switch (this) {
-      case AMOUNT, TIME_OF_DAY, INFINITY, FALSE -> OTHER;
+      case AMOUNT, TIME_OF_DAY, INFINITY, FALSE, NAMED_DATE -> OTHER;
       case LOOSE_TIMESTAMP -> DATE;
       default -> this;
     };
@@ -246,12 +248,16 @@ public enum StringKind {
     if (WrittenAmounts.isOne(text)) {
       return AMOUNT.form(WrittenAmounts.shape(text));
     }
+    if (NamedDates.isOne(text)) {
+      return NAMED_DATE.form(IRREGULAR);
+    }
     return IetfDates.isOne(text) ? IETF_DATE.form(IRREGULAR) : OTHER.form();
   }
 
   /** Whether a text of over 7 bytes, whose first comes after the digits, is sure to be a word. */
   public static boolean isSurelyOther(byte first, int length) {
     return !IetfDates.mayHaveLength(length)
+        && !NamedDates.mayBe(first, length)
         && !WrittenAmounts.mayBe(first, length)
         && (first != 'I' || length != "Infinity".length());
   }

@@ -2,6 +2,7 @@ package io.spinecut.tree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.tree.census.Census;
 import io.spinecut.tree.spine.Manifest;
 import java.math.BigDecimal;
 import java.util.List;
@@ -10,6 +11,15 @@ import org.junit.jupiter.api.Test;
 
 class CensusTest {
   private static final LabelTest SCORE = LabelTest.named(NodeKind.ELEMENT, "score");
+
+  @Test
+  void aValueThatAnAppendCompletesIsInTheRange() {
+    Census census = new Census();
+    Label score = new Label(NodeKind.ELEMENT, "score", JsonType.NONE);
+    census.tally(score, false).include(BigDecimal.ONE);
+    census.recountValue(score, "70", 1);
+    assertThat(census.describe(List.of()).names().getFirst().maximum()).isEqualTo("70");
+  }
 
   @Test
   void theProfileAndTheDescriptionAreExactAtEveryCut() {

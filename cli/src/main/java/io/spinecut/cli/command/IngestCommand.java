@@ -196,7 +196,9 @@ final class IngestCommand extends ClientCommand {
           boolean skips = input.skipBadLines && isFetched();
           var whole = new Upload(key, document, format, source, dtd, ifVersion, parts, skips, null);
           return client.ingest(
-              under != null ? whole.appendingUnder(under) : append ? whole.appending() : whole,
+              under != null
+                  ? whole.appendingUnder(QueryText.decoded(under))
+                  : append ? whole.appending() : whole,
               progress);
         };
     Runnable advise =

@@ -10,13 +10,16 @@ import io.spinecut.cluster.storage.proto.Origin;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.table.JsonCells;
 import io.spinecut.query.Query;
+import io.spinecut.query.model.Answer;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.results.rows.Column;
 import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.error.SpinecutException;
 import java.security.SecureRandom;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -33,6 +36,9 @@ public final class Nest implements Derivation {
           .setTail(ByteString.copyFromUtf8("]"))
           .build();
 
+  private final String rows;
+  private final String id;
+  private final String parent;
   private final Query query;
   private final Optional<String> children;
 
@@ -40,16 +46,23 @@ public final class Nest implements Derivation {
   public Nest(String rows, String id, String parent, Optional<String> children) {
     // An error in one then points at the user's own text, and none can end its parentheses early.
     Stream.of(rows, id, parent).forEach(text -> Parser.parse(text, Parameters.NONE));
-    this.query =
-        Query.parse(
-            "for $row in (%s)\nreturn [$row/(%s),\n$row/(%s),\nserialize($row)]"
-                .formatted(rows, id, parent));
+    this.rows = rows;
+    this.id = id;
+    this.parent = parent;
+    this.query = listing("");
     this.children = children;
     String key = children.orElse(DEFAULT_CHILDREN);
     if (key.isEmpty() || key.length() > LONGEST_KEY || !UTF_8.newEncoder().canEncode(key)) {
       throw SpinecutException.invalid(
           "BAD_REQUEST", "the key of the children has 1 to " + LONGEST_KEY + " whole characters");
     }
+  }
+
+  /** {@code step} is applied to each id. */
+  private Query listing(String step) {
+    return Query.parse(
+        "for $row in (%s)\nreturn [$row/(%s)%s,\n$row/(%s)%s,\nserialize($row)]"
+            .formatted(rows, id, step, parent, step));
   }
 
   @Override
@@ -70,7 +83,7 @@ public final class Nest implements Derivation {
     }
     Frame frame = source.isXml() ? source.root() : ARRAY;
     String key = source.isXml() ? "" : JsonCells.quoted(children.orElse(DEFAULT_CHILDREN));
-    Query.Result result = read(source);
+    Query.Result result = read(source, query);
     StoredTable table = Objects.requireNonNull(result.table());
     if (table.rows() == 0) {
       throw bad("the path selects no rows", result);
@@ -82,6 +95,12 @@ public final class Nest implements Derivation {
       throw bad(
           "an id or a parent is a row, an object or an array: give the path to a value inside it",
           result);
+    }
+    if (!source.isXml()) {
+      requireFreeKey(source);
+    }
+    if (pairAsWritten(source, table.columns())) {
+      table = Objects.requireNonNull(read(source, listing(" ! string()")).table());
     }
     try (var nesting =
         new Nesting(
@@ -97,8 +116,42 @@ public final class Nest implements Derivation {
     }
   }
 
+  private void requireFreeKey(Source source) {
+    String key = children.orElse(DEFAULT_CHILDREN);
+    String test = "exists((%s)/*[name() = $key])".formatted(rows);
+    if (holds(
+        source,
+        Query.parse(
+            "declare variable $key external; " + test, Parameters.of(Map.of("key", key))))) {
+      throw SpinecutException.invalid(
+          "BAD_ROWS",
+          "a row already has the key '%s': name another for its children with --children"
+              .formatted(key));
+    }
+  }
+
+  /**
+   * Whether ids are strings on one side, and on the other numbers of which one is written as such a
+   * string, but not in its shortest form. So it is where only one column of CSV holds codes.
+   */
+  private boolean pairAsWritten(Source source, List<Column> columns) {
+    var types = EnumSet.of(columns.get(0).type(), columns.get(1).type());
+    if (!types.remove(Column.Type.STRING) || types.isEmpty() || types.contains(Column.Type.EMPTY)) {
+      return false;
+    }
+    String odd =
+        "(for $row in (%s) return $row/(%s) ! string()[matches(., '^-?[0-9]+([.][0-9]*0|[.0-9]*[eE][+-]?[0-9]+)$')])";
+    return holds(
+        source, Query.parse(odd.formatted(rows, id) + " = " + odd.formatted(rows, parent)));
+  }
+
+  private static boolean holds(Source source, Query test) {
+    return source.first(test) instanceof Answer.Scalar(Answer.Atom value)
+        && value.text().equals("true");
+  }
+
   /** The user hasn't written this query, so its errors are put in terms of rows. */
-  private Query.Result read(Source source) {
+  private static Query.Result read(Source source, Query query) {
     try {
       return source.store(query);
     } catch (SpinecutException e) {

@@ -14,7 +14,9 @@ import io.spinecut.formats.Passage;
 import io.spinecut.formats.SliceChain;
 import io.spinecut.formats.SliceReport;
 import io.spinecut.formats.input.SkippedLines;
+import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.spine.Manifest;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -164,11 +166,24 @@ public final class Assembly {
             });
   }
 
-  /** Makes the version from the drafts. */
-  public void commit(Origin origin) {
+  /** What some versions know of their columns of CSV. */
+  public CsvColumns columnsOf(List<Version> sources) {
+    return sources.stream()
+        .map(it -> manifests.load(it).csvColumns())
+        .reduce(CsvColumns.NONE, CsvColumns::plus);
+  }
+
+  /**
+   * Makes the version from the drafts.
+   *
+   * @param columns those of its sources, whose codes it has as strings, but orders as they did
+   */
+  public void commit(Origin origin, CsvColumns columns) {
     requireWanted();
-    var _ =
-        new Finisher(services, manifests, upload, chain, slices, origin).finish(SkippedLines.NONE);
+    var finisher = new Finisher(services, manifests, upload, chain, slices, origin);
+    Manifest sealed = finisher.sealAll();
+    Manifest manifest = sealed.with(columns.withoutTypedIn(sealed.profile(), CsvColumns.NONE));
+    var _ = finisher.commit(manifest, SkippedLines.NONE, Optional.empty());
   }
 
   /**

@@ -36,7 +36,14 @@ enum CellKind {
       case NUMERAL, NUMBER, INFINITY ->
           YEARS.matcher(text).matches() ? YEAR : ZEROS.matcher(text).matches() ? PADDED : NUMBER;
       case AMOUNT -> AMOUNT;
-      case DATE, TIMESTAMP, SIGNED_DATE, IETF_DATE, LOCAL_DATE, LOOSE_TIMESTAMP, TIME_OF_DAY ->
+      case DATE,
+          TIMESTAMP,
+          SIGNED_DATE,
+          IETF_DATE,
+          LOCAL_DATE,
+          NAMED_DATE,
+          LOOSE_TIMESTAMP,
+          TIME_OF_DAY ->
           TIME;
       case OTHER, FALSE -> ofWord(text);
     };

@@ -12,19 +12,24 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The places where a query would pass over the items of a JSON array, if a member that it names
- * turned out to be one: a position on that member, and a named child step from it. They follow from
- * the query alone. Whether it reaches such an array is only seen while it runs.
+ * turned out to be one: a position on that member, and a named child step from it. A named step
+ * from its items would likewise pass over the member, if that were an object. They follow from the
+ * query alone. Whether it reaches such an array is only seen while it runs.
  */
 public final class ArrayUses {
   /** The name of an array's items. */
   public static final String ITEM = "_";
 
-  /** How deep in arrays of arrays a step's name is looked for. */
+  /**
+   * How deep in arrays of arrays a step's name is looked for in items alone. Below, it counts
+   * anywhere.
+   */
   public static final int MOST_NESTED = 4;
 
   private static final Set<String> BY_POSITION = Set.of("head", "tail", "subsequence");
@@ -34,7 +39,11 @@ public final class ArrayUses {
           "tail", "subsequence", "reverse", "unordered", "one-or-more", "outermost", "innermost");
 
   /** A child step to some names, from members of some names. */
-  public record Descent(Set<String> members, Set<String> names) {}
+  public record Descent(Set<String> members, Set<String> names) {
+    private Descent or(Descent other) {
+      return new Descent(union(members, other.members), union(names, other.names));
+    }
+  }
 
   /** When a predicate takes a position on members of some names. */
   public record Subscript(Set<String> members, When when) {}
@@ -54,20 +63,23 @@ public final class ArrayUses {
    *
    * @param members the names by which it asks for them
    * @param arrays the names of the members whose items they may be
+   * @param itemSteps the places of the steps named _ that lead from those members to them
    * @param trail the same number for paths that are written alike, but for a last step to items
    */
-  private record Origin(Set<String> members, Set<String> arrays, Extent extent, int trail) {
-    static final Origin ONE = new Origin(Set.of(), Set.of(), Extent.ONE, 0);
+  private record Origin(
+      Set<String> members, Set<String> arrays, Set<Integer> itemSteps, Extent extent, int trail) {
+    static final Origin ONE = new Origin(Set.of(), Set.of(), Set.of(), Extent.ONE, 0);
     static final Origin ANY = ONE.as(Extent.ANY);
 
     Origin as(Extent other) {
-      return new Origin(members, arrays, other, trail);
+      return new Origin(members, arrays, itemSteps, other, trail);
     }
 
     Origin or(Origin other) {
       return new Origin(
           union(members, other.members),
           union(arrays, other.arrays),
+          Stream.concat(itemSteps.stream(), other.itemSteps.stream()).collect(Collectors.toSet()),
           extent == other.extent ? extent : Extent.ANY,
           trail == other.trail ? trail : 0);
     }
@@ -97,14 +109,32 @@ public final class ArrayUses {
     }
   }
 
-  /** A named child step, and the members from which it is known to start: themselves, or items. */
+  /**
+   * A named child step, and the members from which it is known to start.
+   *
+   * @param members those whose items it leaves out
+   * @param objects those of which it takes only the items
+   */
   private record Found(
-      int position, String name, Set<String> members, Set<String> arrays, int trail) {}
+      int position, String name, Set<String> members, Set<String> objects, Origin from) {
+    /** Without what another step, which is its other half, takes. */
+    Found beside(Found other) {
+      return other.name.equals(name) && other.from.trail == from.trail
+          ? new Found(
+              position,
+              name,
+              without(members, other.from.arrays),
+              without(objects, other.from.members),
+              from)
+          : this;
+    }
+  }
 
   private final Program program;
   private final List<Found> steps = new ArrayList<>();
   private final Map<String, Integer> trails = new HashMap<>();
   private final Map<Integer, Descent> descents = new HashMap<>();
+  private final Map<Integer, Descent> throughItems = new HashMap<>();
   private final IdentityHashMap<Expr, Subscript> subscripts = new IdentityHashMap<>();
   private final IdentityHashMap<Expr, Set<String>> counted = new IdentityHashMap<>();
 
@@ -126,10 +156,10 @@ public final class ArrayUses {
     for (Found step : uses.steps) {
       if (!step.members.isEmpty()) {
         uses.descents.merge(
-            step.position,
-            new Descent(step.members, Set.of(step.name)),
-            (one, other) ->
-                new Descent(union(one.members, other.members), union(one.names, other.names)));
+            step.position, new Descent(step.members, Set.of(step.name)), Descent::or);
+      }
+      for (int items : step.objects.isEmpty() ? Set.<Integer>of() : step.from.itemSteps) {
+        uses.throughItems.merge(items, new Descent(step.objects, Set.of(step.name)), Descent::or);
       }
     }
     return uses;
@@ -138,6 +168,14 @@ public final class ArrayUses {
   /** Null unless the step goes from a named member to a named child. */
   public @Nullable Descent descent(Expr.Step step) {
     return step.axis() == Axis.CHILD ? descents.get(step.position()) : null;
+  }
+
+  /**
+   * Null unless the step goes from a named member to its items, and another from those to a named
+   * child.
+   */
+  public @Nullable Descent throughItems(Expr.Step step) {
+    return step.axis() == Axis.CHILD ? throughItems.get(step.position()) : null;
   }
 
   /** Null unless the predicate may take a position on one named member. */
@@ -200,7 +238,8 @@ public final class ArrayUses {
       }
       case Expr.Filter(_, Expr base, Expr predicate) -> {
         Origin kept = filter(visit(base, scope), predicate, scope);
-        yield new Origin(kept.members, kept.arrays, kept.extent, trail(kept, predicate));
+        yield new Origin(
+            kept.members, kept.arrays, kept.itemSteps, kept.extent, trail(kept, predicate));
       }
       case Expr.Call call -> call(call, scope);
       case Expr.Flwor flwor -> flwor(flwor, scope);
@@ -250,16 +289,11 @@ public final class ArrayUses {
     int first = steps.size();
     List<Origin> origins = visitAll(Exprs.operands(expr), scope);
     List<Found> inside = steps.subList(first, steps.size());
-    for (Found other : inside.stream().filter(it -> !it.arrays.isEmpty()).toList()) {
-      inside.replaceAll(step ->
-          other.name.equals(step.name) && other.trail == step.trail
-              ? new Found(
-                  step.position,
-                  step.name,
-                  without(step.members, other.arrays),
-                  step.arrays,
-                  step.trail)
-              : step);
+    for (int items = 0; items < inside.size(); items++) {
+      for (int at = 0; !inside.get(items).from.arrays.isEmpty() && at < inside.size(); at++) {
+        inside.set(at, inside.get(at).beside(inside.get(items)));
+        inside.set(items, inside.get(items).beside(inside.get(at)));
+      }
     }
     return origins;
   }
@@ -292,7 +326,11 @@ public final class ArrayUses {
     for (String member : isChild ? members : Set.<String>of()) {
       steps.add(
           new Found(
-              step.position(), member, without(named(from), from.arrays), from.arrays, from.trail));
+              step.position(),
+              member,
+              without(named(from), from.arrays),
+              without(from.arrays, union(from.members, Set.of(ITEM))),
+              from));
     }
     boolean isOne =
         step.axis() == Axis.SELF || step.axis() == Axis.PARENT || (isChild && members.size() == 1);
@@ -302,8 +340,13 @@ public final class ArrayUses {
         step.axis() == Axis.SELF && names.isEmpty()
             ? from
             : isChild && members.isEmpty()
-                ? new Origin(names, from.members, extent, items(from, step))
-                : new Origin(names, Set.of(), extent, trail(from, step));
+                ? new Origin(
+                    names,
+                    from.members,
+                    names.isEmpty() ? Set.of() : Set.of(step.position()),
+                    extent,
+                    items(from, step))
+                : new Origin(names, Set.of(), Set.of(), extent, trail(from, step));
     for (Expr predicate : step.predicates()) {
       nodes = filter(nodes, predicate, scope);
     }

@@ -13,6 +13,7 @@ import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.logical.Program;
+import io.spinecut.query.lower.value.CodeColumns;
 import io.spinecut.query.rewrite.Correlations;
 import io.spinecut.results.rows.Column;
 import io.spinecut.results.rows.ColumnSurvey;
@@ -239,7 +240,8 @@ public final class ColumnTypes {
             JSON)
         .forEach((stored, shown) -> {
           if (profile.mayHaveType(test, stored)) {
-            types.add(shown);
+            boolean isCode = shown != JSON && CodeColumns.cover(items.nodes(), profile);
+            types.add(isCode ? STRING : shown);
           }
         });
     return new ItemKinds(Labels.NONE, types, Math.max(items.places(), profile.places(test)));

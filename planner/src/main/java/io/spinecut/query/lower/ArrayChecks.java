@@ -39,6 +39,9 @@ final class ArrayChecks {
 
   /** For a step from the rows in hand. */
   void checkStep(Context context, Expr.Step step) {
+    if (uses.throughItems(step) instanceof ArrayUses.Descent descent) {
+      refuseObjects(context, descent);
+    }
     if (!(uses.descent(step)
         instanceof ArrayUses.Descent(Set<String> members, Set<String> names))) {
       return;
@@ -50,7 +53,7 @@ final class ArrayChecks {
         context
             .compilation()
             .check(
-                Mask.of(missed).and(itemsOf(context, suspects).scan(Axis.PARENT)),
+                Mask.of(missed).and(inItemsOf(context, suspects)),
                 CODE,
                 ("%1$s can be an array, and this would miss the %2$s of its items: write %1$s//%2$s,"
                         + " or (%1$s | %1$s/_)/%2$s for only the member and its items")
@@ -59,8 +62,26 @@ final class ArrayChecks {
     }
   }
 
+  private static void refuseObjects(Context context, ArrayUses.Descent descent) {
+    List<String> suspects = suspects(context, descent.members(), JsonType.OBJECT);
+    for (String name : suspects.isEmpty() ? Set.<String>of() : descent.names()) {
+      Labels missed = Labels.named(NodeKind.ELEMENT, name);
+      if (context.compilation().mayOccur(missed)) {
+        context
+            .compilation()
+            .check(
+                Mask.of(missed)
+                    .and(ofType(suspects, JsonType.OBJECT).and(context.live()).scan(Axis.PARENT)),
+                CODE,
+                ("%1$s can be an object, and this would miss its own %2$s: write %1$s//%2$s,"
+                        + " or (%1$s | %1$s/_)/%2$s for only the member and its items")
+                    .formatted(spelled(suspects), spelled(name)));
+      }
+    }
+  }
+
   /** Looking up, unlike down, takes no pass where the manifest has the ancestors' labels. */
-  private static Mask itemsOf(Context context, List<String> members) {
+  private static Mask inItemsOf(Context context, List<String> members) {
     Mask items = Mask.of(ITEMS).and(arrays(members).and(context.live()).scan(Axis.PARENT));
     Mask inner = arrays(suspects(context, Set.of(ArrayUses.ITEM)));
     Mask all = items;
@@ -68,7 +89,11 @@ final class ArrayChecks {
       items = Mask.of(ITEMS).and(inner.and(items).scan(Axis.PARENT));
       all = all.or(items);
     }
-    return all;
+    Mask near = all.scan(Axis.PARENT);
+    return inner.isNone()
+            || !context.compilation().profile().mayBeDeeperThan(ArrayUses.MOST_NESTED + 2)
+        ? near
+        : near.or(inner.and(items).scan(Axis.ANCESTOR));
   }
 
   /** For a predicate that is about to filter some items. */
@@ -131,20 +156,26 @@ final class ArrayChecks {
 
   /** Those of some names that an array may have. */
   private static List<String> suspects(Context context, Set<String> members) {
+    return suspects(context, members, JsonType.ARRAY);
+  }
+
+  private static List<String> suspects(Context context, Set<String> members, JsonType type) {
     return members.stream()
         .filter(name ->
             context
                 .compilation()
                 .profile()
-                .mayHaveType(LabelTest.named(NodeKind.ELEMENT, name), JsonType.ARRAY))
+                .mayHaveType(LabelTest.named(NodeKind.ELEMENT, name), type))
         .toList();
   }
 
   private static Mask arrays(List<String> names) {
+    return ofType(names, JsonType.ARRAY);
+  }
+
+  private static Mask ofType(List<String> names, JsonType type) {
     return names.stream()
-        .map(name ->
-            Mask.of(
-                Nodes.labelled(LabelTest.named(NodeKind.ELEMENT, name).ofTypes(JsonType.ARRAY))))
+        .map(name -> Mask.of(Nodes.labelled(LabelTest.named(NodeKind.ELEMENT, name).ofTypes(type))))
         .reduce(Mask.NONE, Mask::or);
   }
 

@@ -17,7 +17,10 @@ import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.rewrite.AnalyzedStrings;
 import io.spinecut.tree.JsonType;
+import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Profile;
+import io.spinecut.tree.StringKind;
 
 /** Nodes as a condition. They test existence, which is ambiguous where one is a JSON false. */
 final class Conditions {
@@ -46,7 +49,11 @@ final class Conditions {
   }
 
   private static boolean mayHaveBooleans(Context context) {
-    return context.compilation().profile().mayHaveType(Labels.ELEMENTS.toTest(), JsonType.BOOLEAN);
+    Profile profile = context.compilation().profile();
+    LabelTest elements = Labels.ELEMENTS.toTest();
+    return profile.mayHaveType(elements, JsonType.BOOLEAN)
+        || (profile.mayHaveType(elements, JsonType.STRING)
+            && profile.stringForms(elements).mayHave(StringKind.FALSE));
   }
 
   private static void refuseFalse(Context context, Nodes self) {
@@ -56,6 +63,11 @@ final class Conditions {
         truth.present().and(member).and(truth.value().not()),
         "TYPE_ERROR",
         "a member that is false is ambiguous as a condition: write %1$s = true(), %1$s = false() or exists(%1$s)"
+            .formatted(Compilation.NODE_NAME));
+    context.check(
+        member.and(Coercions.spelledFalse(context.where(member), Atoms.valueOf(context, self))),
+        "TYPE_ERROR",
+        "a member that spells false is ambiguous as a condition: write lower-case(%1$s) = 'true' or exists(%1$s)"
             .formatted(Compilation.NODE_NAME));
   }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -159,6 +160,20 @@ class ArrayChecksTest {
   void aSoundQueryIsAnswered(String query, String answer) {
     for (LocalDocument document : DOCUMENTS) {
       assertThat(Answers.of(query, document)).isEqualTo(answer);
+    }
+  }
+
+  @Test
+  void anItemIsFoundInArraysOfAnyDepth() {
+    for (int depth = 1; depth < 9; depth++) {
+      String json =
+          "{\"line\":"
+              + "[".repeat(depth)
+              + "{\"qty\":1}"
+              + "]".repeat(depth)
+              + ",\"o\":{\"line\":{}}}";
+      assertThat(Answers.of("sum(//line/qty)", ingest(json, Format.JSON, 3)))
+          .isEqualTo("error MISLEADING_PATH");
     }
   }
 

@@ -76,6 +76,9 @@ class CodeColumnsTest {
           sort(//fee) ! string() ~ '9' '20.0' '100' 'waived'
           sort(distinct-values(//fee)) ~ '9' '20.0' '100' 'waived'
           for $r in /json/_ group by $k := $r/fee order by $k return $k ~ '9' '20.0' '100' 'waived'
+          count(/json/_[fee != 'waived'][fee > zip]) ~ 1
+          count(for $a in /json/_, $b in /json/_ where $a/zip = $b/old return $a) ~ 3
+          count(/json/_[zip = old]), count(/json/_[old = //zip]) ~ 1 3
           substring(serialize(/json/_[1]), 1, 13) ~ '{"key":"2e3",'
           """)
   void codesAreAsWrittenAndAmountsAreNumbers(String query, String answer) {

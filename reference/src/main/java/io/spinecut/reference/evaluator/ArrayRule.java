@@ -1,6 +1,7 @@
 package io.spinecut.reference.evaluator;
 
 import io.spinecut.query.logical.ArrayUses;
+import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Program;
 import io.spinecut.tree.JsonType;
@@ -22,6 +23,15 @@ final class ArrayRule {
         && isArray(from, members)) {
       refuseInItems(from, names, ArrayUses.MOST_NESTED);
     }
+    if (uses.throughItems(step) instanceof ArrayUses.Descent(Set<String> members, Set<String> names)
+        && from.jsonType == JsonType.OBJECT
+        && members.contains(from.name)) {
+      for (TreeNode member : from.children) {
+        if (names.contains(member.name)) {
+          throw Untyped.of(member).fault(CODE, "in an object that was taken for an array");
+        }
+      }
+    }
   }
 
   private static void refuseInItems(TreeNode array, Set<String> names, int levels) {
@@ -29,7 +39,8 @@ final class ArrayRule {
       if (item.jsonType == JsonType.ARRAY && levels > 1) {
         refuseInItems(item, names, levels - 1);
       }
-      for (TreeNode member : item.children) {
+      boolean isTooDeep = item.jsonType == JsonType.ARRAY && levels == 1;
+      for (TreeNode member : isTooDeep ? item.along(Axis.DESCENDANT) : item.children) {
         if (names.contains(member.name) && member.jsonType != JsonType.NONE) {
           throw Untyped.of(member).fault(CODE, "in an item of an array");
         }

@@ -47,6 +47,8 @@ record Comparison(Relation relation) {
       case String string when value.type() == JsonType.NUMBER && !string.equals(value.text()) ->
           unequal(value);
       case String _ when value.type() == JsonType.NUMBER -> !unequal(value);
+      case String string when isEquality() && value.type() == JsonType.STRING ->
+          ofTyped(StringRule.clock(value.text()), StringRule.clock(string));
       case String string -> ofTyped(value.text(), string);
       case Boolean _ when value.type() == JsonType.NONE || value.type() == JsonType.BOOLEAN ->
           ofConverted(value.asBoolean(), other);
@@ -73,19 +75,26 @@ record Comparison(Relation relation) {
               && !right.isBlank()
               && unequal(left.type() == JsonType.BOOLEAN ? left : right);
     }
+    if (left.type() == JsonType.NULL || right.type() == JsonType.NULL) {
+      return false;
+    }
     return left.type() == JsonType.NUMBER || right.type() == JsonType.NUMBER
         ? ofConverted(left.asNumber(), right.asNumber())
-        : relation == Relation.EQUAL || relation == Relation.NOT_EQUAL
+        : isEquality() && left.type() != right.type()
             ? ofTyped(left.text(), right.text())
             : ofTyped(StringRule.toOrder(left).text(), StringRule.toOrder(right).text());
   }
 
   /** Values of different types are unequal, and have no order. */
   private boolean unequal(Untyped culprit) {
-    if (relation != Relation.EQUAL && relation != Relation.NOT_EQUAL) {
+    if (!isEquality()) {
       throw culprit.fault("TYPE_ERROR", "of a type that has no order with the other side's");
     }
     return relation == Relation.NOT_EQUAL;
+  }
+
+  private boolean isEquality() {
+    return relation == Relation.EQUAL || relation == Relation.NOT_EQUAL;
   }
 
   private Comparison mirrored() {

@@ -272,8 +272,10 @@ final class Functions {
     boolean object = atom instanceof Untyped value && value.type() == JsonType.OBJECT;
     if (number == Special.NAN && Values.isText(atom) && !object) {
       String text = Values.string(atom);
-      if (Values.trim(text.substring(0, Math.min(text.length(), 1025)))
-          .matches("[+-]?(INF|([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]+)?)")) {
+      boolean isJson = atom instanceof Untyped node && node.type() == JsonType.STRING;
+      if ((isJson && text.matches("[+-]?(inf|Inf|Infinity)"))
+          || Values.trim(text.substring(0, Math.min(text.length(), 1025)))
+              .matches("[+-]?(INF|([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]+)?)")) {
         throw SpinecutException.invalid("NOT_A_NUMBER", "a number is infinite or too long");
       }
     }

@@ -35,6 +35,19 @@ final class StringRule {
   private static final Pattern LOCAL_DATE =
       Pattern.compile(
           "(?s)(\\d{4}([-/.])\\d\\d?\\2\\d\\d?|\\d\\d?([-/.])\\d\\d?\\3\\d{4}|\\d\\d?/\\d\\d?/\\d\\d)([ ,].*)?");
+  private static final String UNIT =
+      "([$€£¥₹₩₽₺₪%]|(R|US|A|C)\\$|kr|zł|USD|EUR|GBP|CHF|JPY|CAD|AUD|CNY|INR)";
+  private static final Pattern AMOUNT =
+      Pattern.compile(
+          "SIGN?DIGITS(SPACE?UNIT)?|(SIGN?UNITSPACE?|UNITSPACE?SIGN)DIGITS"
+              .replace(
+                  "DIGITS",
+                  "(\\d+([.,]\\d+)?|\\d{1,3}((,\\d{2,3})*,\\d{3}(\\.\\d+)?|(\\.\\d{3})+(,\\d+)?"
+                      + "|((['’]|SPACE)\\d{3})+([.,]\\d+)?))")
+              .replace("SIGN", "[-+−]")
+              .replace("SPACE", "[ \u00a0\u202f]")
+              .replace("UNIT", UNIT));
+  private static final String LOOSE_TIME = "[T ](\\d:\\d\\d.*|\\d\\d:\\d\\d[0-9:.]* ?(?i:[ap]m))";
   private static final Pattern PLACEHOLDER =
       Pattern.compile("(?i)#?n/a|nan?|null|none|unknown|\\\\n|--?|\\?");
 
@@ -43,10 +56,44 @@ final class StringRule {
 
   private final IdentityHashMap<Object, Use> uses = new IdentityHashMap<>();
 
+  /** The JSON strings on one side of an equality, and those with the strings that are no nodes. */
+  private static final class Side {
+    final Set<String> nodes = new HashSet<>();
+    final Set<String> all = new HashSet<>();
+
+    void add(List<Object> atoms) {
+      for (Object atom : atoms) {
+        if (atom instanceof Untyped value
+            && value.type() == JsonType.STRING
+            && isIso(value.text())) {
+          nodes.add(value.text());
+          all.add(value.text());
+        } else if (atom instanceof String text && isIso(text)) {
+          all.add(text);
+        }
+      }
+    }
+
+    boolean misleadsBeside(Side other) {
+      return hasTimeAndDate(nodes, other.all)
+          || hasTimeAndDate(other.all, nodes)
+          || zonesDiffer(nodes, other.all);
+    }
+
+    private static boolean hasTimeAndDate(Set<String> times, Set<String> dates) {
+      return (times.stream().anyMatch(StringRule::isTimestamp)
+              && !dates.stream().allMatch(StringRule::isTimestamp))
+          || (times.stream().anyMatch(StringRule::isLoose)
+              && !dates.stream().allMatch(StringRule::isLoose));
+    }
+  }
+
   private static final class Use {
     final List<Untyped> left = new ArrayList<>();
     final List<Untyped> right = new ArrayList<>();
     final Map<String, List<Untyped>> byLiteral = new HashMap<>();
+    final Side equatedLeft = new Side();
+    final Side equatedRight = new Side();
     final List<Untyped> keys = new ArrayList<>();
     boolean sorts;
   }
@@ -77,6 +124,10 @@ final class StringRule {
       use.right.addAll(nodes(right));
       noteLiterals(use, left, right);
       noteLiterals(use, right, left);
+    } else {
+      Use use = uses.computeIfAbsent(comparison, _ -> new Use());
+      use.equatedLeft.add(left);
+      use.equatedRight.add(right);
     }
   }
 
@@ -115,12 +166,17 @@ final class StringRule {
 
   /** A JSON timestamp is ordered by its clock alone, however many zeros end that. */
   static Untyped toOrder(Untyped value) {
-    if (value.type() != JsonType.STRING || !isTimestamp(value.text())) {
-      return value;
-    }
-    String seconds =
-        value.text().substring(16).replaceAll("[^0-9:.].*", "").replaceAll("[0:.]*$", "");
-    return new Untyped(value.text().substring(0, 16) + seconds, value.type(), value.node());
+    return value.type() == JsonType.STRING
+        ? new Untyped(clock(value.text()), value.type(), value.node())
+        : value;
+  }
+
+  /** The same for any text, which stays as it is unless it is a timestamp. */
+  static String clock(String text) {
+    return isTimestamp(text)
+        ? text.substring(0, 16)
+            + text.substring(16).replaceAll("[^0-9:.].*", "").replaceAll("[0:.]*$", "")
+        : text;
   }
 
   /** Its digits, as a fraction. */
@@ -145,6 +201,9 @@ final class StringRule {
       if ((texts(use.keys, JsonType.STRING, JsonType.NONE).stream().anyMatch(StringRule::isNumeral)
               && !texts(use.keys, JsonType.NUMBER).isEmpty())
           || (use.sorts && misleadsEitherWay(keys, keys))
+          || (use.sorts && !texts(use.keys, JsonType.NUMBER).isEmpty() && belongAmongNumbers(keys))
+          || use.equatedLeft.misleadsBeside(use.equatedRight)
+          || use.equatedRight.misleadsBeside(use.equatedLeft)
           || misleadsEitherWay(texts(use.left, JsonType.STRING), texts(use.right, JsonType.STRING))
           || use.byLiteral.entrySet().stream()
               .anyMatch(it -> misleadsAgainst(it.getValue(), it.getKey()))) {
@@ -172,10 +231,19 @@ final class StringRule {
       return true;
     }
     if (!isIso(literal)) {
-      return (isNumeral(literal) || isSigned(literal) || isIetf(literal) || isLocal(literal))
+      return (isNumeral(literal)
+              || isSigned(literal)
+              || isIetf(literal)
+              || isLocal(literal)
+              || isAmount(literal)
+              || isTime(literal)
+              || hasNamedMonth(literal))
           && misleads(strings, Set.of(literal));
     }
     if (!texts(values, JsonType.STRING, JsonType.BOOLEAN).stream().allMatch(StringRule::isIso)) {
+      return true;
+    }
+    if (hasLooseTime(strings, Set.of(literal)) || hasLooseTime(Set.of(literal), strings)) {
       return true;
     }
     Matcher parts = TIMESTAMP.matcher(literal);
@@ -190,7 +258,43 @@ final class StringRule {
   }
 
   private static boolean misleadsEitherWay(Set<String> left, Set<String> right) {
-    return misleads(left, right) || misleads(right, left) || zonesDiffer(left, right);
+    return misleads(left, right)
+        || misleads(right, left)
+        || zonesDiffer(left, right)
+        || hasLooseTime(left, right)
+        || hasLooseTime(right, left);
+  }
+
+  private static boolean hasLooseTime(Set<String> values, Set<String> others) {
+    return values.stream().anyMatch(StringRule::isLoose)
+        && others.stream().anyMatch(it -> isLoose(it) || isTimestamp(it));
+  }
+
+  /** Whether one would have to come before some number, and none is a mere word. */
+  private static boolean belongAmongNumbers(Set<String> strings) {
+    return strings.stream().anyMatch(it -> isAmount(it) || it.matches("-(inf|Inf|INF|Infinity)"))
+        && strings.stream()
+            .allMatch(it ->
+                isAmount(it)
+                    || isTime(it)
+                    || hasNamedMonth(it)
+                    || isIso(it)
+                    || isLocal(it)
+                    || isSigned(it)
+                    || isIetf(it)
+                    || PLACEHOLDER.matcher(it).matches()
+                    || it.matches("[+-]?(inf|Inf|INF|Infinity)|false|False|FALSE"));
+  }
+
+  private static boolean amountsDiffer(Set<String> values, Set<String> others) {
+    Predicate<String> isNumber = it -> isAmount(it) || isNumeral(it);
+    return values.stream().allMatch(isNumber)
+        && Stream.concat(values.stream(), others.stream()).anyMatch(StringRule::isAmount)
+        && differ(
+            values,
+            others,
+            isNumber,
+            it -> it.matches(".*[-−(].*") ? "" : it.replaceAll("\\d", "0"));
   }
 
   private static boolean misleads(Set<String> all, Set<String> others) {
@@ -200,10 +304,20 @@ final class StringRule {
         && ((values.stream().allMatch(StringRule::isIetf) && !others.isEmpty())
             || (values.stream().allMatch(it -> isLocal(it) || isIso(it))
                 && values.stream()
-                    .anyMatch(it -> isLocal(it) && !it.matches("(?s)\\d{4}.\\d\\d.\\d\\d.*"))
+                    .anyMatch(it ->
+                        isLocal(it)
+                            && !it.matches("(?s)\\d{4}.\\d\\d.\\d\\d(?!" + LOOSE_TIME + "\\z).*"))
                 && !others.isEmpty())
             || (values.stream().allMatch(StringRule::isNumeral)
                 && differ(values, others, StringRule::isNumeral, StringRule::digits))
+            || (values.stream().allMatch(StringRule::hasNamedMonth) && !others.isEmpty())
+            || amountsDiffer(values, others)
+            || (values.stream().allMatch(StringRule::isTime)
+                && differ(
+                    values,
+                    others,
+                    StringRule::isTime,
+                    it -> it.matches("(?i).*m") ? "" : "hour of " + it.indexOf(':')))
             || (values.stream().allMatch(StringRule::isSigned)
                 && differ(
                     values, others, StringRule::isSigned, it -> digits(it.split("(?<=.)-")[0]))));
@@ -240,6 +354,27 @@ final class StringRule {
 
   private static boolean isNumeral(String text) {
     return Values.number(text) instanceof BigDecimal;
+  }
+
+  private static boolean isAmount(String text) {
+    return text.length() <= 40
+        && !isNumeral(text)
+        && AMOUNT.matcher(text.replaceFirst("^\\((.*)\\)$", "$1")).matches();
+  }
+
+  private static boolean hasNamedMonth(String text) {
+    String month =
+        "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)";
+    return text.matches(
+        "(?i)\\d\\d?[ -]%1$s[ -](\\d\\d){1,2}|%1$s \\d\\d?,? \\d{4}".formatted(month));
+  }
+
+  private static boolean isTime(String text) {
+    return text.matches("\\d\\d?:\\d\\d[0-9:.]*( ?(?i:[ap]m))?");
+  }
+
+  private static boolean isLoose(String text) {
+    return text.matches("(?s)\\d{4}-\\d\\d-\\d\\d" + LOOSE_TIME);
   }
 
   private static boolean isIso(String text) {

@@ -36,9 +36,9 @@ record Untyped(String text, JsonType type, TreeNode node) {
   }
 
   static boolean isFalseMember(TreeNode node) {
-    return node.jsonType == JsonType.BOOLEAN
+    return (node.jsonType == JsonType.BOOLEAN || node.jsonType == JsonType.STRING)
         && !node.name.equals("_")
-        && node.stringValue().equals("false");
+        && node.stringValue().matches("false|False|FALSE");
   }
 
   /** Itself, unless it is an array or an object. */

@@ -108,7 +108,8 @@ final class Cases {
     SplittableRandom random = new SplittableRandom(seed);
     String[] palettes =
         ("padded counts sometimes-quoted codes numbers-and-words days utc east zones named-months"
-                + " signed-years local-dates counts-or-none one-second")
+                + " signed-years local-dates counts-or-none one-second amounts amounts-and-numbers"
+                + " hours named-days loose-times")
             .split(" ", -1);
     String x = palettes[random.nextInt(palettes.length)];
     String y = random.nextBoolean() ? x : palettes[random.nextInt(palettes.length)];

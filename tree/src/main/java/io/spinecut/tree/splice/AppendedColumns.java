@@ -2,8 +2,6 @@ package io.spinecut.tree.splice;
 
 import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.Description;
-import io.spinecut.tree.JsonType;
-import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
@@ -45,17 +43,10 @@ record AppendedColumns(Manifest base, Manifest source) {
         .collect(Collectors.toCollection(() -> new TreeSet<>(base.csvColumns().byName().keySet())));
   }
 
-  /** Without the names under which either has numbers from a format that has types. */
   CsvColumns merged() {
     return base.csvColumns()
         .plus(source.csvColumns())
-        .without(name -> hasOwnTypes(base, name) || hasOwnTypes(source, name));
-  }
-
-  private static boolean hasOwnTypes(Manifest part, String name) {
-    LabelTest test = LabelTest.named(NodeKind.ELEMENT, name);
-    return !part.csvColumns().byName().containsKey(name)
-        && (part.profile().mayHaveType(test, JsonType.NUMBER)
-            || part.profile().mayHaveType(test, JsonType.BOOLEAN));
+        .withoutTypedIn(base.profile(), base.csvColumns())
+        .withoutTypedIn(source.profile(), source.csvColumns());
   }
 }

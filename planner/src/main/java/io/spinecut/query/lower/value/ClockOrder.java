@@ -90,7 +90,7 @@ final class ClockOrder {
         && StringKind.of(StringKind.formOf(text)) == StringKind.TIMESTAMP;
   }
 
-  private static void shorten(Slice text) {
+  static void shorten(Slice text) {
     byte[] bytes = text.bytes();
     if (isTimestamp(text)) {
       int kept = text.start() + MINUTE_END;

@@ -7,6 +7,7 @@ import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.lower.value.Atom.Truth;
 import io.spinecut.tree.JsonType;
+import io.spinecut.tree.StringKind;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -119,8 +120,11 @@ public final class Coercions {
 
   /** Fails the query on the strings that spreadsheets and Python write for Booleans. */
   static void refuseSpelledTruths(Context context, Textual value) {
+    // Among codes, the usual spellings are strings too.
+    Stream<String> usual =
+        value.types().strings().mayBeAmounts() ? Stream.of("true", "false") : Stream.empty();
     Mask spelled =
-        Stream.of("True", "False", "TRUE", "FALSE")
+        Stream.concat(usual, Stream.of("True", "False", "TRUE", "FALSE"))
             .map(word -> isWord(context.where(value.present()), value.text(), word))
             .reduce(Mask.NONE, Mask::or);
     Atoms.refuseValue(
@@ -129,6 +133,19 @@ public final class Coercions {
         value.present().and(spelled),
         "TYPE_ERROR",
         "a string that spells a Boolean never equals one: write lower-case(x) = 'true'");
+  }
+
+  /** The rows whose value is a JSON string that spells false. */
+  public static Mask spelledFalse(Context context, Textual value) {
+    Mask strings = ofType(value, JsonType.STRING).present();
+    if (strings.isNone() || !value.types().forms().mayHave(StringKind.FALSE)) {
+      return Mask.NONE;
+    }
+    Text text = ofType(value, JsonType.STRING).text();
+    return strings.and(
+        Stream.of("false", "False", "FALSE")
+            .map(word -> isWord(context.where(strings), text, word))
+            .reduce(Mask.NONE, Mask::or));
   }
 
   /** A cast, which takes true, false, 1 and 0. A node's blank value is missing. */

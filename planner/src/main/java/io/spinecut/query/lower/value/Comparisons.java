@@ -82,15 +82,22 @@ public final class Comparisons {
   /** {@code items = set}, under the rules for one literal of the set's type. */
   public static Mask anyIn(Context context, Value items, LiteralSet set) {
     Atom model = set.isNumeric() ? Numeric.of(Amounts.ZERO) : Textual.of(Text.of(""));
+    Value atoms = Dates.comparable(context, pool(Sequences.atomize(context, items)));
+    Value samples =
+        !set.isNumeric() && TimeEquality.mayHaveDates(atoms) ? TimeEquality.samples(set) : model;
     return ValueComparison.of(
         context,
         Relation.EQUAL,
-        Dates.comparable(context, pool(Sequences.atomize(context, items))),
-        model,
-        (values, _) ->
-            values instanceof Atom one
-                ? Literals.contain(context, set, model, one)
-                : any(context, values, (inner, atom) -> Literals.contain(inner, set, model, atom)));
+        atoms,
+        samples,
+        (values, converted) -> {
+          boolean asClocks =
+              !ItemTypes.leaves(converted).toList().equals(ItemTypes.leaves(samples).toList());
+          LiteralSet sought = asClocks ? TimeEquality.clocks(set) : set;
+          return values instanceof Atom one
+              ? Literals.contain(context, sought, model, one)
+              : any(context, values, (inner, atom) -> Literals.contain(inner, sought, model, atom));
+        });
   }
 
   /** The same values, in any order and number, as paths that each end in values of one type. */

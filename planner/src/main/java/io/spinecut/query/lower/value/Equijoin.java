@@ -144,8 +144,9 @@ public final class Equijoin {
   }
 
   /**
-   * Without most of the rows that have no match, if the other side turns out smaller. Null often
-   * stands for no key at all, so its rows don't count, and stay only if the other side has it too.
+   * Without most of the rows that have no match, if the other side turns out smaller. The empty
+   * string often stands for no key at all, so its rows don't count, and stay only if the other side
+   * has it too.
    */
   private static KeyedRows narrowed(
       KeyedRows side, KeyParts first, KeyedRows other, KeyParts othersFirst) {

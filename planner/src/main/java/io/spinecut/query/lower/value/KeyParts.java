@@ -75,7 +75,7 @@ final class KeyParts {
     return new KeyedRows(rows.where(present), order, List.copyOf(atoms), null);
   }
 
-  /** The rows whose value is null or the empty string, if only one case has strings. */
+  /** The rows whose value is the empty string, if only one case has strings. */
   Mask empty() {
     int[] strings =
         IntStream.range(0, cases.size()).filter(at -> typeOf(at) == Atom.Textual.class).toArray();

@@ -47,7 +47,11 @@ public final class StringChecks {
     boolean partlyQuoted = forms.mayHave(StringKind.NUMERAL) && mayBe(atoms, NUMBER);
     if (partlyQuoted || mayMislead(forms)) {
       Aim aim =
-          partlyQuoted || forms.mayMix(StringKind.TIMESTAMP) ? Aim.ANY_KIND : Aim.UNTIL_A_WORD;
+          mayBe(atoms, NUMBER)
+                  || forms.mayHave(StringKind.LOOSE_TIMESTAMP)
+                  || forms.mayMix(StringKind.TIMESTAMP)
+              ? Aim.ANY_KIND
+              : Aim.UNTIL_A_WORD;
       List<StringSurvey> strings = survey(context, atoms, aim, NO_FORM, STRING);
       List<StringSurvey> numbers = survey(context, atoms, Aim.NUMBERS, NO_FORM, NUMBER);
       check(
@@ -122,6 +126,23 @@ public final class StringChecks {
     }
   }
 
+  /** For {@code =} and {@code !=} with other nodes' values, or else with literals. */
+  static void ofEquality(
+      Context context, Value left, Value right, List<Constant<String>> literals) {
+    List<StringSurvey> first = survey(context, left, Aim.DATES, NO_FORM, STRING);
+    List<StringSurvey> second = survey(context, right, Aim.DATES, NO_FORM, STRING);
+    check(
+        context,
+        List.of("equality", first.size(), literals),
+        first,
+        second,
+        frame -> {
+          Sightings others = found(frame, second);
+          literals.forEach(it -> others.add(StringVerdicts.literal(it.in(frame))));
+          return StringVerdicts.onEquality(found(frame, first), others);
+        });
+  }
+
   /** Whether it is one string that stands in the query, and begins as an ISO date. */
   static boolean isDate(Value strings) {
     return strings instanceof Textual text
@@ -145,7 +166,8 @@ public final class StringChecks {
     return literal
         .map(
             "has rules",
-            it -> !isPlain(StringKind.of(formOf(it))) || StringVerdicts.isOtherDate(it))
+            it ->
+                !StringVerdicts.isWord(StringKind.of(formOf(it))) || StringVerdicts.isOtherDate(it))
         .decide();
   }
 
@@ -155,19 +177,13 @@ public final class StringChecks {
 
   /** What the census shows of the JSON strings among some atoms. */
   static StringForms forms(Value atoms) {
-    return ItemTypes.untyped(atoms)
-        .filter(value -> value.types().mayBe(STRING))
-        .map(value -> value.types().forms())
-        .reduce(StringForms.NONE, StringForms::or);
-  }
-
-  private static boolean isPlain(StringKind kind) {
-    return kind == StringKind.OTHER || kind == StringKind.PLACEHOLDER || kind == StringKind.BLANK;
+    return StringFacts.among(atoms).forms();
   }
 
   private static boolean mayMislead(StringForms forms) {
     return Arrays.stream(StringKind.values())
-        .anyMatch(kind -> !isPlain(kind) && kind != StringKind.DATE && forms.mayMix(kind));
+        .anyMatch(
+            kind -> !StringVerdicts.isWord(kind) && kind != StringKind.DATE && forms.mayMix(kind));
   }
 
   private static boolean mayMislead(Value nodes, Constant<String> literal) {
@@ -184,10 +200,14 @@ public final class StringChecks {
       return true;
     }
     if (!kind.beginsAsIsoDate()) {
-      return !isPlain(kind) && mayMislead(values.with(form));
+      return !StringVerdicts.isWord(kind) && mayMislead(values.with(form));
     }
     if (Arrays.stream(StringKind.values())
         .anyMatch(it -> !it.beginsAsIsoDate() && values.mayHave(it))) {
+      return true;
+    }
+    if (kind != StringKind.DATE
+        && (kind == StringKind.LOOSE_TIMESTAMP || values.mayHave(StringKind.LOOSE_TIMESTAMP))) {
       return true;
     }
     if (kind == StringKind.DATE || !values.mayHave(kind) || values.mayMix(kind)) {

@@ -6,6 +6,7 @@ import static io.spinecut.tree.StringKind.IETF_DATE;
 import static io.spinecut.tree.StringKind.INFINITY;
 import static io.spinecut.tree.StringKind.LOCAL_DATE;
 import static io.spinecut.tree.StringKind.LOOSE_TIMESTAMP;
+import static io.spinecut.tree.StringKind.NAMED_DATE;
 import static io.spinecut.tree.StringKind.NUMERAL;
 import static io.spinecut.tree.StringKind.SIGNED_DATE;
 import static io.spinecut.tree.StringKind.TIMESTAMP;
@@ -46,7 +47,10 @@ final class StringVerdicts {
 
   static Optional<String> onSortKey(Sightings strings, Sightings numbers) {
     return onKey(strings, numbers, false)
-        .or(() -> numbers.all().isEmpty() ? Optional.empty() : besideNumbers(strings))
+        .or(() ->
+            numbers.all().isEmpty() || strings.has(StringKind.OTHER)
+                ? Optional.empty()
+                : besideNumbers(strings))
         .or(() -> onNodes(strings, strings));
   }
 
@@ -62,6 +66,23 @@ final class StringVerdicts {
                 .filter(it -> StringKind.isIrregular(it.form()))
                 .findFirst()
                 .map(StringVerdicts::infinity));
+  }
+
+  private static String namedDate(Sighting value) {
+    return "dates with named months would be ordered as text: write "
+        + parsed(value)
+        + AS_TEXT.formatted(name(value))
+        + found(List.of(value));
+  }
+
+  /** What reads a {@link StringKind#NAMED_DATE} that is written like this one. */
+  private static String parsed(Sighting value) {
+    String parts =
+        Character.isLetter(value.text().charAt(0))
+            ? "'(...)\\S* (\\d+),? (\\d+)', '$2 $1 $3 00:00'"
+            : "'(\\d+).(...)\\D*(\\d+)', '$1 $2 %s$3 00:00'"
+                .formatted(value.text().matches(".*\\d{4}") ? "" : "20");
+    return "parse-ietf-date(replace(%s, %s))".formatted(name(value), parts);
   }
 
   private static String infinity(Sighting value) {
@@ -139,10 +160,10 @@ final class StringVerdicts {
   }
 
   private static String timestampAndDate(List<Sighting> pair) {
-    return ("as text, a timestamp never equals a date: write xs:date(%1$s) for the day, or"
-                + " xs:dateTime(%1$s) for the instant, on both sides"
+    return ("as text, a timestamp never equals a date: write substring(%1$s, 1, 10) for the day,"
+                + " or compare xs:dateTime(%1$s) with another xs:dateTime"
                 + AS_TEXT)
-            .formatted(name(pair.getFirst()))
+            .formatted(name(pair.getFirst().kind() == DATE ? pair.getLast() : pair.getFirst()))
         + found(pair);
   }
 
@@ -150,8 +171,12 @@ final class StringVerdicts {
     return onSides(left, right, List.of(left, right), "");
   }
 
+  static Sighting literal(String text) {
+    return new Sighting(StringKind.looseFormOf(Slice.of(text)), Sightings.NOWHERE, "", text);
+  }
+
   static Optional<String> onLiteral(Sightings values, String text) {
-    var literal = new Sighting(StringKind.looseFormOf(Slice.of(text)), Sightings.NOWHERE, "", text);
+    Sighting literal = literal(text);
     Sightings other = new Sightings();
     other.add(literal);
     if (isOtherDate(text)
@@ -228,6 +253,9 @@ final class StringVerdicts {
                         + AS_TEXT)
                     .formatted(name(value))
                 + found(List.of(value)));
+      }
+      if (side.areAll(NAMED_DATE) && !left.all().isEmpty() && !right.all().isEmpty()) {
+        return side.of(NAMED_DATE).findFirst().map(StringVerdicts::namedDate);
       }
       Optional<Sighting> local =
           side.of(LOCAL_DATE).filter(it -> StringKind.isIrregular(it.form())).findFirst();
@@ -329,6 +357,7 @@ final class StringVerdicts {
     String rewrite =
         switch (value.kind()) {
           case IETF_DATE -> "compare parse-ietf-date(" + name + ") with " + time;
+          case NAMED_DATE -> "compare " + parsed(value) + " with " + time;
           case SIGNED_DATE -> "compare the year, " + year(name) + ", with a number";
           case NUMERAL ->
               "compare number(%1$s) with a number, or for seconds since 1970 from-unix-time(%1$s) with "

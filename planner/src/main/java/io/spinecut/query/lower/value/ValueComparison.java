@@ -124,10 +124,21 @@ final class ValueComparison {
                   NUMBER);
               yield ordered(nodes, others);
             }
-            yield withStrings(nodes, others);
+            yield equated(nodes, others);
           }
         };
     return holds.or(unequal(nodes, any, OBJECT));
+  }
+
+  private Mask equated(Value nodes, Value strings) {
+    var times = new TimeEquality(context, nodes, strings);
+    times.check();
+    if (!times.goesByClocks()) {
+      return withStrings(nodes, strings);
+    }
+    Mask xml = mayBe(nodes, NONE) ? typed.apply(spellings(nodes, NONE), strings) : Mask.NONE;
+    return xml.or(
+        typed.apply(clocks(nodes, STRING, NUMBER, BOOLEAN, NULL), times.clocksOfOthers()));
   }
 
   private Mask ordered(Value nodes, Value strings) {
@@ -202,6 +213,17 @@ final class ValueComparison {
   }
 
   private Mask withNodes(Value left, Value right, ValueComparison backward) {
+    if (isOrder()) {
+      return byTypes(
+          CodeColumns.asOrdered(context, left), CodeColumns.asOrdered(context, right), backward);
+    }
+    return CodeColumns.areAll(left) || CodeColumns.areAll(right)
+        ? byTypes(
+            CodeColumns.asWritten(context, left), CodeColumns.asWritten(context, right), backward)
+        : byTypes(left, right, backward);
+  }
+
+  private Mask byTypes(Value left, Value right, ValueComparison backward) {
     Mask holds = oneWay(left, right).or(backward.oneWay(right, left));
     if (isOrder()) {
       StringChecks.ofOrder(context, left, right);
@@ -212,19 +234,34 @@ final class ValueComparison {
     if (mayBe(left, STRING, NONE) && mayBe(right, NUMBER)) {
       holds = holds.or(typed.apply(numbers(left, STRING, NONE), numbers(right, NUMBER)));
     }
-    for (JsonType[] alike :
-        List.of(new JsonType[] {NONE, STRING, NULL}, new JsonType[] {BOOLEAN})) {
-      if (mayBe(left, alike) && mayBe(right, alike)) {
-        boolean byClocks =
-            isOrder() && StringChecks.forms(left).or(StringChecks.forms(right)).mayMixLayouts();
-        holds =
-            holds.or(
-                byClocks
-                    ? typed.apply(clocks(left, alike), clocks(right, alike))
-                    : typed.apply(spellings(left, alike), spellings(right, alike)));
+    if (mayBe(left, NONE, STRING) && mayBe(right, NONE, STRING)) {
+      holds = holds.or(ofTexts(left, right));
+    }
+    return holds.or(ofSpellings(left, BOOLEAN, right, BOOLEAN));
+  }
+
+  private Mask ofTexts(Value left, Value right) {
+    if (isOrder()) {
+      if (StringChecks.forms(left).or(StringChecks.forms(right)).mayMixLayouts()) {
+        return typed.apply(clocks(left, NONE, STRING), clocks(right, NONE, STRING));
+      }
+    } else {
+      var times = new TimeEquality(context, left, right);
+      times.check();
+      if (times.goesByClocks()) {
+        return typed
+            .apply(clocks(left, STRING), clocks(right, STRING))
+            .or(ofSpellings(left, NONE, right, NONE, STRING))
+            .or(ofSpellings(left, STRING, right, NONE));
       }
     }
-    return holds;
+    return typed.apply(spellings(left, NONE, STRING), spellings(right, NONE, STRING));
+  }
+
+  private Mask ofSpellings(Value left, JsonType own, Value right, JsonType... others) {
+    return mayBe(left, own) && mayBe(right, others)
+        ? typed.apply(spellings(left, own), spellings(right, others))
+        : Mask.NONE;
   }
 
   /** Checks one side against the other, and gives the rows where its types alone decide. */

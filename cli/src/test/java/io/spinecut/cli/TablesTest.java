@@ -1,0 +1,105 @@
+package io.spinecut.cli;
+
+import static io.spinecut.cli.command.Execution.WRONG_INPUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.cli.launch.NodeGroup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tables that grow by appends, and that go on into other documents and files. */
+@Timeout(600)
+class TablesTest {
+  @TempDir static Path cluster;
+  @TempDir Path files;
+
+  private static Shell shell() {
+    return new Shell(Map.of("SPINECUT_DIR", cluster.toString()), "");
+  }
+
+  @BeforeAll
+  static void up() {
+    shell()
+        .output(
+            "up",
+            "--workers",
+            "3",
+            "--port",
+            "0",
+            "--no-warmup",
+            "--jvm-option=-XX:TieredStopAtLevel=1");
+  }
+
+  @AfterAll
+  static void killAll() throws IOException, InterruptedException {
+    new NodeGroup(cluster).kill();
+  }
+
+  @Test
+  void aColumnHoldsCodesWhicheverAppendBringsItsText() throws IOException {
+    String numbers = file("a.csv", "k,n\n2.1,1\n2.10,2\n");
+    String text = file("b.csv", "k,n\n2.x,3\n10,4\n");
+    String keys = "string-join(distinct-values(//k), ' ')";
+    for (List<String> order : List.of(List.of(numbers, text), List.of(text, numbers))) {
+      shell().output("ingest", "grown", order.getFirst());
+      shell().output("ingest", "grown", order.getLast(), "--append");
+      assertThat(shell().output("query", "grown", keys).strip()).isEqualTo("10 2.1 2.10 2.x");
+    }
+    assertThat(shell().output("query", "grown", keys, "--version", "1").strip()).isEqualTo("2.1");
+  }
+
+  @Test
+  void amountsBesideARemarkStillSortAsNumbersInAStoredAnswer() throws IOException {
+    shell().output("ingest", "fees", file("a.csv", "k,fee\na,100\nb,waived\nc,9.50\n"));
+    shell().output("query", "fees", "/json/_", "--into", "copy");
+    assertThat(shell().output("query", "copy", "string-join(sort(//fee), ' ')").strip())
+        .isEqualTo("9.50 100 waived");
+  }
+
+  @Test
+  void anAppendLeavesTheNumbersOfJsonAlone() throws IOException {
+    shell().output("ingest", "typed", file("a.jsonl", "{\"k\":1}"));
+    shell().output("ingest", "typed", file("b.csv", "k\nx\n2\n"), "--append");
+    assertThat(shell().output("export", "typed")).startsWith("{\"k\":1}");
+  }
+
+  @Test
+  void anAppendNeedsTheHeadingOfItsTable() throws IOException {
+    shell().output("ingest", "people", file("a.csv", "who,town\nida,Bern\n"));
+    for (String part : List.of("max,Oslo\neva,Graz\n", "who,Town\nmax,Oslo\n")) {
+      assertThat(shell().error(WRONG_INPUT, "ingest", "people", file("b.csv", part), "--append"))
+          .contains("heading");
+    }
+    assertThat(shell().output("query", "people", "count(/json/_)").strip()).isEqualTo("1");
+  }
+
+  @Test
+  void csvHasItsHeadingWithoutRows() throws IOException {
+    String file = file("a.csv", "k,n\nx,1\n");
+    String none = "for $r in /json/_[n > 1] return [$r/k, $r/n]";
+    shell().output("ingest", "one", file);
+    assertThat(shell().run("query", "one", none, "-o", "csv").out()).isEqualTo("k,n\n");
+    assertThat(shell().run("eval", file, none, "-o", "csv").out()).isEqualTo("k,n\n");
+  }
+
+  @Test
+  void aTargetThatCouldNotBeDecodedIsRefused() throws IOException {
+    String file = file("a.xml", "<r/>");
+    shell().output("ingest", "towns", file);
+    String target = "/r[not(@name = 'Z\ufffdrich')]";
+    assertThat(shell().error(WRONG_INPUT, "ingest", "towns", file, "--append", "--under", target))
+        .contains("BAD_ENCODING");
+  }
+
+  private String file(String name, String text) throws IOException {
+    return Files.writeString(files.resolve(name), text).toString();
+  }
+}
