@@ -97,6 +97,12 @@ public interface Catalog extends AutoCloseable {
    */
   Upload beginResult(String uploadId, String user, Duration lease);
 
+  /**
+   * Keeps up to 64 KiB about a result for ever, under an ID like an upload's. Returns the first
+   * note that was made under it.
+   */
+  ByteString noteOnce(String id, String user, ByteString note);
+
   /** Renews the lease. Refuses with {@code UPLOAD_CLOSED} or {@code UPLOAD_SUPERSEDED}. */
   Upload renewUpload(String uploadId, int attempt);
 
@@ -242,6 +248,12 @@ public interface Catalog extends AutoCloseable {
 
   /** The same for several, in one entry. Returns their whole records. */
   List<Version> holdAll(List<Version> versions, Duration hold);
+
+  /**
+   * The same for a query whose other rows are about to be wanted. From format 6, {@link
+   * #resolveAgain} finds these versions for that long, unless a user removes one.
+   */
+  void holdForRows(QueryVersions pinned, Duration hold);
 
   /** Does {@link #resolve} for the same names and numbers, in one entry. */
   QueryVersions resolveAgain(QueryVersions pinned, Duration hold);

@@ -69,7 +69,8 @@ final class CatalogClient implements Catalog {
 
   @Override
   public Member register(Member member) {
-    return send(once().setRegister(member)).getMembers(0);
+    var ofThisRelease = member.toBuilder().setCatalogFormat(CatalogState.FORMAT);
+    return send(once().setRegister(ofThisRelease)).getMembers(0);
   }
 
   @Override
@@ -123,12 +124,18 @@ final class CatalogClient implements Catalog {
 
   @Override
   public Upload beginResult(String uploadId, String user, Duration lease) {
-    var upload =
-        Upload.newBuilder()
-            .setId(uploadId)
-            .setUser(user)
-            .setDocument(Conventions.RESULTS)
-            .setLeaseMillis(lease.toMillis());
+    return beginResult(
+        Upload.newBuilder().setId(uploadId).setUser(user).setLeaseMillis(lease.toMillis()));
+  }
+
+  /** An upload's record outlasts its lease, in every format. */
+  @Override
+  public ByteString noteOnce(String id, String user, ByteString note) {
+    return beginResult(Upload.newBuilder().setId(id).setUser(user).setSource(note)).getSource();
+  }
+
+  private Upload beginResult(Upload.Builder upload) {
+    upload.setDocument(Conventions.RESULTS);
     return send(command().setBeginUpload(Command.BeginUpload.newBuilder().setUpload(upload)))
         .getUpload();
   }
@@ -273,6 +280,11 @@ final class CatalogClient implements Catalog {
   @Override
   public List<Version> holdAll(List<Version> versions, Duration hold) {
     return readers.holdAll(versions, hold);
+  }
+
+  @Override
+  public void holdForRows(QueryVersions pinned, Duration hold) {
+    readers.holdForRows(pinned, hold);
   }
 
   @Override

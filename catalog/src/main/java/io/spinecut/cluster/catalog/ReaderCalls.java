@@ -11,6 +11,7 @@ import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -119,24 +120,39 @@ final class ReaderCalls {
   }
 
   QueryVersions resolveAgain(QueryVersions pinned, Duration hold) {
-    return pinned.with(resolveAll(pinned.all(), _ -> "", hold, "later pages"));
+    return pinned.with(
+        resolveAll(
+            pinned.all(), Command.VersionName.Builder::setPinnedUploadId, hold, "later pages"));
   }
 
   List<Version> holdAll(List<Version> versions, Duration hold) {
-    return resolveAll(versions, Version::getUploadId, hold, "renewed holds");
+    return resolveAll(versions, Command.VersionName.Builder::setUploadId, hold, "renewed holds");
+  }
+
+  void holdForRows(QueryVersions pinned, Duration hold) {
+    var _ =
+        resolveAll(
+            pinned.all(),
+            (name, files) -> name.setUploadId(files).setForRows(true),
+            hold,
+            "wanted rows");
   }
 
   private List<Version> resolveAll(
-      List<Version> versions, Function<Version, String> files, Duration hold, String author) {
+      List<Version> versions,
+      BiFunction<Command.VersionName.Builder, String, Command.VersionName.Builder> withFiles,
+      Duration hold,
+      String author) {
     List<Command.VersionName> names =
         versions.stream()
-            .map(it ->
-                Command.VersionName.newBuilder()
-                    .setDocument(it.getDocument())
-                    .setNumber(it.getNumber())
-                    .setHoldMillis(hold.toMillis())
-                    .setUploadId(files.apply(it))
-                    .build())
+            .map(it -> {
+              var name =
+                  Command.VersionName.newBuilder()
+                      .setDocument(it.getDocument())
+                      .setNumber(it.getNumber())
+                      .setHoldMillis(hold.toMillis());
+              return withFiles.apply(name, it.getUploadId()).build();
+            })
             .toList();
     var all = names.getFirst().toBuilder().addAllMore(names.subList(1, names.size()));
     List<Version> found =

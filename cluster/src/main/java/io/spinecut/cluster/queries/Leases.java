@@ -3,6 +3,7 @@ package io.spinecut.cluster.queries;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.state.QueryVersions;
+import io.spinecut.cluster.queries.proto.QueryOutcome;
 import io.spinecut.cluster.results.ResultName;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.tree.error.SpinecutException;
@@ -20,6 +21,9 @@ final class Leases implements AutoCloseable {
   static final Duration PIN_LEASE = Duration.ofMinutes(10);
 
   static final Duration KEEP_ANSWER = Duration.ofHours(24);
+
+  /** Time for a client that has a first page to ask for the other rows, on any coordinator. */
+  private static final Duration UNTIL_ROWS_ARE_WANTED = Duration.ofSeconds(30);
 
   /** A renewal is also how a coordinator learns that another has cancelled or answered the ID. */
   private static final Duration RENEW_RUNNING = Duration.ofSeconds(1);
@@ -102,6 +106,21 @@ final class Leases implements AutoCloseable {
         throw e;
       }
     }
+  }
+
+  /**
+   * Keeps the versions of a table past its record, since all of its rows are about to be wanted.
+   */
+  Evaluation.Shortcut holdingForRows(Evaluation.Shortcut inner) {
+    return (versions, compute, stopped) -> {
+      QueryOutcome outcome = inner.get(versions, compute, stopped);
+      try {
+        catalog.holdForRows(versions, UNTIL_ROWS_ARE_WANTED);
+      } catch (SpinecutException removedOrUnreachable) {
+        // The pin or the record, which comes next, decides what that means.
+      }
+      return outcome;
+    };
   }
 
   /** Holds the versions of a query that has its answer, for a later page. */

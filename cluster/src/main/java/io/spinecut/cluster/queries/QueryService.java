@@ -261,10 +261,11 @@ public final class QueryService implements AutoCloseable {
   private QueryState begin(Key key, QueryEntry asked, Query query, Request request, Duration wait) {
     Duration timeout = request.timeout();
     boolean needsAllRows = request.storing() != null && !query.givesScalar();
-    Evaluation.Shortcut shortcut =
+    Evaluation.Shortcut reusing =
         reuse != null && request.reuse()
             ? reuse.shortcut(asked, key.label(), needsAllRows)
             : Evaluation.Shortcut.NONE;
+    Evaluation.Shortcut shortcut = needsAllRows ? leases.holdingForRows(reusing) : reusing;
     try (Start start = new Start(key, asked, query, shortcut, request.bytes())) {
       Duration spent = start.awaitTurn(Collections.min(List.of(LONGEST_UNPINNED, timeout, wait)));
       Duration patience = Collections.min(List.of(Speculation.LONGEST, timeout, wait));

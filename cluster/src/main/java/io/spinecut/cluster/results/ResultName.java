@@ -23,6 +23,11 @@ public record ResultName(String user, String id, String pin, int engine, boolean
         whole);
   }
 
+  /** The ID of the note of its columns, which all generations share. */
+  String columns() {
+    return upload(-1);
+  }
+
   /** An upload that has ended can't be opened again, so each storing has the next generation. */
   String upload(int generation) {
     String name = String.join("\n", user, id, pin, whole + "-" + generation);

@@ -16,6 +16,7 @@ import io.spinecut.cluster.results.proto.ShelfAddress;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Spread;
 import io.spinecut.query.Query;
+import io.spinecut.query.wire.Wire;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.error.SpinecutException;
@@ -182,7 +183,7 @@ public final class StoredResults {
         boolean mayBeRecorded = false;
         try {
           Query.Result result = query.apply(shelf);
-          StoredTable table = Objects.requireNonNull(result.table());
+          StoredTable table = withFirstTypes(name, Objects.requireNonNull(result.table()));
           if (table.hasFiles() && hasGainedRecord(name, entry.upload(), earlier)) {
             return result;
           }
@@ -210,6 +211,16 @@ public final class StoredResults {
         }
       }
     }
+  }
+
+  /**
+   * A conversion can change the types that a version leads one to expect, but ranges of a result
+   * must join into one file, however often it is stored.
+   */
+  private StoredTable withFirstTypes(ResultName name, StoredTable table) {
+    ByteString own = ByteString.copyFrom(Wire.encode(table::writeTypes));
+    return Wire.decode(
+        catalog.noteOnce(name.columns(), name.user(), own).toByteArray(), table::readTypes);
   }
 
   /** Whether another coordinator has stored the same rows meanwhile. Then one set is enough. */

@@ -32,6 +32,8 @@ import io.spinecut.query.model.Reading;
 import io.spinecut.results.rows.Buffer;
 import io.spinecut.results.rows.CellKind;
 import io.spinecut.results.rows.Cells;
+import io.spinecut.results.rows.Column;
+import io.spinecut.results.rows.ColumnSurvey;
 import io.spinecut.results.store.Pile;
 import io.spinecut.results.store.Run;
 import io.spinecut.results.store.Shelf;
@@ -180,6 +182,27 @@ class StoredResultsTest {
     var absent = new ResultName(USER, "q", "pin", 0, true);
     new StoredResults(counting, view, channels::get).release(List.of(absent), catalog);
     assertThat(calls).hasValue(1);
+  }
+
+  @Test
+  void aResultThatIsStoredAgainKeepsItsFirstTypes() {
+    var name = new ResultName(USER, "prices", "pin", 1, true);
+    for (int places : List.of(2, 5)) {
+      var _ =
+          results.store(
+              name,
+              () -> false,
+              shelf -> {
+                StoredTable table = StoredTable.of(List.of("price"), List.of(), shelf);
+                table.widenColumns(List.of(ColumnSurvey.of(Set.of(Column.Type.INTEGER), places)));
+                return resultOf(table);
+              });
+      var elsewhere = new StoredResults(catalog, view, channels::get);
+      assertThat(elsewhere.find(name).orElseThrow().table().columns().getFirst().places())
+          .isEqualTo(2);
+      results.release(List.of(name), catalog);
+      millis.addAndGet(Duration.ofHours(2).toMillis());
+    }
   }
 
   @Test

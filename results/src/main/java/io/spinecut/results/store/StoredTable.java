@@ -97,6 +97,33 @@ public final class StoredTable {
     }
   }
 
+  /** Writes what {@link #readTypes} takes: all of each column but its name. */
+  public void writeTypes(DataOutput out) throws IOException {
+    for (Column column : columns) {
+      writeType(column, out);
+    }
+  }
+
+  /** Gives its columns the types that the same rows have had in another table. Returns this. */
+  public StoredTable readTypes(DataInput in) throws IOException {
+    for (int at = 0; at < columns.size(); at++) {
+      columns.set(at, readColumn(columns.get(at).name(), in));
+    }
+    return this;
+  }
+
+  private static void writeType(Column column, DataOutput out) throws IOException {
+    out.writeUTF(column.type().name());
+    out.writeInt(column.digits());
+    out.writeInt(column.places());
+    out.writeBoolean(column.hasNodes());
+  }
+
+  private static Column readColumn(String name, DataInput in) throws IOException {
+    return new Column(
+        name, Column.Type.valueOf(in.readUTF()), in.readInt(), in.readInt(), in.readBoolean());
+  }
+
   private static List<Run> runsOf(List<Pile> piles) {
     return piles.stream().flatMap(pile -> pile.runs().stream()).toList();
   }
@@ -188,10 +215,7 @@ public final class StoredTable {
     out.writeInt(columns.size());
     for (Column column : columns) {
       out.writeUTF(column.name());
-      out.writeUTF(column.type().name());
-      out.writeInt(column.digits());
-      out.writeInt(column.places());
-      out.writeBoolean(column.hasNodes());
+      writeType(column, out);
     }
     new Run(blocks).write(out);
   }
@@ -199,13 +223,7 @@ public final class StoredTable {
   public static StoredTable read(DataInput in) throws IOException {
     List<Column> columns = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {
-      columns.add(
-          new Column(
-              in.readUTF(),
-              Column.Type.valueOf(in.readUTF()),
-              in.readInt(),
-              in.readInt(),
-              in.readBoolean()));
+      columns.add(readColumn(in.readUTF(), in));
     }
     return new StoredTable(columns, Run.read(in).blocks(), List.of());
   }

@@ -28,6 +28,9 @@ final class Documents implements QueryVersions.Source {
   /** The holder of holds that nobody releases. A query's holder has a control character in it. */
   private static final String ANYONE = "anyone";
 
+  /** The same, for a table whose other rows may yet be asked for. */
+  private static final String ROWS = "rows";
+
   /** Queries that started before their pin may be reading the files that a conversion retires. */
   private static final long RETIRED_MILLIS = 10_000;
 
@@ -202,7 +205,10 @@ final class Documents implements QueryVersions.Source {
   List<Version> resolveAndHold(Command.VersionName first) {
     List<Command.VersionName> names = new ArrayList<>(List.of(first));
     names.addAll(timeline.isTallied() ? first.getMoreList() : List.of());
-    List<Version> found = names.stream().map(this::find).toList();
+    String pinned =
+        HeldSets.idOf(names.stream().map(Command.VersionName::getPinnedUploadId).toList());
+    List<Version> found =
+        names.stream().map(holdGoesOn(pinned, ROWS) ? this::findPinned : this::find).toList();
     List<String> held = new ArrayList<>();
     for (int at = 0; at < names.size(); at++) {
       Command.VersionName name = names.get(at);
@@ -212,7 +218,8 @@ final class Documents implements QueryVersions.Source {
         held.add(files);
       }
     }
-    holdAll(held, first.getHoldMillis());
+    holdAll(
+        held, timeline.isFormat6() && first.getForRows() ? ROWS : ANYONE, first.getHoldMillis());
     return found;
   }
 
@@ -221,6 +228,16 @@ final class Documents implements QueryVersions.Source {
     return timeline.isGuarded() && hasFiles(name.getUploadId())
         ? version(StringValue.of(name.getUploadId()))
         : resolve(name.getDocument(), name.getNumber());
+  }
+
+  /** Retention doesn't hide it, but a user's removal does. */
+  private Version findPinned(Command.VersionName name) {
+    return uploads
+        .get(name.getPinnedUploadId())
+        .map(Upload::getVersion)
+        .filter(it -> !isWithdrawn(it))
+        .flatMap(this::withFiles)
+        .orElseGet(() -> find(name));
   }
 
   /** The version with its placement's present revision. */
