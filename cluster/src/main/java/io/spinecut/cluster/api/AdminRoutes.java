@@ -9,6 +9,7 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.security.Role;
+import io.spinecut.cluster.storage.Health;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -83,6 +84,7 @@ public final class AdminRoutes {
       MemberStates.checkRetired(member(context), view.placements());
     }
     view.refresh();
+    view.member(id).filter(this::awaitsRepair).ifPresent(it -> repairFirst(context, it));
     if (view.member(id)
         .filter(it -> it.getRole() == Member.Role.WORKER)
         .filter(_ -> !Requests.flag(context, "acceptLoss"))
@@ -98,6 +100,22 @@ public final class AdminRoutes {
     tickets.run(context, it -> it.removeMember(id));
     view.refresh();
     Json.reply(context, 200, Json.object().put("id", id).put("removed", true));
+  }
+
+  private boolean awaitsRepair(Member member) {
+    return MemberStates.isDead(member)
+        && !MemberStates.isDraining(member)
+        && Health.of(view, _ -> true).disksInUse().contains(member.getDiskId());
+  }
+
+  /** The operator has said that it won't return, so a drain ends the healer's wait for that. */
+  private void repairFirst(Context context, Member dead) {
+    tickets.run(
+        context, it -> it.setMemberState(dead.getId(), dead.getDiskId(), Member.State.DRAINING));
+    throw Refusals.conflict(
+        "WORKER_IN_USE",
+        "the worker is down, and had copies. It is now draining, so they are made anew at once."
+            + " Forget it again when it is drained");
   }
 
   private void replaceVoter(Context context) throws IOException {

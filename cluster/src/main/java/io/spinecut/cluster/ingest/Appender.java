@@ -5,6 +5,7 @@ import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.Restores;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.input.SkippedLines;
@@ -106,9 +107,10 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
           "NOT_CONVERTED",
           "the latest version must first be converted to the present format; see 'spinecut status'");
     }
-    if (!Backlog.laterFormats(placement).isEmpty()
-        && ConvertedFiles.isRestored(services.peers(), base)) {
-      ConvertedFiles.survey(services.peers(), List.of(placement)).requireNoForgottenSwitch(base);
+    if (!Backlog.laterUploads(placement).isEmpty()
+        && Restores.isRestored(services.peers().view(), base)) {
+      ConvertedFiles.survey(services.peers(), List.of(placement))
+          .requireNoForgottenSwitch(placement);
     }
   }
 

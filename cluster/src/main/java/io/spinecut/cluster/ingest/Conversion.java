@@ -189,7 +189,7 @@ final class Conversion {
   /** Writes what is left, and switches. */
   boolean run(NewChunks chunks) {
     if (isRestored()) {
-      found.requireNoForgottenSwitch(version);
+      found.requireNoForgottenSwitch(old);
     }
     List<Group> homes = chunks.homes();
     List<Pile> piles = piles(chunks.count(), homes);

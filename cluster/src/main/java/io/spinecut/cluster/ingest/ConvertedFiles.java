@@ -3,7 +3,6 @@ package io.spinecut.cluster.ingest;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
-import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.storage.Backlog;
@@ -93,16 +92,11 @@ final class ConvertedFiles {
     }
   }
 
-  static boolean isRestored(Peers peers, Version version) {
-    return Restores.isRestored(peers.view(), version);
-  }
-
   /**
    * A restored catalog may have forgotten a switch, after which some of the version's files were
    * deleted. A new manifest that named those could never be read.
    */
-  void requireNoForgottenSwitch(Version version) {
-    String own = version.getUploadId();
+  void requireNoForgottenSwitch(Placement placement) {
     if (unheard() >= Conventions.COPIES) {
       throw SpinecutException.unavailable(
           "NOT_CONVERTED",
@@ -110,7 +104,7 @@ final class ConvertedFiles {
               + unheard()
               + " machines that may have newer files of this version don't answer; start or forget their workers");
     }
-    if (Stream.concat(Stream.of(Conventions.converted(own)), Conventions.compactions(own).stream())
+    if (ids(placement)
         .anyMatch(it -> !list(Holdings.of(it, 0, 0), FileName.Kind.MANIFEST).isEmpty())) {
       throw SpinecutException.unavailable(
           "NOT_CONVERTED",
@@ -146,16 +140,20 @@ final class ConvertedFiles {
     return byGroup.getOrDefault(holding, List.of());
   }
 
-  /** A group of just the copies that were seen complete, however few, if there is any. */
+  /**
+   * A group of just the copies that were seen complete, however few, if there is any. It counts two
+   * at most, by which the catalog tells that they were found. The healer adds the rest.
+   */
   Optional<Group> asSeen(Holding holding, List<FileName> files) {
     Group.Builder group = Groups.of(List.of(), files, 0).toBuilder();
     for (Held held : like(holding)) {
       long disk = held.worker.getDiskId();
       group.setGeneration(Math.max(group.getGeneration(), held.holding.getSince()));
       if (held.digest == group.getDigest() && !group.containsJoined(disk)) {
-        group.addDisks(disk).putJoined(disk, held.holding.getSince());
+        group.putJoined(disk, held.holding.getSince());
       }
     }
+    group.getJoinedMap().keySet().stream().limit(Conventions.COPIES - 1).forEach(group::addDisks);
     return Optional.of(group.build()).filter(it -> it.getDisksCount() > 0);
   }
 

@@ -52,6 +52,7 @@ final class Finisher {
   private static final int SEALS_PER_CORE = 3;
   private static final int CONFIRM_WIDTH = 64;
   private static final int COMMIT_TRIES = 4;
+  private static final int SPARE_FOLDERS = 100;
 
   /** To pair no more levels than this is mostly to copy a draft, which each holder can do alone. */
   private static final int FEW_LEVELS = 1_024;
@@ -340,7 +341,39 @@ final class Finisher {
             .newFiles()
             .confirm(List.copyOf(pile.holders), holding(pile.index), pile.files, List.of());
     pile.holders.addAll(Roster.disks(holders));
-    return Groups.of(holders, pile.files, 0);
+    Group group = Groups.of(holders, pile.files, 0);
+    if (upload.under().isEmpty()) {
+      return group;
+    }
+    if (holders.stream().anyMatch(it -> hasOthers(it, pile))) {
+      group = moveApart(pile);
+    }
+    // The spare folders of every try then count as having left the group.
+    return group.toBuilder().setGeneration(SPARE_FOLDERS).build();
+  }
+
+  /** An append's try on another base leaves files, and a folder with those counts as no copy. */
+  private boolean hasOthers(Member holder, Pile pile) {
+    try {
+      List<FileName> found = services.peers().storage(holder).list(holding(pile.index));
+      return FileName.digest(found) != FileName.digest(pile.files);
+    } catch (SpinecutException unreachable) {
+      return false;
+    }
+  }
+
+  /** Copies a group to a folder that follows from its files. */
+  private Group moveApart(Pile pile) {
+    long since = 1L + Math.floorMod(FileName.digest(pile.files), SPARE_FOLDERS);
+    List<Member> holders =
+        services
+            .newFiles()
+            .confirm(
+                List.copyOf(pile.holders),
+                Holdings.of(upload.id(), pile.index, since),
+                pile.files,
+                services.roster().sources(pile.holders, holding(pile.index)));
+    return Groups.of(holders, pile.files, since);
   }
 
   private List<Long> draftDisks(int chunk) {

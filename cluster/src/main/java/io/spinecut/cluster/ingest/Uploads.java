@@ -10,6 +10,7 @@ import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.Spread;
+import io.spinecut.cluster.storage.VersionFiles;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.Prolog;
@@ -334,7 +335,7 @@ public final class Uploads {
    * @param fingerprint of the source, which several uploaders must all give alike; or 0
    */
   public UploadStatus begin(Request request, int dtdChecksum, String dtdDigest, int fingerprint) {
-    return status(open(request, dtdChecksum, dtdDigest, fingerprint));
+    return status(stored(open(request, dtdChecksum, dtdDigest, fingerprint)));
   }
 
   /**
@@ -813,7 +814,14 @@ public final class Uploads {
    * just stored it. No deletion that was asked for earlier can then act on it.
    */
   private Upload show(String user, String id) {
-    return own(user, catalog.showUpload(id, user));
+    return stored(own(user, catalog.showUpload(id, user)));
+  }
+
+  private Upload stored(Upload record) {
+    if (record.hasVersion()) {
+      VersionFiles.requireStored(services.peers(), record.getVersion());
+    }
+    return record;
   }
 
   static Upload own(String user, Optional<Upload> upload) {

@@ -54,12 +54,12 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
     return placement.getChunkFormat() < CHUNK_FORMAT;
   }
 
-  /** The formats in which some release may have written it anew, the newest first. */
-  public static List<Integer> laterFormats(Placement placement) {
+  /** The formats in which some release may have converted it, the newest first. */
+  private static List<Integer> laterFormats(Placement placement) {
     if (placement.getChunkFormat() < OLDEST_DIRECT_FORMAT) {
       return List.of(CHUNK_FORMAT, OLDEST_DIRECT_FORMAT);
     }
-    return isUnconverted(placement) || placement.getAppended() ? List.of(CHUNK_FORMAT) : List.of();
+    return isUnconverted(placement) ? List.of(CHUNK_FORMAT) : List.of();
   }
 
   /** The IDs under which it may have been written anew. This release writes the first. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /** One placement group, beside what a survey found on its disks. */
 record GroupState(Placement placement, int index, Survey survey) {
@@ -100,8 +101,32 @@ record GroupState(Placement placement, int index, Survey survey) {
 
   /** Whether any holding is complete, even one that has left the placement. */
   boolean isInReach() {
-    return copies() > 0
-        || survey.hasSeen(Holdings.of(placement.getUploadId(), index, 0), group().getDigest());
+    return copies() > 0 || unexpected().anyMatch(it -> it.digest() == group().getDigest());
+  }
+
+  /** The complete holdings that a restore has forgotten, and that nobody can be deleting. */
+  List<Survey.Seen> forgotten() {
+    return unexpected()
+        .filter(it -> it.digest() == group().getDigest() && !hasLeft(it.holding()))
+        .filter(it -> !complete().contains(it.worker()))
+        .toList();
+  }
+
+  private Stream<Survey.Seen> unexpected() {
+    return survey.unexpected(placement.getUploadId(), index).stream();
+  }
+
+  /**
+   * After a restore, any holding may be from a forgotten move. Once the group has three copies
+   * again, its generation is raised to the restore's epoch, and only then have the others left.
+   */
+  private boolean hasLeft(Holding unassigned) {
+    return group().getGeneration() >= Math.max(survey.epoch, unassigned.getSince());
+  }
+
+  /** Whether some holding awaits that raise. */
+  boolean awaitsRaise() {
+    return group().getGeneration() < survey.epoch && unexpected().findAny().isPresent();
   }
 
   long copies() {
@@ -114,7 +139,7 @@ record GroupState(Placement placement, int index, Survey survey) {
    * that the group moved to this very disk.
    */
   boolean isSurplus(long disk, Holding holding) {
-    return holding.getSince() <= group().getGeneration()
+    return hasLeft(holding)
         && holding.getSince() != group().getJoinedOrDefault(disk, -1)
         && copies() >= Conventions.COPIES;
   }

@@ -89,7 +89,9 @@ final class PlacementPlanner {
       Group before = state.group();
       List<Member> atRest = state.holdersAtRest();
       if (!wanted.test(state)
-          || (!atRest.isEmpty() && !version.mayMove(atRest, before.getBytes()))) {
+          || (!atRest.isEmpty()
+              && !state.awaitsRaise()
+              && !version.mayMove(atRest, before.getBytes()))) {
         continue;
       }
       plan.unsettled.add(index);
@@ -99,7 +101,7 @@ final class PlacementPlanner {
             GroupChange.newBuilder()
                 .setGroup(index)
                 .setExpected(before)
-                .setReplacement(after.setGeneration(before.getGeneration() + 1))
+                .setReplacement(after.setGeneration(after.getGeneration() + 1))
                 .build());
       }
     }
@@ -118,6 +120,19 @@ final class PlacementPlanner {
           .recruit(
               batch.seen().staying(), survey.receivers(), batch.space(), _ -> random.nextDouble())
           .forEach(worker -> repairs.add(batch.repair(worker)));
+    }
+    for (OpenFiles.Batch batch : open.batches(this::lacksRack)) {
+      List<Member> holders = batch.seen().staying();
+      List<Member> elsewhere =
+          survey.receivers().stream()
+              .filter(it -> !it.getRack().isEmpty() && Spread.rackMates(it, holders) == 0)
+              .filter(it -> receivers.hasRoom(it, batch.space()))
+              .toList();
+      Spread.next(holders, receivers.trusted(elsewhere), _ -> random.nextDouble())
+          .ifPresent(worker -> {
+            receivers.promise(worker.getDiskId(), batch.space());
+            repairs.add(batch.repair(worker));
+          });
     }
     return repairs;
   }
@@ -143,6 +158,16 @@ final class PlacementPlanner {
     return file.isShort()
         && copies > 0
         && (copies >= Conventions.COPIES || setbacks.hasWaited(file.sinceNanos(), copies));
+  }
+
+  /** Whether a file has its copies, but on fewer racks than it could. */
+  private boolean lacksRack(OpenFiles.Sighting file) {
+    if (racks < 2 || file.isShort()) {
+      return false;
+    }
+    List<Member> holders = file.staying();
+    long unlabelled = holders.stream().filter(it -> it.getRack().isEmpty()).count();
+    return racks(holders) + unlabelled < Math.min(racks, Conventions.COPIES);
   }
 
   private boolean hasEnoughToCopy(Member worker) {
@@ -207,13 +232,39 @@ final class PlacementPlanner {
       recordFindings(state, next);
       List<Member> settled = choose(state.complete().stream().filter(w -> stays(w, next)).toList());
       if (settled.size() < Conventions.COPIES) {
-        recruit(state, next);
-      } else if (next.getJoinedCount() > Conventions.COPIES) {
+        if (!adoptForgotten(state, next)) {
+          recruit(state, next);
+        }
+        return next;
+      }
+      next.setGeneration(Math.max(next.getGeneration(), survey.epoch));
+      if (next.getJoinedCount() > Conventions.COPIES) {
         keepOnly(settled, next);
       } else {
         rebalance(settled, next);
       }
       return next;
+    }
+
+    /**
+     * Counts the copies that moved after a backup where they are, and returns whether it found any.
+     */
+    private boolean adoptForgotten(GroupState state, Group.Builder next) {
+      List<Survey.Seen> found =
+          state.forgotten().stream().filter(it -> !MemberStates.isDraining(it.worker())).toList();
+      for (Survey.Seen copy : found) {
+        long disk = copy.worker().getDiskId();
+        long since = copy.holding().getSince();
+        List<Long> damaged = next.getDamagedList().stream().filter(it -> it != disk).toList();
+        next.putJoined(disk, since).setGeneration(Math.max(next.getGeneration(), since));
+        next.clearDamaged().addAllDamaged(damaged);
+        if (!next.getDisksList().contains(disk)) {
+          next.addDisks(disk);
+        }
+        // The next pass knows whether any of these is still wanted.
+        state.assigned().forEach(it -> replaced.add(state.target(it)));
+      }
+      return !found.isEmpty();
     }
 
     private void recordFindings(GroupState state, Group.Builder next) {

@@ -5,6 +5,7 @@ import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Brings new files to three machines, whichever workers fail meanwhile: chunks, manifests, drafts,
@@ -21,7 +23,8 @@ public final class Replicator {
   /**
    * Where copies may go.
    *
-   * @param preferred the disks to use while they are sound, the best first
+   * @param preferred the disks to use while they are sound and no other gains a rack, the best
+   *     first
    * @param seed chooses the others. A group always gives the same one, so that a failure doesn't
    *     multiply the groups
    */
@@ -111,16 +114,20 @@ public final class Replicator {
   }
 
   private Optional<Member> next(Choice choice, Map<Long, Member> candidates, List<Member> team) {
-    for (long disk : choice.preferred) {
-      Member worker = candidates.get(disk);
-      if (worker != null && !suspects.contains(worker) && !Spread.sharesMachine(worker, team)) {
-        return Optional.of(worker);
-      }
+    Optional<Member> preferred =
+        choice.preferred.stream()
+            .flatMap(disk -> Stream.ofNullable(candidates.get(disk)))
+            .filter(it -> !suspects.contains(it) && !Spread.sharesMachine(it, team))
+            .min(Comparator.comparingInt(it -> Spread.rackMates(it, team)));
+    if (preferred.filter(it -> Spread.rackMates(it, team) == 0).isPresent()) {
+      return preferred;
     }
     List<Member> trusted =
         candidates.values().stream().filter(it -> !suspects.contains(it)).toList();
     return Spread.next(
             team, trusted, it -> new SplittableRandom(choice.seed ^ it.getDiskId()).nextDouble())
+        .filter(it -> Spread.rackMates(it, team) == 0 || preferred.isEmpty())
+        .or(() -> preferred)
         .or(() -> Spread.next(team, candidates.values(), suspects::nanosLeft));
   }
 }

@@ -45,13 +45,15 @@ final class Survey {
     }
   }
 
+  /** A holding of an upload that was not as expected on its worker. */
+  record Seen(Member worker, Holding holding, long digest) {}
+
   /** The report is absent if the worker gave none. */
   private record Answer(Member member, @Nullable Report report, boolean diskFailed) {}
 
   private final Map<String, Assignment> assignments;
   private final Map<Long, Report> reports = new LinkedHashMap<>();
-  private final Map<Holding, List<Source>> sourcesByGroup = new HashMap<>();
-  private final Map<Holding, Set<Long>> digestsByGroup = new HashMap<>();
+  private final Map<Holding, List<Seen>> byGroup = new HashMap<>();
   private final Set<Long> failedDisks = new HashSet<>();
   private final List<Member> receivers = new ArrayList<>();
 
@@ -162,10 +164,9 @@ final class Survey {
     }
     report.entries.forEach((holding, entry) -> {
       Holding group = holding.toBuilder().clearSince().build();
-      sourcesByGroup
+      byGroup
           .computeIfAbsent(group, _ -> new ArrayList<>())
-          .add(Holdings.source(report.member.getAddress(), holding));
-      digestsByGroup.computeIfAbsent(group, _ -> new HashSet<>()).add(entry.getDigest());
+          .add(new Seen(report.member, holding, entry.getDigest()));
     });
   }
 
@@ -227,9 +228,9 @@ final class Survey {
     return receivers;
   }
 
-  /** Whether some holding of a group that was not as expected has this digest. */
-  boolean hasSeen(Holding group, long digest) {
-    return digestsByGroup.getOrDefault(group, Set.of()).contains(digest);
+  /** These include each of a group's holdings that its placement lacks. */
+  List<Seen> unexpected(String upload, int group) {
+    return byGroup.getOrDefault(Holdings.of(upload, group, 0), List.of());
   }
 
   /** How many folders of a group a disk has. */
@@ -252,7 +253,8 @@ final class Survey {
             sources.add(Holdings.source(worker.getAddress(), Holdings.of(upload, group, since)));
           }
         });
-    sources.addAll(sourcesByGroup.getOrDefault(Holdings.of(upload, group, 0), List.of()));
+    unexpected(upload, group)
+        .forEach(it -> sources.add(Holdings.source(it.worker.getAddress(), it.holding)));
     return sources;
   }
 }

@@ -2,6 +2,7 @@ package io.spinecut.cluster.storage;
 
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +29,36 @@ public record VersionFiles(Peers peers, Version version, List<String> segments) 
     List<String> segments = new ArrayList<>(peers.catalog().sharedBy(version.getUploadId()));
     segments.add(version.getUploadId());
     return new VersionFiles(peers, version, segments);
+  }
+
+  /**
+   * Refuses, for now, to tell an uploader once more that a listed version is stored, if some of its
+   * files are on no worker. A restore lists versions whose files have been deleted since the
+   * backup.
+   */
+  public static void requireStored(Peers peers, Version made) {
+    try {
+      Version listed = peers.catalog().resolve(made.getDocument(), made.getNumber(), Duration.ZERO);
+      VersionFiles files = of(peers, listed);
+      if ((files.isRecordedAsLost() || Restores.isRestored(peers.view(), listed))
+          && !files.areInReach()) {
+        throw files.lost();
+      }
+    } catch (SpinecutException e) {
+      // A retention has put later versions in its place.
+      if (e.kind() != SpinecutException.Kind.NOT_FOUND) {
+        throw e;
+      }
+    }
+  }
+
+  private boolean isRecordedAsLost() {
+    return assignments().values().stream()
+        .flatMap(it -> it.placement().getGroupsList().stream())
+        .anyMatch(group ->
+            Groups.holders(peers.view(), group).stream()
+                .allMatch(it ->
+                    MemberStates.isDead(it) || group.getDamagedList().contains(it.getDiskId())));
   }
 
   /** Whether each group is complete on some worker that answers, assigned to it or not. */
@@ -90,21 +121,27 @@ public record VersionFiles(Peers peers, Version version, List<String> segments) 
       } else if (clock.nanoTime() - advancedNanos < patience.toNanos()) {
         clock.sleep(patience.dividedBy(20));
       } else {
-        throw refusal(lacking);
+        throw lacking.stream().allMatch(GroupState::isInReach) ? tooFew() : lost();
       }
     }
   }
 
-  private SpinecutException refusal(List<GroupState> lacking) {
-    String subject = "version %d of '%s'".formatted(version.getNumber(), version.getDocument());
+  private SpinecutException tooFew() {
+    return SpinecutException.unavailable(
+        "TOO_FEW_COPIES", subject() + " are not on three machines yet; see 'spinecut status'");
+  }
+
+  private SpinecutException lost() {
     return SpinecutException.unavailable(
         "TOO_FEW_COPIES",
-        lacking.stream().allMatch(GroupState::isInReach)
-            ? "some files of " + subject + " are not on three machines yet; see 'spinecut status'"
-            : "no copy of some files of "
-                + subject
-                + " is in reach. Start the workers that have them,"
-                + " or if they are gone, remove that version");
+        "no copy of "
+            + subject()
+            + " is in reach. Start the workers that have them. If they are gone for good,"
+            + " remove that version, and store its content under a new ID");
+  }
+
+  private String subject() {
+    return "some files of version %d of '%s'".formatted(version.getNumber(), version.getDocument());
   }
 
   private Map<String, Assignment> assignments() {

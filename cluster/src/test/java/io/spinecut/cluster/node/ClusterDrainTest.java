@@ -114,6 +114,19 @@ class ClusterDrainTest {
     await(() -> admin.delete("/v1/admin/nodes/w1").status() == 200);
   }
 
+  @Test
+  void forgettingADeadWorkerStartsItsRepair() {
+    drain("w4");
+    admin.ingest("d", "<r><a/></r>");
+    cluster.stop("w1");
+
+    await(() -> admin.delete("/v1/admin/nodes/w1").body().contains("It is now draining"));
+
+    admin.delete("/v1/admin/workers/w4/drain").expect(200);
+    await(() -> state("w1").equals("drained"));
+    await(() -> admin.delete("/v1/admin/nodes/w1").status() == 200);
+  }
+
   /** Leaves a chunk on the draining w4, though the catalog places it on the stopped w1. */
   private void restoreFromBeforeAMove() throws IOException {
     NodeConfig config = cluster.config("c1", Map.of());

@@ -130,6 +130,9 @@ public final class CatalogState {
       // It must stay out of the log, where a voter of the earlier release would stop at it.
       return Optional.of(Refusals.toResult(Refusals.olderVoters()));
     }
+    if (command.hasConvert()) {
+      return placementRules.refusalOfSwitch(command.getConvert().getPlacement());
+    }
     boolean mayLag = command.hasGetChanges() || command.hasGetUploadStates();
     if (!mayLag || timeline.isRestored()) {
       return Optional.empty();

@@ -6,13 +6,13 @@ import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.PlacedGroup;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.ToIntFunction;
 
 /**
  * The rules for placements: none is short of copies at first, and no change gives up a needed one.
@@ -30,18 +30,38 @@ final class Placements {
 
   /** Refuses a placement that would not survive two machine losses. */
   void checkDurable(Placement placement) {
-    checkCopies(placement, _ -> Conventions.COPIES);
+    checkCopies(placement, Conventions.COPIES);
   }
 
   /**
    * The same for files that a restored catalog has found, and which may be all that is left of
-   * their version. A group may name fewer than three copies.
+   * their version. Its groups then name fewer than three copies, on any live workers.
    */
   void checkFound(Placement placement) {
-    checkCopies(placement, group -> Math.clamp(group.getDisksCount(), 1, Conventions.COPIES));
+    if (isFound(placement)) {
+      checkCopies(placement, 1);
+    } else {
+      checkDurable(placement);
+      checkNoneDrains(placement);
+    }
   }
 
-  private void checkCopies(Placement placement, ToIntFunction<Group> least) {
+  /**
+   * Before format 6 the log takes a switch onto a draining worker. So the leader keeps it out,
+   * which leaves no time for a drain to end in between.
+   */
+  Optional<Result> refusalOfSwitch(Placement converted) {
+    return !timeline.isFormat6() && anyDrains(converted)
+        ? Optional.of(Refusals.toResult(draining()))
+        : Optional.empty();
+  }
+
+  private static boolean isFound(Placement placement) {
+    return placement.getGroupsList().stream()
+        .allMatch(it -> it.getDisksCount() < Conventions.COPIES);
+  }
+
+  private void checkCopies(Placement placement, int needed) {
     int groups = placement.getGroupsCount();
     if (groups == 0
         || placement.getChunkGroupsList().stream()
@@ -51,7 +71,7 @@ final class Placements {
     LiveDisks live = new LiveDisks();
     for (int group = 0; group < groups; group++) {
       long machines = live.machines(placement.getGroups(group));
-      int needed = least.applyAsInt(placement.getGroups(group));
+
       if (machines < needed) {
         throw SpinecutException.unavailable(
             "PLACEMENT_STALE",
@@ -63,12 +83,20 @@ final class Placements {
 
   /** Refuses a placement on a draining worker, which may have been called drained already. */
   void checkNoneDrains(Placement placement) {
-    if (placement.getGroupsList().stream()
+    if (anyDrains(placement)) {
+      throw draining();
+    }
+  }
+
+  private boolean anyDrains(Placement placement) {
+    return placement.getGroupsList().stream()
         .flatMap(group -> group.getDisksList().stream())
         .distinct()
-        .anyMatch(this::drains)) {
-      throw SpinecutException.unavailable("PLACEMENT_STALE", "A copy is on a draining worker.");
-    }
+        .anyMatch(this::drains);
+  }
+
+  private static SpinecutException draining() {
+    return SpinecutException.unavailable("PLACEMENT_STALE", "A copy is on a draining worker.");
   }
 
   private boolean drains(long disk) {

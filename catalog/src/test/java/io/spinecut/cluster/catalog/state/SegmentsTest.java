@@ -88,6 +88,27 @@ class SegmentsTest {
         "PLACEMENT_STALE", () -> catalog.convert(first, on(1L, 2L, 3L), ByteString.EMPTY));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void noRestoredVersionSwitchesToNewFilesOnADrainingWorker(int format) {
+    var state = new CatalogState(new MemoryStore());
+    Catalog restored =
+        InProcessCatalog.create(
+            () -> now,
+            1,
+            it ->
+                it.hasRaiseFormat()
+                    ? state.apply(it.toBuilder().setRaiseFormat(format).build())
+                    : state.read(it).orElseGet(() -> state.apply(it)));
+    registerWorkers(restored, 3);
+    String first = ingest(restored, "doc").getUploadId();
+    state.markRestored();
+    restored.setMemberState("w3", 3, Member.State.DRAINING);
+
+    assertRefused(
+        "PLACEMENT_STALE", () -> restored.convert(first, on(1L, 2L, 3L), ByteString.EMPTY));
+  }
+
   private static Placement on(Long... disks) {
     return Placement.newBuilder().addGroups(Group.newBuilder().addAllDisks(List.of(disks))).build();
   }

@@ -9,12 +9,18 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.ingest.Uploads;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
+import io.spinecut.formats.Format;
 import io.spinecut.tree.error.SpinecutException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +112,32 @@ final class RestoredCatalogTest {
   }
 
   @Test
+  void anIdIsNotAcknowledgedAgainIfItsVersionHasNoFiles() {
+    var request = new Uploads.Request("ada", NAME, "day-1", OptionalLong.empty(), Format.XML, 0);
+    new Client(document.cluster, Sample.xml("<r/>"), NAME, request.key(), Optional.empty())
+        .start(Duration.ZERO)
+        .join();
+    String id = document.latest().getUploadId();
+    List<Supplier<Object>> repeats =
+        List.of(
+            () -> document.coordinator.uploads().begin(request, 0),
+            () -> document.coordinator.uploads().status("ada", id),
+            () -> document.coordinator.uploads().commit("ada", id));
+    Runnable restore = document.backUp();
+    restore.run();
+    repeats.forEach(document.coordinator::run);
+
+    catalog.removeDocument(NAME);
+    document.settle();
+    restore.run();
+
+    for (Supplier<Object> repeat : repeats) {
+      assertThatThrownBy(() -> document.coordinator.run(repeat))
+          .hasMessageContaining("no copy of some files of version 1");
+    }
+  }
+
+  @Test
   void aConvertedVersionIsFoundWithTwoMachinesDown() {
     Version old = document.plantOld();
     Runnable restore = document.backUp();
@@ -155,6 +187,47 @@ final class RestoredCatalogTest {
 
     assertThat(document.latest().getUploadId()).isEqualTo(Conventions.compactions(appended).get(1));
     document.assertExact(document.latest());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesThatHaveMovedAreUsedWhereTheyAre(boolean areFull) {
+    document.retire(document.running().getLast());
+    document.ingest(RECORDS, RECORDS.repeat(10));
+    Runnable restore = document.backUp();
+    for (Worker worker : document.running()) {
+      document.addWorker();
+      assertThat(document.retire(worker)).isTrue();
+    }
+    List<Worker> later = document.running();
+    List<List<String>> files = later.stream().map(it -> Stage.paths(it, "holdings/")).toList();
+    later.forEach(Worker::kill);
+    restore.run();
+
+    for (Worker worker : later.reversed()) {
+      worker.start();
+      worker.disk.full = areFull;
+      document.settle();
+    }
+
+    assertThat(document.health().underReplicated()).isZero();
+    assertThat(later).map(it -> Stage.paths(it, "holdings/")).isEqualTo(files);
+    document.assertExact(document.latest());
+  }
+
+  @Test
+  void andAreDeletedIfThereAreThreeWithoutThem() {
+    document.ingest(RECORDS, RECORDS.repeat(10));
+    Runnable restore = document.backUp();
+    Worker away = document.running().getFirst();
+    away.kill();
+    document.settle();
+    away.start();
+    restore.run();
+
+    document.settle();
+
+    document.invariants.healed(document.cluster.workers);
   }
 
   @Test

@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.storage.VersionFiles;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +50,38 @@ final class SharedFilesTest {
     assertThat(document.invariants.fewestCopies(appended)).isEqualTo(3);
     document.cluster.workers.subList(1, 3).forEach(document::destroy);
     document.assertExact(appended);
+  }
+
+  @Test
+  void anAppendThatIsTriedOnTwoBasesCommitsNoFolderWithFilesOfTheFirst() {
+    Version first = document.ingest(RECORDS, RECORDS);
+    Version second = document.append(RECORDS);
+    Set<String> known = manifests();
+    var client =
+        new Client(document.cluster, Sample.xml("<w><x/></w>"), NAME, "key", Optional.of(""));
+    var append = client.start(Duration.ZERO);
+    while (known.containsAll(manifests())) {
+      document.cluster.sleep(Duration.ofNanos(100_000));
+    }
+    document.catalog.removeVersion(NAME, second.getNumber());
+    append.join();
+
+    Version made = document.latest();
+    assertThat(made.getNumber()).isEqualTo(first.getNumber() + 2);
+    assertThat(manifests()).hasSize(known.size() + 2);
+    assertThat(
+            document.coordinator.run(
+                () -> VersionFiles.of(document.coordinator.peers(), made).areInReach()))
+        .isTrue();
+    document.heal();
+    document.invariants.healed(document.cluster.workers);
+  }
+
+  private Set<String> manifests() {
+    return document.cluster.workers.stream()
+        .flatMap(it -> Stage.paths(it, "/manifest").stream())
+        .map(it -> it.substring(it.lastIndexOf('/')))
+        .collect(Collectors.toSet());
   }
 
   @Test
