@@ -9,6 +9,7 @@ import io.spinecut.cluster.remote.RemoteFiles;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Spread;
+import io.spinecut.cluster.storage.Suspects;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,6 @@ final class FetchTasks {
   private static final int TASKS_PER_CORE = 2;
 
   private static final int COPIES_IN_FLIGHT = 8;
-  private static final Duration CUT_OFF = Duration.ofMinutes(1);
   private static final Duration WAIT_FOR_MEMORY = Duration.ofSeconds(1);
 
   private final Services services;
@@ -42,18 +41,23 @@ final class FetchTasks {
   private final Dealer dealer;
   private final Map<Long, Integer> running = new HashMap<>();
   private final AtomicLong fetched = new AtomicLong();
-  private final Map<Long, Long> cutOff = new ConcurrentHashMap<>();
+  private final Suspects cutOff;
   private long dealt;
   private volatile @Nullable SpinecutException stopped;
 
   /** {@code common} has the fields that all its requests share. */
   FetchTasks(
-      Services services, FetchService network, OpenUpload upload, FetchRequest.Builder common) {
+      Services services,
+      FetchService network,
+      Suspects cutOff,
+      OpenUpload upload,
+      FetchRequest.Builder common) {
     List<Member> workers = services.roster().workers();
     var sizes =
         SliceSizes.of(upload.sizeHint(), workers, services.peers().settings().maxSliceBytes());
     this.services = services;
     this.network = network;
+    this.cutOff = cutOff;
     this.upload = upload;
     this.common =
         common.setSliceBytes(sizes.expectedLargest()).setMostSliceBytes(sizes.most()).build();
@@ -114,7 +118,7 @@ final class FetchTasks {
       if (lacksMemory(e)) {
         services.peers().concurrency().sleep(WAIT_FOR_MEMORY);
       } else if (e.code().equals(RemoteFiles.UNAVAILABLE)) {
-        cutOff.put(worker.getDiskId(), services.peers().concurrency().nanoTime());
+        cutOff.add(worker);
       } else if (e.retryable()) {
         services.roster().suspects().add(worker);
       }
@@ -157,19 +161,13 @@ final class FetchTasks {
         Collections.min(
             workers,
             Comparator.comparing(services.roster().suspects()::contains)
-                .thenComparing(this::isCutOff)
+                .thenComparing(cutOff::contains)
                 .thenComparingDouble(it ->
                     (running.getOrDefault(it.getDiskId(), 0) + 1.0) / Math.max(1, it.getCores()))
                 .thenComparingLong(it ->
                     new SplittableRandom(it.getDiskId() ^ upload.id().hashCode()).nextLong()));
     running.merge(worker.getDiskId(), 1, Integer::sum);
     return worker;
-  }
-
-  /** Whether it has lately failed to reach the source. It can still hold copies. */
-  private boolean isCutOff(Member worker) {
-    Long since = cutOff.get(worker.getDiskId());
-    return since != null && services.peers().concurrency().nanoTime() - since < CUT_OFF.toNanos();
   }
 
   private synchronized void release(Member worker) {

@@ -18,6 +18,7 @@ import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.Spread;
+import io.spinecut.cluster.storage.Suspects;
 import io.spinecut.formats.input.InputFormat;
 import io.spinecut.formats.input.Origins;
 import io.spinecut.formats.input.Reading;
@@ -25,15 +26,14 @@ import io.spinecut.formats.source.Compression;
 import io.spinecut.formats.source.SourceDigest;
 import io.spinecut.tree.error.SpinecutException;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -56,6 +56,7 @@ public final class Fetches {
   private static final int PACKING = 6;
 
   private static final int LIST_TRIES = 4;
+  private static final Duration CUT_OFF = Duration.ofMinutes(2);
 
   /** In place of a listing's digest, for an upload that is begun only to be refused. */
   private static final String UNLISTED = "unlisted";
@@ -128,13 +129,16 @@ public final class Fetches {
   private final Services services;
   private final Checkpoints checkpoints;
   private final FetchService network;
-  private final AtomicInteger listings = new AtomicInteger();
+
+  /** The workers that have lately failed to reach a source. They can still hold copies. */
+  private final Suspects cutOff;
 
   Fetches(Uploads uploads, Services services, Checkpoints checkpoints, FetchService network) {
     this.uploads = uploads;
     this.services = services;
     this.checkpoints = checkpoints;
     this.network = network;
+    this.cutOff = new Suspects(services.peers().concurrency(), CUT_OFF);
   }
 
   private static String digest(String heading, Stream<String> lines) {
@@ -172,18 +176,21 @@ public final class Fetches {
     for (int tries = 1; ; tries++) {
       List<Member> workers = new ArrayList<>(services.roster().workers());
       Spread.requireMachines(workers);
-      // One that can't reach the server isn't asked again by the client's retry.
-      Collections.rotate(workers, listings.getAndIncrement());
+      long longestAgo = workers.stream().mapToLong(cutOff::nanosLeft).min().orElseThrow();
+      workers.removeIf(it -> cutOff.nanosLeft(it) > longestAgo);
       Member worker = services.roster().idlest(workers);
       try {
         var all = FetchReply.newBuilder();
         network.fetch(worker.getAddress(), request, all::mergeFrom);
         return new Listing(all.getFilesList(), all.getHasRanges());
       } catch (SpinecutException e) {
-        if (!e.retryable() || e.code().equals(RemoteFiles.UNAVAILABLE) || tries == LIST_TRIES) {
+        if (e.retryable()) {
+          (e.code().equals(RemoteFiles.UNAVAILABLE) ? cutOff : services.roster().suspects())
+              .add(worker);
+        }
+        if (!e.retryable() || tries == LIST_TRIES) {
           throw e;
         }
-        services.roster().suspects().add(worker);
       }
     }
   }
@@ -365,7 +372,7 @@ public final class Fetches {
     if (order.dtd != null) {
       common.setDtd(ByteString.copyFrom(order.dtd));
     }
-    var tasks = new FetchTasks(services, network, upload, common);
+    var tasks = new FetchTasks(services, network, cutOff, upload, common);
     var watch =
         new Watch(
             services.peers(), upload, tasks, listing.bytes(), order.request.delivery()::hasLeft);

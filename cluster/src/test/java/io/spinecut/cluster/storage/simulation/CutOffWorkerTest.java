@@ -1,0 +1,53 @@
+package io.spinecut.cluster.storage.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.cluster.ingest.FetchService;
+import io.spinecut.cluster.ingest.Fetches;
+import io.spinecut.cluster.ingest.Uploads;
+import io.spinecut.cluster.ingest.proto.FetchReply;
+import io.spinecut.cluster.ingest.proto.RemoteFile;
+import io.spinecut.cluster.remote.RemoteFiles;
+import io.spinecut.formats.Format;
+import io.spinecut.tree.error.SpinecutException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Some workers can't reach a source's server. */
+final class CutOffWorkerTest {
+  private final Stage stage = new Stage();
+
+  @AfterEach
+  void stop() {
+    stage.cluster.close();
+  }
+
+  @Test
+  void anotherWorkerListsTheSourceAndIsAskedFirstNextTime() {
+    stage.addWorkers(4);
+    List<String> asked = new ArrayList<>();
+    var file = RemoteFile.newBuilder().setUrl("s3://data/a.xml").setTag("e").setBytes(4);
+    FetchService firstTwoAreCutOff =
+        (address, _, replies) -> {
+          asked.add(address);
+          if (asked.indexOf(address) < 2) {
+            throw SpinecutException.unavailable(RemoteFiles.UNAVAILABLE, "no route");
+          }
+          replies.accept(FetchReply.newBuilder().addFiles(file).build());
+        };
+    Fetches fetches = stage.coordinator.uploads().fetches(firstTwoAreCutOff);
+
+    for (String key : List.of("first", "second")) {
+      var request = new Uploads.Request("ada", "d", key, OptionalLong.empty(), Format.XML, 0);
+      var order =
+          new Fetches.Order(
+              request, "", List.of(file.getUrl()), Optional.empty(), false, null, () -> {});
+      assertThat(fetches.begin(order).upload()).isNotEmpty();
+    }
+    assertThat(asked).hasSize(4);
+  }
+}
