@@ -2,10 +2,12 @@ package io.spinecut.cluster.api;
 
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
+import io.javalin.http.HttpStatus;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.security.AuditLog;
 import io.spinecut.cluster.security.Caller;
+import io.spinecut.cluster.security.Role;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
 import java.io.IOException;
@@ -82,6 +84,7 @@ public final class Guard {
     Map<String, Object> fields = describe(context, caller);
     int plainFields = fields.size();
     context.attribute(AUDIT_FIELDS, fields);
+    boolean changes = !route.method().equals(HandlerType.GET);
     String refusal = null;
     try {
       if (!caller.role().includes(route.role())) {
@@ -90,11 +93,16 @@ public final class Guard {
         throw new SpinecutException(Kind.FORBIDDEN, "ROLE_TOO_WEAK", message);
       }
       Conditions.check(route, context);
+      if (changes && route.role() != Role.READ) {
+        // It may take effect though this process doesn't live to write its last line.
+        Map<String, Object> begun = new LinkedHashMap<>(fields);
+        begun.put("status", HttpStatus.PROCESSING.getCode());
+        log.record(begun);
+      }
       route.handler().handle(context, caller);
     } catch (IOException | RuntimeException | Error e) {
       refusal = ErrorReplies.send(e, context).code();
     }
-    boolean changes = !route.method().equals(HandlerType.GET);
     boolean takesData = route.path().endsWith("/content") || route.path().endsWith("/backup");
     if (changes || takesData || fields.size() > plainFields) {
       record(fields, context, refusal);

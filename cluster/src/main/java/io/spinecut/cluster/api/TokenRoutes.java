@@ -46,13 +46,16 @@ public final class TokenRoutes {
   }
 
   public void addTo(Routes routes) {
-    routes.add(HandlerType.POST, TOKENS, Role.ADMIN, (context, _) -> create(context));
+    routes.add(HandlerType.POST, TOKENS, Role.ADMIN, this::create);
     routes.add(HandlerType.GET, TOKENS, Role.ADMIN, (context, _) -> list(context));
     routes.add(HandlerType.DELETE, TOKENS + "/{id}", Role.ADMIN, (context, _) -> revoke(context));
   }
 
-  private void create(Context context) throws IOException {
-    Token grant = grant(Requests.body(context, "user", "role", "documents", "expiresInSeconds"));
+  private void create(Context context, Caller caller) throws IOException {
+    Token asked = grant(Requests.body(context, "user", "role", "documents", "expiresInSeconds"));
+    long end = caller.expiresAt();
+    boolean outlastsMaker = end != 0 && (asked.getExpiresAt() == 0 || asked.getExpiresAt() > end);
+    Token grant = outlastsMaker ? asked.toBuilder().setExpiresAt(end).build() : asked;
     if (!grant.getDocuments().isEmpty() || grant.getExpiresAt() != 0) {
       // A coordinator of an earlier release would admit the token and pass over its limits.
       Backlog.requireUpgraded(view, "tokens with limits");

@@ -185,6 +185,33 @@ class ClusterAccessTest {
   }
 
   @Test
+  void noTokenOutlastsTheOneThatMadeIt() {
+    JsonNode maker =
+        admin
+            .post(
+                "/v1/admin/tokens",
+                Map.of("user", "ed", "role", "admin", "expiresInSeconds", 3_600))
+            .expect(201);
+    ApiUser temporary = admin.withToken(maker.path("token").asText());
+    for (Map<String, Object> grant :
+        List.<Map<String, Object>>of(
+            Map.of("user", "ed", "role", "admin"),
+            Map.of("user", "ed", "role", "read", "expiresInSeconds", 86_400))) {
+      JsonNode made = temporary.post("/v1/admin/tokens", grant).expect(201);
+      admin.delete("/v1/admin/tokens/" + made.path("id").asText()).expect(200);
+      assertThat(made.path("expires").asText()).isEqualTo(maker.path("expires").asText());
+    }
+    admin.delete("/v1/admin/tokens/" + maker.path("id").asText()).expect(200);
+  }
+
+  @Test
+  @ExpectedToFail("k/20: a token for some documents sees the cluster's totals")
+  void aTokenForSomeDocumentsCountsOnlyTheirVersions() {
+    ApiUser narrow = holder(Map.of("user", "fay", "role", "read", "documents", "fay-*"));
+    assertThat(narrow.get("/v1/status").expect(200).path("versions").asInt()).isZero();
+  }
+
+  @Test
   void usersCannotReadCancelOrCollideWithOneAnothersIds() {
     ApiUser ada = cluster.newUser("c1", "ada", "read");
     ApiUser bob = cluster.newUser("c1", "bob", "read");
@@ -278,6 +305,7 @@ class ClusterAccessTest {
     assertThat(events)
         .extracting(event -> event.path("request").asText() + " " + event.path("status"))
         .containsExactlyInAnyOrder(
+            "PUT /v1/documents/audited 102",
             "PUT /v1/documents/audited 201",
             "PUT /v1/queries/seen 200",
             "GET /v1/documents/audited/content 200",
@@ -286,8 +314,9 @@ class ClusterAccessTest {
             "GET /v1/queries/failed 400",
             "GET /v1/queries/failed/rows 400",
             "PATCH /v1/documents/audited 404",
+            "DELETE /v1/documents/audited 102",
             "DELETE /v1/documents/audited 200");
-    assertThat(events.get(1).path("query").asText()).isEqualTo(text);
+    assertThat(events.get(2).path("query").asText()).isEqualTo(text);
     try (Stream<Path> files = Files.walk(cluster.dir.resolve("c1"))) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         String content = new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1);

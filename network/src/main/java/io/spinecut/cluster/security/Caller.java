@@ -6,8 +6,13 @@ import io.spinecut.tree.NameGlob;
  * Whose token came with a request.
  *
  * @param documents a glob of those that the token is for, or empty for all
+ * @param expiresAt the token's end in milliseconds since 1970, or 0 for none
  */
-public record Caller(String name, Role role, String documents) {
+public record Caller(String name, Role role, String documents, long expiresAt) {
+  public Caller(String name, Role role, String documents) {
+    this(name, role, documents, 0);
+  }
+
   public Caller(String name, Role role) {
     this(name, role, "");
   }

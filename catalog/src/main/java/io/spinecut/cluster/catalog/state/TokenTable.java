@@ -43,7 +43,11 @@ public final class TokenTable {
   }
 
   public static Caller holder(Token token) {
-    return new Caller(token.getUser(), Role.valueOf(token.getRole().name()), token.getDocuments());
+    return new Caller(
+        token.getUser(),
+        Role.valueOf(token.getRole().name()),
+        token.getDocuments(),
+        token.getExpiresAt());
   }
 
   /** Refuses with {@code LAST_ADMIN_TOKEN} if no other of these tokens is a live admin's. */

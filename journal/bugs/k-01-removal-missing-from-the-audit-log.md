@@ -1,0 +1,13 @@
+# k/01: a kill left a removal out of the audit log
+
+**Found by** a model that read the code.
+
+**Symptom.** By reading: a coordinator that is killed just after the catalog took a removal leaves no line of who asked for it.
+
+**Cause.** A request's only line was written at its end.
+
+**Fix.** A request that may change something has a line before it starts too. That has the status 102, so every line keeps the same fields.
+
+**Cost.** Twice the lines for changes; none for queries. Lines still aren't synced, so a power cut can lose the last, and a hung disk doesn't hold a change back.
+
+**Test.** `ClusterAccessTest.theAuditLogSaysWhoDidWhatAndNoFileHoldsAToken`. It checks the lines, and kills nothing.

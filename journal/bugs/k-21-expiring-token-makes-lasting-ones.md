@@ -1,0 +1,15 @@
+# k/21: an admin whose token expires could make lasting ones
+
+**Found by** a model that read the manual against its promises.
+
+**Symptom.** An admin for one day made himself a token with no end.
+
+**Cause.** A new token's end came from the request alone.
+
+**Fix.** It ends no later than its maker's, and the reply says when. Refusing such a request was dropped, since it would break scripts that make tokens for a short job.
+
+**Cost.** Such tokens now expire. Those made earlier stay.
+
+**Still open.** Expiry goes by the asked coordinator's clock, so one that is set back serves a token for longer.
+
+**Test.** `ClusterAccessTest.noTokenOutlastsTheOneThatMadeIt`.
