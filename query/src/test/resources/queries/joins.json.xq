@@ -37,6 +37,14 @@ group by $k := $l/no return sum($o/price * $l/qty)  (: => 6 :)
 for $u in //users/_, $o in //orders/_ where $o/user = $u/id
 group by $c := $u/in return sum($u/age * $u/pay)  (: => error MORE_THAN_ONE :)
 (: Going on from a join's result :)
+for $u in (for $o in //orders/_ return (//users/_[id = $o/user])[1])
+order by $u/age return string($u/name)  (: => cy; ann; ann; ann; bob :)
+for $u in (let $s := //users/_ for $x at $i in $s return $s[$i idiv 2])
+group by $n := $u/name return [$n, count($u)]  (: => ann, 2 :)
+for $x in (for $u in //users/_, $o in //orders/_ where $o/user = $u/id group by $c := $u/in return $u)
+order by $x/age return string($x/name)  (: => cy; ann; ann; ann; bob :)
+for $u in //users/_, $o in reverse(//orders/_[user = $u/id])
+group by $k := $o/user return string-join($o/string(price), '+')  (: => ++2; 8; 5 :)
 let $found := for $k in distinct-values(//user) return //users/_[id = $k]
 for $u in $found order by $u/age return string($u/name)  (: => cy; ann; bob :)
 let $found := for $k in distinct-values(//user) return //users/_[id = $k]

@@ -48,6 +48,10 @@ final class Flwors {
   /** Stands for a tuple. Being an array, it can only be had on the tuple's own row. */
   private static final Value TUPLE = new Value.Row(Mask.ALL);
 
+  /** The same, with a route to the row on which its variables were bound. */
+  private static final Value PLACED_TUPLE =
+      new Value.Row(List.of(new Nodes(Route.SELF, null)), List.of(), Set.of(), Mask.ALL);
+
   private final Translator translator;
   private final Expr.Flwor flwor;
   private final Set<String> used;
@@ -456,7 +460,7 @@ final class Flwors {
             clauses,
             inner -> {
               innermost.add(inner);
-              return TUPLE;
+              return inner.focus().isSingle() ? TUPLE : PLACED_TUPLE;
             });
     collecting = false;
     if (innermost.size() != 1) {
@@ -465,6 +469,11 @@ final class Flwors {
     }
     Value sequence = context.focus().isSingle() ? tuples : new Value.Table(context, order, tuples);
     Flat flat = Tables.onePart(context, sequence, "sorting or grouping");
+    if (flat.item() instanceof Value.Row tuple
+        && tuple.members().stream().anyMatch(it -> ((Nodes) it).route().hasJoin())) {
+      throw Refusal.unsupported(
+          "to sort or group these, go through the join's matches in the same FLWOR, as in for $a in //a, $b in //b[@ref = $a/@id] order by $b/@n");
+    }
     order = flat.order();
     // The body may have been translated for more rows than the sequence has.
     return innermost.getFirst().where(flat.rows().wanted());

@@ -121,15 +121,20 @@ final class Cases {
 
   /** Two lists of records with keys of one of several kinds, and joins of them. */
   static Cases ofJoins(long seed) {
-    return ofLists(seed, "query");
+    return ofLists(seed, "query", 0);
   }
 
   /** The same lists, with loops inside each record or group. */
   static Cases ofInnerLoops(long seed) {
-    return ofLists(seed, "inner-loops");
+    return ofLists(seed, "inner-loops", 0);
   }
 
-  private static Cases ofLists(long seed, String sort) {
+  /** The same lists, with joins that go on from the results of others. */
+  static Cases ofNestedJoins(long seed) {
+    return ofLists(seed, "nested-joins", 3);
+  }
+
+  private static Cases ofLists(long seed, String sort, int size) {
     SplittableRandom random = new SplittableRandom(seed);
     Notation notation = random.nextInt(4) == 0 ? Notation.XML : Notation.JSON;
     List<String> keys =
@@ -140,10 +145,11 @@ final class Cases {
             keys.get(random.nextInt(keys.size())),
             "odd",
             random.nextInt(3) == 0 ? "dirty" : "clean");
-    Grammar grammar = new Grammar(List.of("joins.grammar", "loops.grammar"), palette, Map.of());
+    Grammar grammar =
+        new Grammar(List.of("joins.grammar", "loops.grammar", "nested.grammar"), palette, Map.of());
     Derivation document = grammar.derive(notation.toString(), random.nextInt(4, 30), random);
     return new Cases(notation, new Source(grammar, document, text -> text, grammar))
-        .ask(random, () -> grammar.derive(sort, 0, random));
+        .ask(random, () -> grammar.derive(sort, size, random));
   }
 
   private Cases ask(RandomGenerator random, Supplier<Derivation> draw) {

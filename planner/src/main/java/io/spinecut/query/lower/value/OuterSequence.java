@@ -110,7 +110,7 @@ public record OuterSequence(Context owner, Value items) {
   }
 
   private Value mark(List<Item> found) {
-    return Mapping.map(
+    return PairedNodes.bind(
         owner,
         items,
         (rows, value, place) -> {

@@ -160,21 +160,48 @@ public final class PairedNodes {
         return bind(context, each.via(over.route()), body);
       }
     }
-    Mapping.Mapper unplaced = (inner, item, _) -> body.map(inner, item, Mapping.UNKNOWN_PLACE);
-    if (items instanceof Value.Table(Context rows, List<SortKey> order, Value each)
-        && takesPairs(each)) {
-      return new Value.Table(rows, order, bind(context.enter(rows), each, unplaced));
+    if (items instanceof Value.Arranged(Value inner, Value.Arranged.Kind kind, _)
+        && kind == Value.Arranged.Kind.REVERSED
+        && comesByJoin(inner)) {
+      return Tables.reverse(
+          bind(
+              context,
+              inner,
+              (rows, item, place) ->
+                  Tables.reverse(body.map(rows, item, fromLast -> place.apply(!fromLast)))));
     }
-    if (items instanceof Value.Each(Value.Nodes over, Value each) && takesPairs(each)) {
-      return new Value.Each(over, bind(context.enter(over), each, unplaced));
+    if (items instanceof Value.Items list && comesByJoin(list)) {
+      Mapping.Mapper each =
+          list.exclusive() ? body : (rows, item, _) -> body.map(rows, item, Mapping.UNKNOWN_PLACE);
+      return list.withSources(list.items().stream().map(it -> bind(context, it, each)).toList());
+    }
+    if (!(items instanceof Value.Arranged)
+        && items.sources().stream().anyMatch(PairedNodes::comesByJoin)
+        && !(items instanceof Value.Members members && !members.followsMembers())) {
+      return bindOnRows(context, items, body);
     }
     return of(context, items) instanceof PairedNodes pairs
         ? pairs.map(context, body)
         : Mapping.bind(context, items, body);
   }
 
-  private static boolean takesPairs(Value items) {
-    return hasJoin(items) && !Singles.isAtMostOne(items);
+  /** Goes to the rows of a sequence, and binds there the items that a join gives each of them. */
+  private static Value bindOnRows(Context context, Value items, Mapping.Mapper body) {
+    Value each = items.sources().getFirst();
+    boolean isPlaced = each instanceof Value.Nodes one && one.route().isFunctional();
+    Value mark = new Value.Row(isPlaced ? ((Value.Nodes) each).route().exists() : Mask.ALL);
+    Mapping.Mapper onRows =
+        (rows, _, place) ->
+            bind(
+                rows,
+                each,
+                (inner, item, _) ->
+                    body.map(inner, item, isPlaced ? place : Mapping.UNKNOWN_PLACE));
+    return Mapping.map(context, items.withSources(List.of(mark)), onRows);
+  }
+
+  private static boolean comesByJoin(Value items) {
+    return hasJoin(items) || items.sources().stream().anyMatch(PairedNodes::comesByJoin);
   }
 
   /**
