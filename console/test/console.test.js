@@ -386,6 +386,60 @@ describe("the console, on a real cluster", () => {
     assert.equal(await tab.scalar(), "1");
   });
 
+  test("a past query comes back with its own parameters", async () => {
+    const query = "declare variable $least external; $least + 1";
+    for (const least of [900, 5]) {
+      await tab.page.getByLabel("Parameters").fill(`{"least": ${least}}`);
+      await tab.run("forum", query);
+      await tab.card("Result").getByText(`$least := ${least}`).waitFor();
+    }
+    await tab.page.reload();
+    await tab.card("History").getByRole("button", { name: query }).nth(1).click();
+    await tab.card("Result").getByText("$least := 900").waitFor();
+    assert.equal(await tab.page.getByLabel("Parameters").inputValue(), '{"least": 900}');
+  });
+
+  test("a past query by position keeps its version", async () => {
+    const query = "count(//*[has-position(., 7)]) + 40";
+    await tab.run("chain", query);
+    await tab.scalar();
+    await tab.card("History").getByRole("button", { name: query }).click();
+    assert.equal(await tab.page.getByLabel("Version", { exact: true }).inputValue(), "2");
+  });
+
+  test("a string that spells doc( doesn't close its nodes", async () => {
+    await tab.run("markup", "//a[@t != 'doc (']");
+    await tab.press("Children");
+    await tab.page.getByRole("list", { name: "Children" }).getByText("@t").waitFor();
+  });
+
+  test("the latest version is queried as the latest", async () => {
+    await tab.go("Documents");
+    await tab.go("Query it");
+    await tab.editor.waitFor();
+    assert.equal(await tab.page.getByLabel("Version", { exact: true }).inputValue(), "");
+  });
+
+  test("a long leaf can be read to its end", async () => {
+    await cluster.call("PUT", "documents/novel", `<r><p>${"word ".repeat(100)}finis</p></r>`);
+    await tab.page.reload();
+    await tab.run("novel", "//p");
+    await tab.press("Whole text");
+    await tab.card("Result").getByText("finis").waitFor();
+    await cluster.call("DELETE", "documents/novel");
+  });
+
+  test("expected to fail, as console/02: opening a node adds nothing to the history", async () => {
+    await tab.run("markup", "//a[@t]");
+    await tab.press("Children");
+    await tab.page.getByRole("list", { name: "Children" }).getByText("@t").waitFor();
+    await tab.page.reload();
+    const entries = tab.card("History").getByRole("button");
+    await entries.first().waitFor();
+    const count = await entries.count();
+    assert.throws(() => assert.equal(count, 1));
+  });
+
   test("paging goes to any row, and back from there", async () => {
     await tab.run("forum", "//post/number(@n)");
     await tab.page.getByLabel("Go to row").fill("10201");

@@ -31,7 +31,8 @@
  * @typedef {{columns: string[], types: string[], cellTypes?: string[][], rows: Cell[][],
  *   offset: number, total: number}} Table
  *
- * @typedef {{id: string, document: string, version: number, query: string}} Heading
+ * @typedef {{id: string, document: string, version: number, query: string,
+ *   versions?: {document: string, version: number}[]}} Heading
  * @typedef {Heading & {state: string, submitted: string, error?: string}} PastQuery
  * @typedef {Heading & {state: "running", progress: Progress}} Running
  * @typedef {Heading & {state: "done", answer: string | Table, type: string, hints: string[],

@@ -66,7 +66,8 @@ function details(described, outline) {
   versions.addEventListener("change", () => {
     location.hash = link("documents", { document, version: versions.value });
   });
-  const target = link("query", { document, version: String(version) });
+  const isLatest = described.versions.every((each) => each <= version);
+  const target = link("query", isLatest ? { document } : { document, version: String(version) });
   const actions = element(
     "div",
     { class: "row" },

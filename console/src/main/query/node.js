@@ -27,12 +27,13 @@ const RELATIVES = {
  * @returns {HTMLElement}
  */
 export function nodeView(node, source) {
+  const value = element("span", { class: "value" }, shownValue(node));
   const view = element(
     "div",
     { class: "node" },
     element("code", {}, startTag(node)),
     note(`position ${count(node.position)} · depth ${count(node.depth)}`),
-    element("span", { class: "value" }, shownValue(node)),
+    value,
   );
   if (!source || node.kind !== "element") return view;
   const buttons = view.appendChild(element("div", { class: "row" }));
@@ -47,7 +48,23 @@ export function nodeView(node, source) {
     const toggle = buttons.appendChild(button(label, flip, { "aria-expanded": "false" }));
     view.append(list);
   }
+  if (node.cut) buttons.append(button("Whole text", () => showWhole(node, source, value)));
   return view;
+}
+
+/**
+ * @param {NodeCell} node
+ * @param {Source} source
+ * @param {HTMLElement} value
+ */
+async function showWhole(node, { api, document, version, signal }, value) {
+  const request = { document, version, query: `string(//*[has-position(., ${node.position})])` };
+  try {
+    const { answer } = await answerOf(api, newQueryId(), request, () => undefined, signal);
+    show(value, shownValue({ ...node, text: String(answer) }));
+  } catch (error) {
+    show(value, shownValue(node), problem(error));
+  }
 }
 
 /**

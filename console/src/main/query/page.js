@@ -9,6 +9,7 @@ import { QueryHistory } from "./history.js";
 import { faultIn, parametersIn } from "./parameters.js";
 import { answerOf, newQueryId } from "./requests.js";
 import { resultCard } from "./result.js";
+import { keepParameters, parametersOf } from "./sent-parameters.js";
 import { finishedTimeline, liveTimeline } from "./timeline.js";
 
 /** @import { Heading, PageContext, Running, Version } from "../types.js" */
@@ -221,7 +222,9 @@ class QueryPage {
     this.#shown = this.#form;
     this.#keep(true);
     this.#editor.clearError();
-    this.#follow(newQueryId(), {
+    const id = newQueryId();
+    keepParameters(id, parameters);
+    this.#follow(id, {
       document,
       query,
       version: version ? Number(version) : undefined,
@@ -239,7 +242,8 @@ class QueryPage {
 
   /** @param {Heading} past */
   #reopen(past) {
-    this.#load(past, "");
+    // A position means another node in another version.
+    this.#load(past, past.query.includes("has-position") ? String(past.version) : "");
     this.#follow(past.id, null);
   }
 
@@ -254,9 +258,8 @@ class QueryPage {
    * @param {Heading} heading
    * @param {string} version as the user chose it, which may be none
    */
-  #load({ document, query }, version) {
-    // A past query's own parameters are listed with its answer.
-    const parameters = query === this.#editor.text ? this.#parameters.value : "";
+  #load({ id, document, query }, version) {
+    const parameters = parametersOf(id);
     this.#shown = { document, version, query, parameters };
     this.#drafts.makeWayFor(this.#shown);
     this.#fill(this.#shown);

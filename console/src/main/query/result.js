@@ -46,9 +46,9 @@ export function resultCard(api, done, downloads, signal) {
  * @param {Table} first
  * @param {AbortSignal} signal
  */
-function pager(api, { id, document, version, query }, first, signal) {
+function pager(api, { id, document, version, versions }, first, signal) {
   // A node doesn't say which of several documents it is from.
-  const source = /\b(doc|collection)\s*\(/.test(query) ? null : { api, document, version, signal };
+  const source = versions ? null : { api, document, version, signal };
   const view = element("div");
   /**
    * Pages of large rows come short, so the way back is remembered and not worked out.
