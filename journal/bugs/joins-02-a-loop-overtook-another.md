@@ -6,10 +6,10 @@
 
 **Cause:** `JoinClauses` left the loop over the first side for the pairs, and still moved the later loop to the second side.
 
-**Fix:** once a loop waits for the pairs, every later one does. If the only equality needs such a loop, its values make a key of several values, and the equality is tested again after the loops.
+**Fix:** once a loop waits for the pairs, every later one does. If an equality needs such a loop, the loops go to their sides, and `LoopOrder` sorts the tuples back by their nodes' places.
 
-**Cost:** that last form lists its pairs, and has the limit of 4,096 values in a key. Where the waiting loop is a third side that alone links the first two, the query gets `NOT_LINEAR`. Both are lifted by writing the `where` before the loop that it doesn't need.
+**Cost:** that last form sorts its rows.
 
-**Tests:** `joins.json.xq`, and `SpellingsAgainstSaxonTest`.
+**Tests:** `InnerLoopsTest.loopsThatAlternateBetweenTheSidesOfAJoinListOnlyItsPairs`, `joins.json.xq`, and `SpellingsAgainstSaxonTest`.
 
-Sorting the tuples back by each loop's position was considered first. A loop after a look-up has no position, so that would have refused more. The random joins never had two loops between a join and its `where`.
+The first fix made the later loop's values a key of several values, and tested the equality again after the loops. A model testing it found that quadratic where both sides have such a loop (answers9/10), and that it refused a third side after a waiting loop, which had been right under `count` (answers9/11). The random joins never had two loops between a join and its `where`.

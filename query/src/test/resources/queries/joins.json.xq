@@ -6,6 +6,8 @@ for $o in //orders/_, $u in //users/_, $i in $o/items/_, $h in $u/homes/_ where 
 return $i || $h  (: => penh; penw; inkh; inkw :)
 for $o in //orders/_, $u in //users/_, $i in $o/items/_, $d in $u/ids/_ where $o/user = $d
 return $u/name || $i || $d  (: => annpen1; annink1; cypen1; cypen1.0; cyink1; cyink1.0 :)
+for $u in //users/_, $v in //users/_, $h in $u/homes/_, $o in //orders/_
+where $o/user = $u/id and $o/to = $v/in return $v/name || $h  (: => annh; annw; bobh; bobw :)
 (: A correlation takes each node once :)
 for $u in //users/_, $o in //orders/_ where $o/user = $u/id group by $all := 1 return corr($u/age, $u/pay)  (: => 0.5 :)
 let $buyers := for $u in //users/_, $o in //orders/_ where $o/user = $u/id return $u return corr($buyers/age, $buyers/pay)  (: => 0.5 :)
@@ -31,7 +33,9 @@ for $u in //users/_, $o in //orders/_ where $o/user = $u/id
 group by $c := $u/in return sum($o/price * $u/rate * (if ($u/age > 25) then 2 else 1))  (: => error MORE_THAN_ONE :)
 for $u in //users/_, $o in //orders/_ where $o/user = $u/id
 group by $c := $u/in return sum(round($o/price div $u/age, 1))  (: => 0.4; 0.5 :)
-(: On one side it is the standard's :)
+(: On one side, no item counts once for each of its matches :)
+for $u in //users/_, $o in //orders/_ where $o/user = $u/id let $p := $o/price, $n := $o/user
+group by $c := $u/in return [sum($p * $n), median($o/price * $o/user)]  (: => 18, 9; 15, 15 :)
 for $o in //orders/_, $l in $o/lines/_, $u in //users/_ where $u/in = $o/to
 group by $k := $l/no return sum($o/price * $l/qty)  (: => 6 :)
 for $u in //users/_, $o in //orders/_ where $o/user = $u/id

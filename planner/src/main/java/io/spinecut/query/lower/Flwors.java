@@ -71,6 +71,21 @@ final class Flwors {
   }
 
   Value translate(Context outer, Expr.Flwor flwor) {
+    return outer.compilation().orElse(() -> asWritten(outer), () -> sortingBack(outer));
+  }
+
+  /** Null unless it is a join once its loops change places. */
+  private @Nullable Value sortingBack(Context outer) {
+    try {
+      return LoopOrder.spelledOut(flwor) instanceof Expr.Flwor sorted
+          ? new Flwors(translator, sorted).asWritten(outer)
+          : null;
+    } catch (Refusal | SpinecutException _) {
+      return null;
+    }
+  }
+
+  private Value asWritten(Context outer) {
     Value own = outer.focus().isSingle() ? null : sortOwn(outer, flwor.clauses(), flwor.result());
     Value listed = own == null ? sortListed(outer, flwor) : own;
     return listed != null
@@ -239,10 +254,18 @@ final class Flwors {
       if (clause instanceof Clause.OrderBy || clause instanceof Clause.GroupBy) {
         Context before = start == 0 && owned == null ? outer.detach() : context;
         List<Clause> pending = clauses.subList(start, i);
+        List<SortKey> earlier = order;
         context =
             outer
                 .compilation()
                 .at(clause.position(), () -> reorder(tuples(before, pending), clause));
+        if (LoopOrder.isSort(clause) && start > 0 && !before.focus().isSingle()) {
+          order =
+              SortKey.then(
+                  SortKey.adopted(
+                      context, SortKey.then(earlier, before.naturalOrder()), before.focus()),
+                  order);
+        }
         start = i + 1;
       }
     }
@@ -293,13 +316,14 @@ final class Flwors {
     int checks = context.compilation().checkCount();
     Value source = source(context, each);
     if (mayJoin(context, source)
-        && JoinClauses.of(each, rest, context.variablesOfRows()) instanceof JoinClauses join
+        && JoinClauses.of(each, rest, context.variablesOfRows(), LoopOrder.isSpelledOut(flwor))
+            instanceof JoinClauses join
         && Collections.disjoint(JoinClauses.uses(each), context.variablesOfRows())) {
       var _ = context.compilation().withdrawChecks(checks);
       return nest(context, join.left(), left -> join(left, join, result));
     }
     return collecting
-        ? PairedNodes.bind(context, source, body)
+        ? PairedNodes.bind(context, source, LoopOrder.placing(each, source, body))
         : each(context, source, usedAfter(rest), body);
   }
 

@@ -33,17 +33,6 @@ record JoinClauses(
     List<Clause> after) {
   static final String ITEM = Context.ITEM;
 
-  /** Where an equality is looked for, the cheapest first. */
-  private enum Reading {
-    PLAIN,
-    /**
-     * In {@code for $a, $b, $c} only $c may be linked to $a. Then $b and $c together are a side.
-     */
-    WITH_LOOPS,
-    /** A loop that has to wait for the pairs gives its side a key of several values. */
-    THROUGH_LATER_LOOPS
-  }
-
   sealed interface Step {}
 
   /** It has the rows in hand on its left. */
@@ -59,15 +48,23 @@ record JoinClauses(
    */
   static @Nullable JoinClauses of(
       Clause.@Nullable For first, List<Clause> rest, Set<String> inHand) {
+    return of(first, rest, inHand, false);
+  }
+
+  /**
+   * The same, with loops that may change places if the tuples are {@linkplain LoopOrder sorted}
+   * later.
+   */
+  static @Nullable JoinClauses of(
+      Clause.@Nullable For first, List<Clause> rest, Set<String> inHand, boolean inAnyOrder) {
     List<Clause> clauses = rest.stream().flatMap(JoinClauses::conjuncts).toList();
-    for (Reading reading : Reading.values()) {
-      long keys = split(first, clauses, clauses.size(), inHand, reading).keyCount();
+    // In 'for $a, $b, $c' only $c may be linked to $a, and then $b and $c together are a side.
+    for (boolean takesLoops : List.of(false, true)) {
+      long keys = split(first, clauses, clauses.size(), inHand, takesLoops, inAnyOrder).keyCount();
       for (int end = 1; keys > 0 && end <= clauses.size(); end++) {
-        JoinClauses join = split(first, clauses, end, inHand, reading);
+        JoinClauses join = split(first, clauses, end, inHand, takesLoops, inAnyOrder);
         if (join.keyCount() == keys
-            && !(reading == Reading.WITH_LOOPS
-                && end < clauses.size()
-                && isEquality(clauses.get(end)))) {
+            && !(takesLoops && end < clauses.size() && isEquality(clauses.get(end)))) {
           return join;
         }
       }
@@ -90,8 +87,8 @@ record JoinClauses(
       List<Clause> clauses,
       int end,
       Set<String> given,
-      Reading reading) {
-    boolean takesLoops = reading == Reading.WITH_LOOPS;
+      boolean takesLoops,
+      boolean inAnyOrder) {
     JoinClauses join =
         new JoinClauses(
             new ArrayList<>(),
@@ -112,11 +109,10 @@ record JoinClauses(
       Set<String> uses = uses(clause);
       boolean ofLeft = !Collections.disjoint(uses, inHand);
       boolean ofRight = !Collections.disjoint(uses, join.variables);
-      // A loop that overtook another would change the order of the tuples.
-      boolean canMove =
-          Collections.disjoint(uses, late)
-              && !(clause instanceof Clause.For
-                  && join.after.stream().anyMatch(Clause.For.class::isInstance));
+      boolean overtakes =
+          clause instanceof Clause.For
+              && join.after.stream().anyMatch(Clause.For.class::isInstance);
+      boolean canMove = Collections.disjoint(uses, late) && (inAnyOrder || !overtakes);
       clause.binds().forEach(inHand::remove);
       if (canMove && key(clause, inHand, join.variables) instanceof Expr.Comparison key) {
         join.steps.add(new Key(key));
@@ -130,16 +126,12 @@ record JoinClauses(
       } else if (canMove && !ofLeft && (ofRight || (takesLoops && clause instanceof Clause.For))) {
         join.right.add(clause);
         join.variables.addAll(clause.binds());
-      } else if (canMove && !ofRight && !(clause instanceof Clause.For)) {
+      } else if (canMove
+          && !ofRight
+          && (!(clause instanceof Clause.For) || (inAnyOrder && ofLeft))) {
         join.left.add(clause);
         inHand.addAll(ofLeft ? clause.binds() : List.of());
       } else {
-        if (reading == Reading.THROUGH_LATER_LOOPS
-            && join.steps.isEmpty()
-            && key(through(join.after, clause), inHand, join.variables)
-                instanceof Expr.Comparison key) {
-          join.steps.add(new Key(key));
-        }
         join.after.add(clause);
         late.addAll(clause.binds());
       }
@@ -148,40 +140,6 @@ record JoinClauses(
     }
     join.after.addAll(clauses.subList(at, clauses.size()));
     return join;
-  }
-
-  /** An equality as one between all the values that its sides have in some clauses. */
-  private static Clause through(List<Clause> clauses, Clause equality) {
-    if (!isEquality(equality)
-        || !(equality instanceof Clause.Where(int at, Expr.Comparison test))) {
-      return equality;
-    }
-    return new Clause.Where(
-        at,
-        new Expr.Comparison(
-            test.position(),
-            test.relation(),
-            true,
-            through(clauses, test.left()),
-            through(clauses, test.right())));
-  }
-
-  /** A value under those of some clauses that bind its variables, or that test only those. */
-  private static Expr through(List<Clause> clauses, Expr value) {
-    Set<String> needed = uses(value);
-    for (Clause clause : clauses.reversed()) {
-      if (!Collections.disjoint(clause.binds(), needed)) {
-        needed.addAll(uses(clause));
-      }
-    }
-    List<Clause> own =
-        clauses.stream()
-            .filter(it ->
-                it instanceof Clause.Where
-                    ? needed.containsAll(uses(it))
-                    : !Collections.disjoint(it.binds(), needed))
-            .toList();
-    return own.isEmpty() ? value : new Expr.Flwor(value.position(), own, value);
   }
 
   private static Expr.@Nullable Comparison key(Clause clause, Set<String> left, Set<String> right) {

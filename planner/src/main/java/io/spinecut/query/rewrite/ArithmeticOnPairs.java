@@ -3,9 +3,11 @@ package io.spinecut.query.rewrite;
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -51,14 +53,11 @@ public final class ArithmeticOnPairs {
       return new Expr.Quantified(at, every, name, mark(items, sides), mark(condition, inner));
     }
     Expr marked = Exprs.map(expr, operand -> mark(operand, sides));
-    if (marked instanceof Expr.Call(int at, String name, List<Expr> given)
-        && !given.isEmpty()
-        && AGGREGATES.matcher(name).matches()) {
-      List<Expr> arguments = new ArrayList<>(given);
-      arguments.set(0, overPairs(given.getFirst(), sides));
-      return new Expr.Call(at, name, List.copyOf(arguments));
-    }
-    return marked;
+    return marked instanceof Expr.Call call
+            && !call.arguments().isEmpty()
+            && AGGREGATES.matcher(call.name()).matches()
+        ? aggregate(call, sides)
+        : marked;
   }
 
   private static Expr markLoops(Expr.Flwor flwor, Sides outer) {
@@ -74,29 +73,66 @@ public final class ArithmeticOnPairs {
     return new Expr.Flwor(flwor.position(), List.copyOf(clauses), mark(flwor.result(), sides));
   }
 
-  /** Anything but arithmetic on both sides of a join is given back. */
-  private static Expr overPairs(Expr argument, Sides sides) {
-    int at = argument.position();
-    List<String> names = new ArrayList<>();
-    List<Expr> parts = new ArrayList<>(List.of(markOperands(argument, sides, names)));
-    if (names.size() < 2 || !sides.areOfBoth(names) || isAmbiguous(parts.getFirst(), sides)) {
-      return argument;
+  /** It is given back unless it takes arithmetic on the variables of a join. */
+  private static Expr aggregate(Expr.Call call, Sides sides) {
+    List<Expr> operands = new ArrayList<>();
+    Expr marked = markOperands(call.arguments().getFirst(), sides, operands);
+    List<String> names =
+        operands.stream().map(it -> Objects.requireNonNull(member(it, sides))).distinct().toList();
+    if (operands.size() < 2 || !sides.areOfOneJoin(names) || isAmbiguous(marked, sides)) {
+      return call;
     }
-    names.stream().distinct().forEach(name -> parts.add(new Expr.Variable(at, name)));
-    return new Expr.Call(at, FUNCTION, List.copyOf(parts));
+    List<Expr> arguments = new ArrayList<>(call.arguments());
+    arguments.set(0, overPairs(marked, names));
+    Expr paired = new Expr.Call(call.position(), call.name(), List.copyOf(arguments));
+    if (sides.areOfBoth(names)) {
+      return paired;
+    }
+    // The operands are copied, which inside one another would make a plan grow exponentially.
+    return Exprs.contains(call, Expr.Flwor.class::isInstance)
+        ? call
+        : new Expr.If(
+            call.position(),
+            operands.stream()
+                .map(it -> tellsPairsApart(it, names))
+                .reduce((a, b) -> new Expr.Or(call.position(), a, b))
+                .orElseThrow(),
+            paired,
+            call);
   }
 
-  /** Marks the operands of the whole group, and tells the variable that each of the others has. */
-  private static Expr markOperands(Expr expr, Sides sides, List<String> names) {
+  /**
+   * On one side, the pairs would count an item once for each of its matches. They are taken only
+   * where the standard fails, because an operand has several items, and no two pairs share one.
+   */
+  private static Expr tellsPairsApart(Expr operand, List<String> names) {
+    int at = operand.position();
+    Expr items = new Expr.Call(at, "count", List.of(operand));
+    Expr ofPairs = new Expr.Call(at, "count", List.of(overPairs(operand, names)));
+    return new Expr.And(
+        at,
+        new Expr.Comparison(
+            at, Expr.Relation.GREATER, true, items, new Expr.NumberLiteral(at, BigDecimal.ONE)),
+        new Expr.Comparison(at, Expr.Relation.EQUAL, true, items, ofPairs));
+  }
+
+  private static Expr overPairs(Expr value, List<String> names) {
+    List<Expr> parts = new ArrayList<>(List.of(value));
+    names.forEach(name -> parts.add(new Expr.Variable(value.position(), name)));
+    return new Expr.Call(value.position(), FUNCTION, List.copyOf(parts));
+  }
+
+  /** Marks the operands of the whole group, and lists the others. */
+  private static Expr markOperands(Expr expr, Sides sides, List<Expr> ofPair) {
     if (expr instanceof Expr.Arithmetic
         || expr instanceof Expr.Negation
         || (expr instanceof Expr.Call call
             && !call.arguments().isEmpty()
             && OF_SINGLE_VALUES.matcher(call.name()).matches())) {
-      return Exprs.map(expr, operand -> markOperands(operand, sides, names));
+      return Exprs.map(expr, operand -> markOperands(operand, sides, ofPair));
     }
-    if (member(expr, sides) instanceof String name) {
-      names.add(name);
+    if (member(expr, sides) != null) {
+      ofPair.add(expr);
       return expr;
     }
     return new Expr.Call(expr.position(), OF_GROUP, List.of(expr));

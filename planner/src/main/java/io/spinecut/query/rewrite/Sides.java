@@ -53,13 +53,21 @@ record Sides(Map<String, Origin> variables) {
     return variables.get(name) instanceof Origin origin ? origin.grouping : null;
   }
 
+  /** Whether one {@code group by} has gathered some variables, from tuples that a join has made. */
+  boolean areOfOneJoin(List<String> names) {
+    List<String> all =
+        variables.keySet().stream()
+            .filter(it -> Objects.equals(grouping(it), grouping(names.getFirst())))
+            .toList();
+    return all.containsAll(names) && areOfBoth(all);
+  }
+
   /** Whether some variables of a group were those of both sides of a join. */
   boolean areOfBoth(List<String> names) {
     List<Origin> origins =
         names.stream().map(it -> Objects.requireNonNull(variables.get(it))).toList();
     List<Loop> loops = origins.stream().flatMap(it -> it.loops.stream()).distinct().toList();
-    return origins.stream().allMatch(it -> Objects.equals(it.grouping, origins.getFirst().grouping))
-        && loops.stream().anyMatch(a -> loops.stream().anyMatch(b -> areApart(a, b)));
+    return loops.stream().anyMatch(a -> loops.stream().anyMatch(b -> areApart(a, b)));
   }
 
   private static boolean areApart(Loop a, Loop b) {

@@ -71,4 +71,13 @@ class InnerLoopsTest {
           .isEqualTo("true");
     }
   }
+
+  @Test
+  void loopsThatAlternateBetweenTheSidesOfAJoinListOnlyItsPairs() {
+    String items = each(20_000, "<m>%d</m>", "");
+    String query =
+        "count(for $a in /r/a, $b in /r/b, $x in $a/m, $y in $b/m where $x = $y return 1)";
+    assertThat(Answers.of(query, xml("<r><a>" + items + "</a><b>" + items + "</b></r>")))
+        .isEqualTo("20000");
+  }
 }

@@ -58,11 +58,11 @@ final class Pairs {
   /** The lineages of one FLWOR expression's variables. */
   static final class Lineages {
     private final Map<String, List<String>> byName = new HashMap<>();
-    private int groupings;
+    private int lastGrouping;
 
     void note(Clause clause) {
       if (clause instanceof Clause.GroupBy) {
-        groupings++;
+        lastGrouping = clause.position();
         byName.replaceAll((_, _) -> List.of("group/"));
       } else if (clause instanceof Clause.Let let) {
         byName.put(let.variable(), of(let.value()));
@@ -76,7 +76,7 @@ final class Pairs {
       List<Gathered> earlier =
           members.stream().flatMap(it -> Stream.ofNullable(it.gathered().get(name))).toList();
       return earlier.isEmpty()
-          ? new Gathered(members, groupings, byName.getOrDefault(name, List.of()))
+          ? new Gathered(members, lastGrouping, byName.getOrDefault(name, List.of()))
           : new Gathered(
               earlier.stream().flatMap(it -> it.tuples.stream()).toList(),
               earlier.getFirst().grouping,
@@ -111,6 +111,7 @@ final class Pairs {
   private final Scope group;
   private final Map<String, Expr> ofGroup = new LinkedHashMap<>();
   private final List<String> ofPair = new ArrayList<>();
+  private final List<Expr> operands = new ArrayList<>();
 
   private Pairs(Scope group) {
     this.group = group;
@@ -127,11 +128,11 @@ final class Pairs {
     Expr arithmetic = split(written);
     List<Gathered> sides =
         ofPair.stream().map(it -> Objects.requireNonNull(group.gathered().get(it))).toList();
-    List<String> lineages = sides.stream().flatMap(it -> it.lineages.stream()).toList();
+
     if (sides.size() < 2
         || !ofGroup.values().stream().allMatch(this::isPlainlyOfGroup)
         || sides.stream().map(Gathered::grouping).distinct().count() > 1
-        || lineages.stream().allMatch(Lineages.longest(lineages)::startsWith)) {
+        || !(areOfAJoin(sides) || hasOnePairForEachItem(evaluator, sides.getFirst()))) {
       return Optional.empty();
     }
     Scope scope = group;
@@ -141,14 +142,35 @@ final class Pairs {
               operand.getKey(),
               Values.atom(evaluator.value(operand.getValue(), group)).stream().toList());
     }
+    return Optional.of(forEachPair(evaluator, arithmetic, sides.getFirst(), scope));
+  }
+
+  private static boolean areOfAJoin(List<Gathered> variables) {
+    List<String> lineages = variables.stream().flatMap(it -> it.lineages.stream()).toList();
+    return !lineages.stream().allMatch(Lineages.longest(lineages)::startsWith);
+  }
+
+  /** Whether the tuples are a join's, and some operand has several items, each from one of them. */
+  private boolean hasOnePairForEachItem(Evaluator evaluator, Gathered side) {
+    return areOfAJoin(
+            group.gathered().values().stream().filter(it -> it.grouping == side.grouping).toList())
+        && operands.stream()
+            .anyMatch(operand -> {
+              int items = evaluator.value(operand, group).size();
+              return items > 1 && items == forEachPair(evaluator, operand, side, group).size();
+            });
+  }
+
+  private List<Object> forEachPair(Evaluator evaluator, Expr expr, Gathered side, Scope around) {
     List<Object> values = new ArrayList<>();
-    for (Scope pair : sides.getFirst().tuples) {
+    Scope scope = around;
+    for (Scope pair : side.tuples) {
       for (String name : ofPair) {
         scope = scope.with(name, pair.variable(name));
       }
-      values.addAll(evaluator.value(arithmetic, scope));
+      values.addAll(evaluator.value(expr, scope));
     }
-    return Optional.of(values);
+    return values;
   }
 
   /** Notes each operand as the pair's or the group's, and puts variables in place of the latter. */
@@ -165,6 +187,7 @@ final class Pairs {
     }
     if (variableOf(expr).orElse(null) instanceof String name) {
       ofPair.add(name);
+      operands.add(expr);
       return expr;
     }
     String name = "#" + ofGroup.size();

@@ -31,7 +31,7 @@ public record SortKey(Atom value, boolean descending, boolean emptyGreatest) {
   }
 
   /** Keys of a focus around a context, for that context's rows. */
-  static List<SortKey> adopted(Context context, List<SortKey> keys, Focus owner) {
+  public static List<SortKey> adopted(Context context, List<SortKey> keys, Focus owner) {
     return keys.stream()
         .map(key ->
             new SortKey((Atom) context.adopt(key.value, owner), key.descending, key.emptyGreatest))
