@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,7 +24,8 @@ import java.util.stream.LongStream;
 /**
  * Queries on a collection, while one writer appends to its documents, removes their versions, and
  * adds and removes documents. The writer's changes put the collection's states in order, so each
- * answer must be of one of them: none that had ended before it was asked, and never a mix.
+ * answer must be of one of them: none that had ended before it was asked, and never a mix. The same
+ * holds for a copy of the collection that is stored as a document.
  */
 final class SetReaders {
   private static final int READERS = 2;
@@ -42,19 +44,26 @@ final class SetReaders {
   private final String own;
   private final String query;
   private final NavigableMap<String, List<Stored>> documents = new ConcurrentSkipListMap<>();
+  private final String copy;
+  private volatile boolean hasCopy;
   private int made;
 
   SetReaders(Api api, String prefix) {
     this.api = api;
     this.prefix = prefix;
     own = prefix + "0";
+    copy = "copy-of-" + prefix;
     query =
         "sum(for $a in //n, $b in collection('%1$s*')//n where $a/@id mod %2$d = $b/@id mod %2$d return $b/@id + 1)"
             .formatted(prefix, MODULUS);
   }
 
   Set<String> documents() {
-    return documents.keySet();
+    Set<String> all = new TreeSet<>(documents.keySet());
+    if (hasCopy) {
+      all.add(copy);
+    }
+    return all;
   }
 
   void take(Client client, Random random) throws InterruptedException {
@@ -64,7 +73,10 @@ final class SetReaders {
     }
     List<Map<String, Stored>> states = new ArrayList<>(List.of(latest()));
     List<Future<Asked>> readers = new ArrayList<>();
+    Future<Reply> copying;
     try (ExecutorService beside = Executors.newCachedThreadPool()) {
+      Client copier = new Client(api, new Random(random.nextLong()));
+      copying = beside.submit(() -> storeCopy(copier));
       for (int change = 0; change < READERS; change++) {
         Client reader = new Client(api, new Random(random.nextLong()));
         int delay = random.nextInt(100);
@@ -96,12 +108,49 @@ final class SetReaders {
                   && versions(again).equals(versions(first.reply)),
               "a query on a collection gave " + brief(first.reply) + ", and then " + brief(again));
     }
+    checkCopy(client, copying.resultNow(), states);
     check(ask(client, Client.newId()).reply, List.of(latest()));
+  }
+
+  private Reply storeCopy(Client client) throws InterruptedException {
+    String key = Client.newId();
+    byte[] body =
+        "{\"document\":\"%s\",\"query\":\"collection('%s*')//n/(@id + 1)\"}"
+            .formatted(own, prefix)
+            .getBytes(StandardCharsets.UTF_8);
+    String path = "/documents/" + copy + "/from-query?wait=20000";
+    hasCopy = true;
+    return client.persist(url -> api.underKey(url, key, "POST", path, body));
+  }
+
+  private void checkCopy(Client client, Reply stored, List<Map<String, Stored>> states)
+      throws InterruptedException {
+    String what = "a copy of a collection: " + stored;
+    if (api.history().observe(Promise.ONLY_RETRYABLE_ERRORS, stored.succeeded(), what)) {
+      String sum = ask(client, Client.newId(), copy, "sum(/json/_)").reply.answer();
+      List<String> sums =
+          states.stream()
+              .map(state ->
+                  state.values().stream()
+                      .flatMapToLong(SetReaders::ids)
+                      .mapToObj(id -> BigInteger.valueOf(id + 1))
+                      .reduce(BigInteger.ZERO, BigInteger::add)
+                      .toString())
+              .toList();
+      api.history()
+          .observe(
+              Promise.EXACT, sums.contains(sum), what + " sums to " + sum + ", not one of " + sums);
+    }
   }
 
   /** It allows reuse, so an answer that crosses versions shows too. */
   private Asked ask(Client client, String id) throws InterruptedException {
-    Map<String, String> body = Map.of("document", own, "query", query);
+    return ask(client, id, own, query);
+  }
+
+  private Asked ask(Client client, String id, String document, String text)
+      throws InterruptedException {
+    Map<String, String> body = Map.of("document", document, "query", text);
     return new Asked(
         id, client.persist(url -> api.call(url, "PUT", "/queries/" + id + "?wait=3000", body)));
   }
