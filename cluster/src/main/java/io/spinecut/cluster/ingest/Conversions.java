@@ -2,7 +2,6 @@ package io.spinecut.cluster.ingest;
 
 import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.Group;
-import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -192,8 +191,7 @@ public final class Conversions implements AutoCloseable {
         return;
       }
       ConvertedFiles found = ConvertedFiles.survey(peers, suspects);
-      boolean hasOlder =
-          found.workers().stream().map(Member::getId).anyMatch(backlog.olderNodes()::contains);
+      boolean hasOlder = found.workers().stream().anyMatch(Backlog::lacksChunkFormat);
       isWaiting = hasOlder || (scope.epoch > 0 && found.unheard() > 0);
       if (!hasOlder) {
         suspects.stream().filter(found::isBegun).forEachOrdered(it -> adopt(it, found));

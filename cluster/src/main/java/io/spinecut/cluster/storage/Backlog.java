@@ -3,6 +3,7 @@ package io.spinecut.cluster.storage;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.file.StoredFormat;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
  * What is still to be converted.
  *
  * @param placements of the segments whose chunks have an older format, and no converted copy
- * @param olderNodes the workers and coordinators, up or down, that can't read the newest
+ * @param olderNodes the workers and coordinators, up or down, that run an earlier release
  */
 public record Backlog(List<Placement> placements, List<String> olderNodes) {
   public static final int CHUNK_FORMAT = StoredFormat.CHUNK.version();
@@ -75,16 +76,21 @@ public record Backlog(List<Placement> placements, List<String> olderNodes) {
     return laterUpload.endsWith(Conventions.CONVERTED) ? CHUNK_FORMAT : OLDEST_DIRECT_FORMAT;
   }
 
-  /** Refuses, for now, what a node of an earlier release would get wrong. */
+  /** Refuses, for now, what a node from before 0.4.0 would get wrong. */
   public static void requireUpgraded(CatalogView view, String things) {
-    if (!view.isFormat5() || view.members().stream().anyMatch(Backlog::isOlder)) {
+    if (!view.isFormat5() || view.members().stream().anyMatch(Backlog::lacksChunkFormat)) {
       throw SpinecutException.unavailable(
           "OLDER_NODES",
           things + " begin once every node runs this release; see 'spinecut status'");
     }
   }
 
+  /** Whether it runs any earlier release. */
   public static boolean isOlder(Member member) {
+    return lacksChunkFormat(member) || member.getCatalogFormat() < CatalogState.FORMAT;
+  }
+
+  public static boolean lacksChunkFormat(Member member) {
     return member.getChunkFormat() < CHUNK_FORMAT;
   }
 

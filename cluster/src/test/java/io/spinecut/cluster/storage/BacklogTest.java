@@ -1,0 +1,29 @@
+package io.spinecut.cluster.storage;
+
+import static io.spinecut.cluster.catalog.Samples.worker;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.CatalogView;
+import io.spinecut.cluster.catalog.InProcessCatalog;
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.state.CatalogState;
+import io.spinecut.cluster.catalog.state.MemoryStore;
+import org.junit.jupiter.api.Test;
+
+class BacklogTest {
+  @Test
+  void aWorkerOfTheLastReleaseIsOlderButStopsNoAppend() {
+    CatalogState state = new CatalogState(new MemoryStore());
+    Catalog catalog = InProcessCatalog.create(() -> 0, 1, state::apply);
+    catalog.register(worker(1).toBuilder().setChunkFormat(Backlog.CHUNK_FORMAT).build());
+    var older = worker(2).toBuilder().setChunkFormat(Backlog.CHUNK_FORMAT);
+    state.apply(Command.newBuilder().setSenderFormat(5).setRegister(older).build());
+    CatalogView view = new CatalogView(catalog);
+    view.refresh();
+
+    assertThat(Backlog.of(view).olderNodes()).containsExactly("w2");
+    assertThatNoException().isThrownBy(() -> Backlog.requireUpgraded(view, "appends"));
+  }
+}
