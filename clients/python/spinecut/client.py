@@ -23,6 +23,7 @@ from .coordinator import Coordinator, Request
 from .downloads import ResumingCopy, file_of_scalar, ranges, write_all
 from .errors import SpinecutError
 from .failover import Failover
+from .holds import holding
 from .parameters import Parameters, to_json
 from .source import Content, Form, Source, open_sources, remote_urls
 from .writes import UPLOAD_HEADER, call_off, calling_off, telling_id
@@ -347,10 +348,16 @@ class Client:
         """
         if page_size < 1:
             raise ValueError("page_size is at least 1")
-        result = self.query(document, text, version=version, parameters=parameters, limit=page_size)
-        if isinstance(result.answer, Table):
-            return self._rows_from(result.answer, result.id, page_size, whole)
-        return iter([] if result.answer is None else [{"value": result.answer}])
+        body = _body(document, text, version, parameters, page_size)
+        result = _under(None, lambda id: self._submit(id, body, hold=True))
+        if not isinstance(result.answer, Table):
+            return iter([] if result.answer is None else [{"value": result.answer}])
+        rows = self._rows_from(result.answer, result.id, page_size, whole)
+        if len(result.answer.rows) == result.answer.total and not whole:
+            return rows
+        return holding(
+            rows, self._cluster, Request("GET", _path("queries", result.id, hold="true"))
+        )
 
     def frame(
         self,
@@ -481,9 +488,10 @@ class Client:
         store: bool = False,
         timeout: float | None = None,
         reuse: bool = True,
+        hold: bool = False,
     ) -> Result:
         flags = {"store": "true" if store else None, "reuse": None if reuse else "false"}
-        path = _path("queries", id, wait=_WAIT_MILLIS, **flags)
+        path = _path("queries", id, hold="true" if hold else None, wait=_WAIT_MILLIS, **flags)
         request = _with_json("PUT", path, body)
         if timeout is not None:
             request = _with_timeout(request, timeout)

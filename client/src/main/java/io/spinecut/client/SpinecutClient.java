@@ -59,6 +59,19 @@ public final class SpinecutClient {
         query, new Request("PUT", "queries", query.id()).parameter("store", true), progress);
   }
 
+  /** The same for one that may want later pages, and takes a {@link #hold} at once if it does. */
+  public QueryResult queryHeld(QueryRequest query, Consumer<Progress> progress) {
+    return submit(
+        query,
+        new Request("PUT", "queries", query.id()).parameter("hold", true).whereInvited(),
+        progress);
+  }
+
+  /** For the table of {@link #queryHeld} or {@link #queryAll}. */
+  public Hold hold(String id) {
+    return new Hold(transport, id, Hold.RENEWAL);
+  }
+
   private QueryResult submit(QueryRequest query, Request request, Consumer<Progress> progress) {
     Map<String, Object> body = body(query);
     if (query.limit() != null) {

@@ -119,13 +119,18 @@ final class QueryCommand extends ClientCommand {
     ClientSettings settings = settings();
     SpinecutClient client = new SpinecutClient(settings);
     boolean storing = rows.needsEveryRow() && !json;
+    boolean paging = !json || rows.offset > 0;
     Function<String, QueryResult> ask =
         queryId -> {
           var request =
               new QueryRequest(queryId, document, text, version, pageRows, values, !noReuse, time);
           return await(
               progress ->
-                  storing ? client.queryAll(request, progress) : client.query(request, progress),
+                  storing
+                      ? client.queryAll(request, progress)
+                      : paging
+                          ? client.queryHeld(request, progress)
+                          : client.query(request, progress),
               () -> cancel(settings, queryId));
         };
     QueryResult result = id != null ? ask.apply(id) : Ids.underNew(ask);
@@ -146,7 +151,7 @@ final class QueryCommand extends ClientCommand {
       Answer.Table first, RemoteRows rest, SpinecutClient client, String queryId, Runnable release)
       throws IOException {
     AtomicBoolean stored = new AtomicBoolean();
-    try {
+    try (var _ = client.hold(queryId)) {
       rest.print(
           first,
           () -> {

@@ -104,6 +104,7 @@ public final class QueryRoutes {
                 Requests.number(body, "timeoutMillis", 1, MAX_TIMEOUT_MILLIS)
                     .orElse(QueryService.DEFAULT_TIMEOUT.toMillis())),
             Requests.flag(context, "store") ? results.storing(ResultRoutes.isWhole(context)) : null,
+            Requests.flag(context, "hold"),
             Requests.flag(context, "reuse", true),
             Requests.declaredBytes(context),
             caller.documents());
@@ -130,6 +131,9 @@ public final class QueryRoutes {
     OptionalLong limit = Requests.number(context, "limit", Page.MAX_LIMIT);
     boolean whole = Requests.flag(context, "whole");
     Page page = new Page(offset.orElse(0), (int) limit.orElse(Page.FIRST.limit()), whole);
+    if (Requests.flag(context, "hold")) {
+      catalog.query(caller.user(), id(context)).ifPresent(queries::hold);
+    }
     reply(
         context,
         offset.isEmpty() && limit.isEmpty() && !whole

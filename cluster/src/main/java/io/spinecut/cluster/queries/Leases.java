@@ -123,6 +123,12 @@ final class Leases implements AutoCloseable {
     };
   }
 
+  /** Throws {@code NOT_FOUND} instead if no later page could be computed any more. */
+  void renewForRows(QueryEntry entry) {
+    var _ = hold(entry);
+    catalog.holdForRows(QueryVersions.of(entry), UNTIL_ROWS_ARE_WANTED);
+  }
+
   /** Holds the versions of a query that has its answer, for a later page. */
   QueryEntry hold(QueryEntry entry) {
     return catalog.resolveAgain(QueryVersions.of(entry), LEASE).putInto(entry.toBuilder()).build();

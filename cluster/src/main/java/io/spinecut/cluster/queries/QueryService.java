@@ -57,6 +57,7 @@ public final class QueryService implements AutoCloseable {
       int limit,
       Duration timeout,
       @Nullable Storing storing,
+      boolean hold,
       boolean reuse,
       long bytes,
       String visible) {}
@@ -252,6 +253,19 @@ public final class QueryService implements AutoCloseable {
     return admission.waiting();
   }
 
+  /** Keeps a finished query's versions for its later pages, unless they are gone. */
+  public void hold(QueryEntry entry) {
+    try {
+      if (entry.getState() == QueryEntry.State.DONE) {
+        leases.renewForRows(entry);
+      }
+    } catch (SpinecutException e) {
+      if (e.kind() != SpinecutException.Kind.NOT_FOUND) {
+        throw e;
+      }
+    }
+  }
+
   /** A query that this coordinator has not seen, which may be new. */
   private QueryState begin(Key key, QueryEntry asked, Request request, Duration wait) {
     return withParsed(
@@ -265,7 +279,10 @@ public final class QueryService implements AutoCloseable {
         reuse != null && request.reuse()
             ? reuse.shortcut(asked, key.label(), needsAllRows)
             : Evaluation.Shortcut.NONE;
-    Evaluation.Shortcut shortcut = needsAllRows ? leases.holdingForRows(reusing) : reusing;
+    Evaluation.Shortcut shortcut =
+        needsAllRows || (request.hold() && !query.givesScalar())
+            ? leases.holdingForRows(reusing)
+            : reusing;
     try (Start start = new Start(key, asked, query, shortcut, request.bytes())) {
       Duration spent = start.awaitTurn(Collections.min(List.of(LONGEST_UNPINNED, timeout, wait)));
       Duration patience = Collections.min(List.of(Speculation.LONGEST, timeout, wait));

@@ -455,6 +455,7 @@ class QueryServiceTest {
             WAIT,
             null,
             false,
+            false,
             0,
             "");
     for (int id = 0; id < 7; id++) {
@@ -485,6 +486,7 @@ class QueryServiceTest {
             10,
             timeout,
             null,
+            false,
             false,
             0,
             "");
