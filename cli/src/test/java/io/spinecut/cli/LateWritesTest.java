@@ -11,13 +11,13 @@ import io.spinecut.client.SpinecutClient;
 import io.spinecut.client.Upload;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,13 +102,33 @@ final class LateWritesTest {
   void aHeldUpWriteIsStoredOnlyIfItsClientStillWaits() throws IOException {
     store("0\n");
     rig.stall(0);
-    try (Socket socket = open(APPEND, "", "1\n")) {
-      socket.shutdownOutput();
-      assertThat(reply(socket)).contains("REQUEST_OVERTAKEN");
-    }
+    assertThat(sendAndLeave(APPEND, "1\n")).contains("REQUEST_OVERTAKEN");
     assertThat(send(APPEND, "", "2\n")).contains("201 Created");
     assertThat(send(APPEND, KEY, "3\n")).contains("201 Created");
     assertThat(content()).isEqualTo("0\n2\n3\n");
+  }
+
+  @Test
+  void aHeldUpCommitWhoseClientHasLeftReplacesNothing() throws IOException {
+    String upload = begin("uploads");
+    client.call(rows(new Request("PUT", "uploads", upload), "1\n"));
+    rig.stall(0);
+    store("0\n");
+    assertThat(sendAndLeave("POST /v1/uploads/" + upload + "/commit", ""))
+        .contains("REQUEST_OVERTAKEN");
+    assertThat(content()).isEqualTo("0\n");
+  }
+
+  @Test
+  void anAppendThatIsToldToUseAnotherIdIsNotCommittedLater(@TempDir Path dir) throws IOException {
+    store("0\n");
+    String upload = begin("uploads", "append");
+    client.call(rows(new Request("PUT", "uploads", upload), "1\n"));
+    Source grown = Source.of(Files.writeString(dir.resolve("log"), "1\n2\n"));
+    Upload again = Upload.of("d", "jsonl", grown).withId("k").appending();
+    assertThat(catchThrowableOfType(ApiException.class, () -> client.ingest(again)))
+        .hasMessageContaining("use another ID");
+    assertThat(send("POST /v1/uploads/" + upload + "/commit", "", "")).contains("UPLOAD_CLOSED");
   }
 
   @Test
@@ -164,19 +184,18 @@ final class LateWritesTest {
   }
 
   private String send(String line, String headers, String body) throws IOException {
-    try (Socket socket = open(line, headers, body)) {
+    try (Socket socket = rig.open(line, headers, body)) {
       return reply(socket);
     }
   }
 
-  private Socket open(String line, String headers, String body) throws IOException {
-    var socket =
-        new Socket(InetAddress.getLoopbackAddress(), rig.coordinators.getFirst().url().getPort());
-    String request =
-        "%s HTTP/1.1\r\nHost: c\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n%s\r\n%s"
-            .formatted(line, StorageRig.TOKEN, body.length(), headers, body);
-    socket.getOutputStream().write(request.getBytes(UTF_8));
-    return socket;
+  private String sendAndLeave(String line, String body) throws IOException {
+    rig.admitted = new CompletableFuture<>();
+    try (Socket socket = rig.open(line, "", body)) {
+      socket.shutdownOutput();
+      rig.admitted.complete(true);
+      return reply(socket);
+    }
   }
 
   private static String reply(Socket socket) throws IOException {

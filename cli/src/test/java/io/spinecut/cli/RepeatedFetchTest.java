@@ -11,11 +11,14 @@ import io.spinecut.client.Request;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.cluster.remote.RemoteSettings;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +31,8 @@ final class RepeatedFetchTest {
   private final SpinecutClient client;
   private final HttpsServer server;
   private final String url;
+  private volatile CompletableFuture<Boolean> mayServe = CompletableFuture.completedFuture(true);
+  private boolean appends;
   private volatile int status = 200;
   private volatile String tag = "first";
 
@@ -48,6 +53,7 @@ final class RepeatedFetchTest {
   }
 
   private void serve(HttpExchange exchange) throws IOException {
+    mayServe.join();
     try (exchange) {
       exchange.getResponseHeaders().add("ETag", '"' + tag + '"');
       exchange.sendResponseHeaders(status, ROWS.length);
@@ -116,6 +122,37 @@ final class RepeatedFetchTest {
     assertThat(refusal(fetch("?day=1&expires=2027"))).contains("SOURCE_CHANGED");
   }
 
+  @Test
+  void evenAShortFetchEndsWithItsClient() throws IOException {
+    mayServe = new CompletableFuture<>();
+    String order = "{\"sources\":[\"" + url + "a.jsonl\"]}";
+    try (Socket socket = rig.open("POST /v1/documents/d/fetch", "", order)) {
+      socket.shutdownOutput();
+      mayServe.complete(true);
+      assertThat(socket.getInputStream()).asString(UTF_8).contains("CANCELLED");
+    }
+    assertThat(rig.catalog.documents()).isEmpty();
+  }
+
+  @Test
+  void aServersRefusalStopsAnAppendThatHasFetchedEverything() throws InterruptedException {
+    client.call(new Request("PUT", "documents", "d").parameter("format", "jsonl").bytes(ROWS));
+    appends = true;
+    String upload = begin();
+    String turn = "append-" + "d".hashCode();
+    assertThat(rig.catalog.acquireLease(turn, "test", Duration.ofHours(1))).isTrue();
+    var waiting =
+        CompletableFuture.supplyAsync(
+            () -> refusal(fetch("").header("Spinecut-Upload", upload)), Thread::startVirtualThread);
+    while (!waiting.isDone() && !rig.catalog.progress(upload).containsKey("sealing")) {
+      Thread.sleep(20);
+    }
+    status = 403;
+    assertThat(refusal(fetch("").header("Spinecut-Upload", upload))).contains("SOURCE_REFUSED");
+    var _ = rig.catalog.acquireLease(turn, "test", Duration.ZERO);
+    assertThat(waiting.join()).contains("SOURCE_REFUSED");
+  }
+
   private String begin() {
     return client
         .call(order(new Request("POST", "documents", "d", "fetch", "begin"), ""))
@@ -129,7 +166,7 @@ final class RepeatedFetchTest {
   private Request order(Request request, String query) {
     return request
         .header("Idempotency-Key", "k")
-        .json(Map.of("sources", List.of(url + "a.jsonl" + query)));
+        .json(Map.of("sources", List.of(url + "a.jsonl" + query), "append", appends));
   }
 
   private String refusal(Request request) {

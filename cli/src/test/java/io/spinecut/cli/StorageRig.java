@@ -1,5 +1,7 @@
 package io.spinecut.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.spinecut.client.ClientSettings;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.cluster.api.ApiServer;
@@ -27,6 +29,9 @@ import io.spinecut.cluster.security.Tokens;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.StorageSettings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -35,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Real storage over real sockets and files, in this JVM. Each token is a user of that name. */
@@ -60,6 +66,10 @@ final class StorageRig implements AutoCloseable {
   final Catalog catalog = InProcessCatalog.create();
   final List<RpcServer> workers = new ArrayList<>();
   final List<ApiServer> coordinators = new ArrayList<>();
+
+  /** Requests wait for this. */
+  volatile CompletableFuture<Boolean> admitted = CompletableFuture.completedFuture(true);
+
   private final List<Runnable> closers = new ArrayList<>();
   private final Set<Integer> stalled = ConcurrentHashMap.newKeySet();
   private final List<String> urls = new ArrayList<>();
@@ -112,7 +122,10 @@ final class StorageRig implements AutoCloseable {
       // A token that ends in a star is for those documents.
       var guard =
           new Guard(
-              token -> Optional.of(new Caller(token, Role.WRITE, token.endsWith("*") ? token : "")),
+              token -> {
+                admitted.join();
+                return Optional.of(new Caller(token, Role.WRITE, token.endsWith("*") ? token : ""));
+              },
               audit);
       ApiServer server =
           new ApiServer(new ApiServer.Listener("127.0.0.1", 0, null), guard, routes, () -> true);
@@ -150,6 +163,17 @@ final class StorageRig implements AutoCloseable {
   /** A client that knows only one of the coordinators. */
   SpinecutClient clientOf(int coordinator) {
     return new SpinecutClient(ClientSettings.of(List.of(urls.get(coordinator)), TOKEN));
+  }
+
+  /** Sends a request to the first coordinator, as it is written. */
+  Socket open(String line, String headers, String body) throws IOException {
+    var socket =
+        new Socket(InetAddress.getLoopbackAddress(), coordinators.getFirst().url().getPort());
+    String request =
+        "%s HTTP/1.1\r\nHost: c\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n%s\r\n%s"
+            .formatted(line, TOKEN, body.length(), headers, body);
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return socket;
   }
 
   Shell shell() {

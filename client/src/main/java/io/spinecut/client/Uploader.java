@@ -201,7 +201,7 @@ final class Uploader {
     if (!same) {
       throw saved.committed()
           ? made(saved, "from other bytes")
-          : sourceChanged("other bytes were saved under this ID");
+          : sourceChanged(saved, "other bytes were saved under this ID");
     }
   }
 
@@ -223,7 +223,11 @@ final class Uploader {
     return bytes.isWhole(saved.number("sourceBytes"), checksum, saved.optionalText("sourceDigest"));
   }
 
-  private static ApiException sourceChanged(String cause) {
+  /** The commit of a complete append may be on its way, and would add to what another ID stores. */
+  private ApiException sourceChanged(SavedRanges saved, String cause) {
+    if (upload.under() != null && !saved.open() && settle(saved) instanceof SavedRanges committed) {
+      return made(committed, "from other bytes");
+    }
     return new ApiException(409, "SOURCE_CHANGED", cause + "; use another ID", false, null);
   }
 
@@ -285,17 +289,25 @@ final class Uploader {
    * The source can't be read again, but an earlier request had all of it and may have committed.
    */
   private DocumentVersion settleUnread(SavedRanges begun, RuntimeException failure) {
-    SavedRanges saved = begun;
-    while (!saved.committed()) {
-      if (callOff(saved)) {
-        throw failure;
-      }
-      saved = status(saved);
+    if (!(settle(begun) instanceof SavedRanges saved)) {
+      throw failure;
     }
     if (begun.committed() || !Ids.isUnique(upload.id())) {
       throw made(saved, "from a source that can't be read again to compare");
     }
     return new DocumentVersion(saved.json().object("version"));
+  }
+
+  /** Aborts the upload, unless it has committed, and then gives its status. */
+  private @Nullable SavedRanges settle(SavedRanges known) {
+    SavedRanges saved = known;
+    while (!saved.committed()) {
+      if (callOff(saved)) {
+        return null;
+      }
+      saved = status(saved);
+    }
+    return saved;
   }
 
   private boolean callOff(SavedRanges saved) {
@@ -348,7 +360,7 @@ final class Uploader {
                   && source.hasByteAt(end));
     }
     if (!same) {
-      throw sourceChanged("the source differs from what was saved under this ID");
+      throw sourceChanged(saved, "the source differs from what was saved under this ID");
     }
   }
 

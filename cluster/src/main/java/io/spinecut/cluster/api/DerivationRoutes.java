@@ -80,7 +80,8 @@ public final class DerivationRoutes {
             Requests.versionOrLatest(context, body),
             QueryRoutes.asOf(body),
             derivation,
-            tickets.delivery(context));
+            tickets.delivery(context),
+            Guard.tokenCheck(context));
     Guard.audit(context, "document", request.document());
     Guard.audit(context, "source", request.source());
     return request;

@@ -13,6 +13,7 @@ import io.spinecut.tree.error.SpinecutException.Kind;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a route's handler if the caller's token and role allow it, and audits the request. */
 public final class Guard {
   private static final String AUDIT_FIELDS = "spinecut.audit";
+  private static final String TOKEN_CHECK = "spinecut.token";
   private static final String BEARER = "Bearer ";
 
   /** These are wanted most when the catalog is away, and neither show nor change a document. */
@@ -58,6 +60,11 @@ public final class Guard {
     return TokenTable.id(TokenTable.hash(secret(context)));
   }
 
+  /** Throws once the request's token is revoked or has expired. It outlasts the request. */
+  static Runnable tokenCheck(Context context) {
+    return Objects.requireNonNull(context.attribute(TOKEN_CHECK));
+  }
+
   /** When the request's first byte was read. */
   static long arrivedNanos(Context context) {
     return ServletContextRequest.getServletContextRequest(context.req()).getBeginNanoTime();
@@ -84,6 +91,14 @@ public final class Guard {
     Map<String, Object> fields = describe(context, caller);
     int plainFields = fields.size();
     context.attribute(AUDIT_FIELDS, fields);
+    String secret = secret(context);
+    Runnable tokenCheck =
+        () -> {
+          if (callers.apply(secret).isEmpty()) {
+            throw Refusals.tokenInvalid();
+          }
+        };
+    context.attribute(TOKEN_CHECK, tokenCheck);
     boolean changes = !route.method().equals(HandlerType.GET);
     String refusal = null;
     try {

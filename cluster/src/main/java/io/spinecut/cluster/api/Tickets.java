@@ -72,8 +72,7 @@ public final class Tickets {
       Position now = view.position();
       // Only after that position, so that whatever the client does once it has left overtakes it.
       if (Requests.hasHungUp(context)) {
-        throw SpinecutException.unavailable(
-            Refusals.OVERTAKEN, "The client has closed its connection, so nothing was changed.");
+        throw clientGone();
       }
       position = arrivals.isRecent(before) ? now : position;
       try {
@@ -106,6 +105,18 @@ public final class Tickets {
         () -> arrivals.lateSince(readNanos),
         () -> hasLeft(context),
         !BEGINNING.matcher(context.path()).matches());
+  }
+
+  /** Refuses a request that has been held up for so long that its client has left. */
+  void requireAwaited(Context context) {
+    if (arrivals.lateSince(Guard.arrivedNanos(context)).isPresent() && hasLeft(context)) {
+      throw clientGone();
+    }
+  }
+
+  private static SpinecutException clientGone() {
+    return SpinecutException.unavailable(
+        Refusals.OVERTAKEN, "The client has closed its connection, so nothing was changed.");
   }
 
   /** A body may go on a little after its source, and only Jetty may read that. */

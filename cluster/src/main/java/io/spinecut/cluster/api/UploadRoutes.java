@@ -236,6 +236,7 @@ public final class UploadRoutes {
         hasJsonBody(context)
             ? SkippedJson.read(Requests.body(context, SkippedJson.MEMBER).path(SkippedJson.MEMBER))
             : SkippedLines.NONE;
+    tickets.requireAwaited(context);
     replySaved(context, uploads.commit(caller.user(), id(context), checksum, digest, skipped));
   }
 

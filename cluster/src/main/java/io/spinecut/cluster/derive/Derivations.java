@@ -66,7 +66,8 @@ public final class Derivations implements AutoCloseable {
       long version,
       OptionalLong asOf,
       Derivation derivation,
-      Delivery delivery) {}
+      Delivery delivery,
+      Runnable tokenCheck) {}
 
   /** The tasks are those of this round, or 0 if they aren't counted. */
   public record Progress(String stage, int round, int tasks, int doneTasks) {
@@ -158,6 +159,7 @@ public final class Derivations implements AutoCloseable {
       }
       job = start(name, request, assembly);
     }
+    job.assembly.workFor(request.tokenCheck());
     if (request.delivery().upload().isEmpty()) {
       polled.put(name, job);
     }

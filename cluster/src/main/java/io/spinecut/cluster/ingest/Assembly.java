@@ -7,6 +7,7 @@ import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.SavedFile;
 import io.spinecut.cluster.ingest.proto.SavedSlice;
 import io.spinecut.cluster.storage.Manifests;
+import io.spinecut.cluster.storage.VersionFiles;
 import io.spinecut.cluster.storage.proto.Origin;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.formats.Format;
@@ -52,6 +53,7 @@ public final class Assembly {
   private List<Member> teamed = List.of();
   private List<List<Long>> teamsByTurn = List.of();
   private volatile @Nullable SpinecutException stopReason;
+  private volatile Runnable tokenCheck = () -> {};
 
   Assembly(Services services, Manifests manifests, Upload record) {
     this.services = services;
@@ -71,7 +73,10 @@ public final class Assembly {
 
   /** The committed version, by the catalog's last word before a reply shows it as stored. */
   public Version version() {
-    return services.peers().catalog().showUpload(id(), upload.user()).orElseThrow().getVersion();
+    Version version =
+        services.peers().catalog().showUpload(id(), upload.user()).orElseThrow().getVersion();
+    VersionFiles.requireStored(services.peers(), version);
+    return version;
   }
 
   public int cores() {
@@ -213,10 +218,20 @@ public final class Assembly {
     }
   }
 
+  /** The work goes on between requests, and so ends once the last one's token fails this check. */
+  public void workFor(Runnable check) {
+    tokenCheck = check;
+    upload.checkBeforeCommit(() -> {
+      services.peers().view().refresh();
+      check.run();
+    });
+  }
+
   /** Renews the lease, and stops the work if the upload has been closed. */
   public void renew() {
     try {
       upload.renew();
+      tokenCheck.run();
     } catch (SpinecutException e) {
       if (!e.retryable()) {
         stop(e);

@@ -59,7 +59,7 @@ public final class Fetches {
   private static final Duration CUT_OFF = Duration.ofMinutes(2);
 
   /** In place of a listing's digest, for an upload that is begun only to be refused. */
-  private static final String UNLISTED = "unlisted";
+  static final String UNLISTED = "unlisted";
 
   /** After these a rerun goes on from what is saved: the keys have expired, or the client left. */
   private static final Set<String> RESUMABLE = Set.of(REFUSED, "CANCELLED");
@@ -286,7 +286,7 @@ public final class Fetches {
         && (upload.listing().equals(UNLISTED) || (isOwn && !RESUMABLE.contains(failure.code())))) {
       record = refuse(upload, failure);
     } else if (!record.hasVersion() && isOwn) {
-      record = suspend(upload, failure);
+      record = suspend(order, upload, failure);
     }
     if (!record.hasVersion()) {
       throw failure;
@@ -310,9 +310,11 @@ public final class Fetches {
   }
 
   /** The same, but what is saved stays for a new run, and only the copies of this one end. */
-  private Upload suspend(OpenUpload upload, SpinecutException failure) {
+  private Upload suspend(Order order, OpenUpload upload, SpinecutException failure) {
     try {
       upload.saveProgress(REFUSAL_PART, StringValue.of(String.valueOf(failure.getMessage())));
+      // A copy that has already looked for that is now superseded, and looks again.
+      var _ = openUnlisted(order);
     } catch (SpinecutException e) {
       if (e.retryable()) {
         throw e;
@@ -357,7 +359,7 @@ public final class Fetches {
       } else if (!e.retryable() && !RESUMABLE.contains(e.code())) {
         upload.refuseAll(e);
       } else if (e.code().equals(REFUSED)) {
-        return suspend(upload, e).getVersion();
+        return suspend(order, upload, e).getVersion();
       }
       return uploads.settle(upload, e).getVersion();
     }
@@ -387,7 +389,10 @@ public final class Fetches {
                           services, checkpoints, upload, tasks, files.getFirst(), uploads::newPart)
                       .fetch()
                   : runs.fetch(checkpoints.loadRuns(upload)));
-      requireNotSuspended(upload);
+      upload.checkBeforeCommit(() -> {
+        requireNotSuspended(upload);
+        watch.requireClient();
+      });
       return uploads.finish(upload, work, runs.skipped());
     } catch (SpinecutException e) {
       throw isOwnText ? Origins.named(listing.names().getFirst(), e) : runs.explain(e);
@@ -416,11 +421,13 @@ public final class Fetches {
         report();
       } while (!work.isDone());
       report();
-      SavedWork saved = work.join();
+      return work.join();
+    }
+
+    void requireClient() {
       if (abandoned.getAsBoolean()) {
         throw clientGone();
       }
-      return saved;
     }
 
     private static SpinecutException clientGone() {

@@ -39,6 +39,7 @@ final class OpenUpload {
   private final long leaseNanos;
   private final int ownAttempt;
   private volatile int attempt;
+  private volatile Runnable beforeCommit = () -> {};
 
   OpenUpload(Catalog catalog, Upload upload) {
     this.catalog = catalog;
@@ -158,8 +159,18 @@ final class OpenUpload {
     };
   }
 
+  /**
+   * The check may throw, and so prevent the commit. It runs again if the upload is begun meanwhile.
+   */
+  void checkBeforeCommit(Runnable check) {
+    beforeCommit = check;
+  }
+
   Version commit(Placement placement, ByteString info, Catalog.Sharing sharing) {
-    return asLatest(latest -> catalog.commit(id, latest, placement, info, sharing));
+    return asLatest(latest -> {
+      beforeCommit.run();
+      return catalog.commit(id, latest, placement, info, sharing);
+    });
   }
 
   /**

@@ -406,7 +406,10 @@ public final class Uploads {
     long sizeHint = request.sizeHint();
     SpinecutException unfit = null;
     try {
-      sizeHint = request.under().isPresent() ? appender.admit(request) : sizeHint;
+      // Sources that couldn't be listed have no format to judge.
+      if (request.under().isPresent() && !source.getListing().equals(Fetches.UNLISTED)) {
+        sizeHint = appender.admit(request);
+      }
     } catch (SpinecutException e) {
       if (e.retryable() || request.key().isEmpty()) {
         throw e;

@@ -2,14 +2,17 @@ package io.spinecut.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No deletion acts on what a user was shown as stored after the deletion was asked for. */
 class LateDeletionsTest {
@@ -119,6 +122,53 @@ class LateDeletionsTest {
     for (ApiUser anywhere : List.of(user, user, cluster.admin("q1"))) {
       assertThat(anywhere.send("POST", path + "?wait=60000", body, first).refusal(409))
           .isEqualTo("UPLOAD_CLOSED");
+    }
+  }
+
+  @Test
+  void workThatOutlastsItsRequestEndsWithItsToken() {
+    user.ingest("kept", "<r><a/></r>");
+    Map<String, String> grant = Map.of("user", "eve", "role", "write");
+    JsonNode token = user.post("/v1/admin/tokens", grant).expect(201);
+    String path = "/v1/documents/kept/from-query?wait=";
+    String body = "{\"document\":\"kept\",\"query\":\"//a\"}";
+    String upload;
+    CompletableFuture<Boolean> revoked = new CompletableFuture<>();
+    cluster.fault = (_, _) -> revoked.join();
+    try {
+      upload =
+          user.withToken(token.path("token").asText())
+              .send("POST", path + 0, body, "Idempotency-Key", "k")
+              .expect(202)
+              .path("upload")
+              .asText();
+      user.delete(ticketed("/v1/admin/tokens/" + token.path("id").asText())).expect(200);
+    } finally {
+      cluster.fault = TestCluster.Fault.NONE;
+      revoked.complete(true);
+    }
+    ApiUser eve =
+        user.withToken(user.post("/v1/admin/tokens", grant).expect(201).path("token").asText());
+    assertThat(awaitEnd(eve, upload).refusal(401)).isEqualTo("TOKEN_INVALID");
+    assertThat(user.get("/v1/documents/kept").expect(200).path("version").asInt()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "races/10: a proxy's late copy of a write that names no upload looks like a rerun")
+  void aCopyThatNamesNoUploadEndsWithItToo() {
+    String[] key = {"Idempotency-Key", "k"};
+    var begun = user.send("POST", "/v1/uploads?document=unnamed", "", key).expect(200);
+    user.delete(ticketed("/v1/uploads/" + begun.path("upload").asText())).expect(200);
+    user.send("PUT", "/v1/documents/unnamed", "<r/>", key).expect(409);
+  }
+
+  private static ApiUser.Reply awaitEnd(ApiUser owner, String upload) {
+    while (true) {
+      ApiUser.Reply status = owner.get("/v1/uploads/" + upload);
+      if (!status.json().path("state").asText().equals("open")) {
+        return status;
+      }
     }
   }
 
