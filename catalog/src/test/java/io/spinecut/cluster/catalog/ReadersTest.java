@@ -186,6 +186,7 @@ class ReadersTest {
 
     var later = QueryEntry.Name.newBuilder().setName("b").setVersion(2);
     assertRefused("BAD_REQUEST", () -> asOf(first, all.toBuilder().addNames(later).build()));
+    assertRefused("BAD_REQUEST", () -> asOf(first - 1, all.toBuilder().addNames(later).build()));
   }
 
   @Test

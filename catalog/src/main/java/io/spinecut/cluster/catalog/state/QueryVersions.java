@@ -4,15 +4,16 @@ import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.DocumentList.Entry;
+import io.spinecut.tree.DocumentName;
 import io.spinecut.tree.NameGlob;
 import io.spinecut.tree.error.SpinecutException;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The versions that one query reads.
@@ -74,7 +75,7 @@ public record QueryVersions(Version own, List<Version> named) {
     }
     var all = new TreeSet<>(Comparator.comparing(QueryVersions::entry, Entry.ORDER));
     all.add(own);
-    List<Version> latest = new ArrayList<>();
+    Map<String, Long> latest = new HashMap<>();
     for (QueryEntry.Name name : asked.getNamesList()) {
       for (String document :
           name.getCollection()
@@ -83,7 +84,7 @@ public record QueryVersions(Version own, List<Version> named) {
         Version found = find.apply(document, name.getVersion());
         all.add(found);
         if (asked.hasAsOf() && name.getVersion() == Conventions.LATEST) {
-          latest.add(found);
+          latest.put(document, found.getNumber());
         }
       }
       if (all.size() > DocumentList.MAX_DOCUMENTS) {
@@ -93,17 +94,27 @@ public record QueryVersions(Version own, List<Version> named) {
                 .formatted(DocumentList.MAX_DOCUMENTS));
       }
     }
-    latest.forEach(version -> checkLast(version, all.higher(version)));
+    if (asked.hasAsOf()) {
+      checkNoneLater(asked.getNamesList(), latest);
+    }
     return new QueryVersions(own, List.copyOf(all));
   }
 
   /** The engine takes the last version that it is given of a document for the latest. */
-  private static void checkLast(Version ofTheTime, @Nullable Version next) {
-    if (next != null && next.getDocument().equals(ofTheTime.getDocument())) {
-      throw SpinecutException.invalid(
-          "BAD_REQUEST",
-          "The query reads '%s' as of a time, and also its later version %d. Give both by number."
-              .formatted(next.getDocument(), next.getNumber()));
+  private static void checkNoneLater(List<QueryEntry.Name> names, Map<String, Long> ofTheTime) {
+    List<DocumentName> dated =
+        names.stream()
+            .filter(it -> it.getVersion() == Conventions.LATEST)
+            .map(it -> new DocumentName(it.getName(), it.getVersion(), it.getCollection()))
+            .toList();
+    for (QueryEntry.Name name : names) {
+      if (name.getVersion() > ofTheTime.getOrDefault(name.getName(), 0L)
+          && dated.stream().anyMatch(it -> it.matches(name.getName()))) {
+        throw SpinecutException.invalid(
+            "BAD_REQUEST",
+            "The query reads '%s' as of a time, and also its later version %d. Ask for that by itself."
+                .formatted(name.getName(), name.getVersion()));
+      }
     }
   }
 
