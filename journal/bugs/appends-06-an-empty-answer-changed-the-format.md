@@ -8,6 +8,6 @@
 
 **Fix.** `ListedItems` works out from the query, and from the formats of its documents, what its items can be. The rows decide only where XML elements and other nodes are both possible, as for `node()` or a collection of both formats.
 
-**Cost.** None. Most queries save the run for their first row.
+**Cost.** None.
 
 **Test.** `ClusterIntoTest`.

@@ -6,7 +6,7 @@
 
 **Cause.** The rows were written as a download is, in which an XML node is a description. Only a plain list was treated otherwise, and only if its first row was a node.
 
-**Fix.** The writer of stored rows (`JsonCells.writeData`) can no longer describe a node: it writes the whole value, or refuses. If a stored column turns out to have XML elements, `WholeNodes` puts `serialize` around that column and the query runs again. So an element in a row is a string of its XML.
+**Fix.** The writer of stored rows (`JsonCells.writeData`) can no longer describe a node: it writes the whole value, or refuses. If a stored column turns out to have XML elements, `WholeNodes` puts `serialize` around that column and the query runs again. So the row's own element is a string of its XML. Any other element in a cell is its value, as in every answer. The manual first promised more, which a tester caught (writes9/02).
 
 Serializing every column that might be an element, before the first run, was the first plan. It would have changed `[$p/title]`, which shows a value. Only the table says which cells kept a node.
 

@@ -123,6 +123,8 @@ public final class ListedItems {
         scope.remove(each.counter());
       } else if (clause instanceof Clause.Let let) {
         scope.put(let.variable(), visit(let.value(), scope));
+      } else if (clause instanceof Clause.GroupBy group) {
+        group.variables().forEach(key -> scope.put(key, Set.of(Kind.VALUE)));
       }
     }
     return visit(flwor.result(), scope);
@@ -158,14 +160,14 @@ public final class ListedItems {
     Map<String, Set<Kind>> inner = new HashMap<>();
     List<Object> key = new ArrayList<>(List.of(call.name()));
     for (int at = 0; at < call.arguments().size(); at++) {
-      Set<Kind> argument = visit(call.arguments().get(at), scope);
+      Set<Kind> argument = visit(function.converted(call.arguments()).get(at), scope);
       inner.put(function.parameters().get(at), argument);
       key.add(argument);
     }
     if (calls.putIfAbsent(key, Set.of()) instanceof Set<Kind> known) {
       return known;
     }
-    Set<Kind> result = visit(function.body(), inner);
+    Set<Kind> result = visit(function.resultType().convert(function.body()), inner);
     calls.put(key, result);
     return result;
   }

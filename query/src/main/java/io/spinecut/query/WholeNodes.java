@@ -51,7 +51,7 @@ public final class WholeNodes {
   /** Empty if none of these columns can have such a node. */
   public Optional<Query> inColumns(IntPredicate columns) {
     Expr inRows = inRows(body, columns);
-    Expr changed = inRows.equals(body) ? whole(body, false) : inRows;
+    Expr changed = inRows.equals(body) && columns.test(0) ? whole(body, false) : inRows;
     return changed.equals(body)
         ? Optional.empty()
         : Optional.of(asTable(query.within(_ -> changed)));

@@ -111,13 +111,10 @@ public final class Listing implements Derivation {
     return isXml ? Kind.XML_ELEMENT : Kind.JSON_DOCUMENT;
   }
 
-  /** The rows decide only where the query may give XML elements as well as other nodes. */
+  /** Where the query may give XML elements, a first row has the last word. */
   private boolean startsAsXml(Set<Kind> kinds, Source source) {
     if (!kinds.contains(Kind.XML_ELEMENT) || kinds.contains(Kind.VALUE)) {
       return false;
-    }
-    if (kinds.size() == 1) {
-      return true;
     }
     var rows = ((Answer.Table) source.first(query)).rows();
     if (rows.isEmpty()) {

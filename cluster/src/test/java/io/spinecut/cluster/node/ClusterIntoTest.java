@@ -59,6 +59,12 @@ class ClusterIntoTest {
           x => //p/node() => "<b>LONG</b>" "LONG" "LONG" "LONG"
           x => //@id | //b => "0" "1" "<b>LONG</b>"
           x => //p/node()[1] => <r><b>LONG</b></r>
+          x => for $p in //p[b] group by $b := $p/b return $b => "LONG"
+          x => for $b in //none group by $b return $b => ``
+          x => declare function local:f($p) as xs:string { $p/b }; //p[b] ! local:f(.) => "LONG"
+          x => declare function local:f($b as xs:string) { $b }; //none ! local:f(.) => ``
+          j => for $x in /json/_ order by $x/a return $x/a/.. => {"a":"b","n":[2]} {"a":"LONG","n":1}
+          j => for $a in //a where $a = 'b' return $a/.. => {"a":"b","n":[2]}
           x => (//p)[1] => <r><p id="0"/></r>
           x => (//p/@id)[last()] => "1"
           x => /r/p[9] => <r/>
