@@ -190,6 +190,20 @@ class ReadersTest {
   }
 
   @Test
+  void aDocumentAsOfATimeCanBeComparedWithItsLaterVersion() {
+    raiseTo(CatalogState.FORMAT);
+    long then = ingest(catalog, "a").getCommittedAt();
+    ingest(catalog, "a");
+    QueryEntry.Builder asked = query("", "a").toBuilder().setAsOf(then);
+    asked.addNamesBuilder().setName("a");
+    asked.addNamesBuilder().setName("a").setVersion(2);
+    assertThat(catalog.resolve(asked.build(), LEASE).own().getNumber()).isOne();
+
+    asked.addNamesBuilder().setName("a");
+    assertRefused("BAD_REQUEST", () -> catalog.resolve(asked.build(), LEASE));
+  }
+
+  @Test
   void aVersionFromAClockThatWentBackIsStillTheLaterOne() {
     raiseTo(CatalogState.FORMAT);
     millis += 1_000;

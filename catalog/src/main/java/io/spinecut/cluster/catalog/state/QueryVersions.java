@@ -95,9 +95,17 @@ public record QueryVersions(Version own, List<Version> named) {
       }
     }
     if (asked.hasAsOf()) {
-      checkNoneLater(asked.getNamesList(), latest);
+      checkNoneLater(namesInText(asked), latest);
     }
     return new QueryVersions(own, List.copyOf(all));
+  }
+
+  /** A request may first name its own document, which the engine finds without a name. */
+  private static List<QueryEntry.Name> namesInText(QueryEntry asked) {
+    List<QueryEntry.Name> names = asked.getNamesList();
+    boolean ownFirst =
+        !names.getFirst().getCollection() && names.getFirst().getName().equals(asked.getDocument());
+    return names.subList(ownFirst ? 1 : 0, names.size());
   }
 
   /** The engine takes the last version that it is given of a document for the latest. */
