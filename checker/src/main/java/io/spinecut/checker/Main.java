@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
       StaleLeaderCommand.class,
       RestoreCommand.class,
       ThreeLostCommand.class,
+      AppendsCommand.class,
       CrowdCommand.class,
       OverloadCommand.class,
       RacesCommand.class,

@@ -14,6 +14,16 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ShortRunTest {
   @Test
+  void appendsHaveTheirCopiesAndAreCompacted(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir)
+      throws IOException {
+    int status = Main.run("appends", "--dir=" + dir);
+
+    Path history = dir.resolve("history.jsonl");
+    assertThat(status).as("%s:%n%s", history, Verifier.verify(List.of(history))).isZero();
+    assertThat(History.read(history)).filteredOn(Event.Injection.class::isInstance).hasSize(4);
+  }
+
+  @Test
   void keepsEveryPromiseUnderTheFaultsThatNeedNoRoot(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
     int status =

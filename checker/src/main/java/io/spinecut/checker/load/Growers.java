@@ -21,13 +21,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Appends that race on one document, whose older versions are removed meanwhile, and now and then
  * its latest. Each version must be the one before it and one append, also once it is compacted, and
  * to a query that reuses the tasks of one on another version.
  */
-final class Growers {
+public final class Growers {
   private static final int[] NODES = {1, 2, 5, 30, 30, 1_000};
   private static final int FIRST_NODES = 3_000;
   private static final int KEPT_VERSIONS = 3;
@@ -55,9 +56,9 @@ final class Growers {
   /** The size of the version that is due to be compacted, or 0. */
   private long wastefulBytes;
 
-  private volatile boolean sawCompaction;
+  private final AtomicInteger compactions = new AtomicInteger();
 
-  Growers(Api api, String document, boolean pauses) {
+  public Growers(Api api, String document, boolean pauses) {
     this.api = api;
     this.pauses = pauses;
     this.document = document;
@@ -119,13 +120,40 @@ final class Growers {
               true,
               "version %d was compacted from %d bytes to %d"
                   .formatted(highest, wastefulBytes, bytes));
-      sawCompaction = true;
+      compactions.incrementAndGet();
       wastefulBytes = 0;
     }
   }
 
-  boolean sawCompaction() {
-    return sawCompaction;
+  /** It stops rising for good if any one is given up. */
+  int compactions() {
+    return compactions.get();
+  }
+
+  /** Stores a first version, of so many nodes. */
+  public void plant(Client client, Random random, int nodes) throws InterruptedException {
+    replace(client, Growth.draw(random, nodes));
+  }
+
+  /** Appends a few nodes to any element, and returns the acknowledgement. */
+  public Reply appendAnywhere(Client client, Random random) throws InterruptedException {
+    List<String> ids = latest().ids();
+    return appendTo(client, random, ids.get(random.nextInt(ids.size())));
+  }
+
+  private Reply appendTo(Client client, Random random, String target) throws InterruptedException {
+    var append = new Append(Growth.draw(random, 5), target, false);
+    String key = Client.newId();
+    Reply reply =
+        client.persist(url -> api.underKey(url, key, "POST", path(append), bytes(append.source)));
+    note(reply, latest().with(append.source, append.target));
+    return reply;
+  }
+
+  public void removeAllButLatest(Client client) throws InterruptedException {
+    while (versions.size() > 1) {
+      remove(client, versions.firstKey());
+    }
   }
 
   /** Stores a document, appends within half of its chunks, and keeps only the last version. */
@@ -135,17 +163,9 @@ final class Growers {
     List<String> ids = first.ids();
     int chunks = reply.body().path("chunks").asInt();
     for (int chunk = 0; 2 * chunk < chunks; chunk++) {
-      var append =
-          new Append(
-              Growth.draw(random, 5), ids.get((int) ((chunk + 0.5) / chunks * ids.size())), false);
-      String key = Client.newId();
-      reply =
-          client.persist(url -> api.underKey(url, key, "POST", path(append), bytes(append.source)));
-      note(reply, latest().with(append.source, append.target));
+      reply = appendTo(client, random, ids.get((int) ((chunk + 0.5) / chunks * ids.size())));
     }
-    while (versions.size() > 1) {
-      remove(client, versions.firstKey());
-    }
+    removeAllButLatest(client);
     return reply;
   }
 
@@ -162,7 +182,7 @@ final class Growers {
   }
 
   /** Once no append is under way. */
-  void examineAll(Client client) throws InterruptedException {
+  public void examineAll(Client client) throws InterruptedException {
     for (long number : versions.keySet()) {
       examine(client, number);
     }

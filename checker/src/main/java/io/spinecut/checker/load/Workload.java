@@ -181,13 +181,20 @@ public final class Workload implements AutoCloseable {
     return shelf;
   }
 
-  /** Records, and returns, whether a version has been compacted or soon is. The clients go on. */
+  /**
+   * Records, and returns, whether the version that is due, or the next, is soon compacted. The
+   * clients go on.
+   */
   public boolean awaitCompaction() throws IOException, InterruptedException {
+    int before = wasters.compactions();
     return Deadline.await(
         api.history(),
         Promise.CONVERSION_ENDS,
         "after the last fault, for a compaction",
-        () -> wasters.sawCompaction() ? Optional.empty() : Optional.of("no version was compacted"));
+        () ->
+            wasters.compactions() > before
+                ? Optional.empty()
+                : Optional.of("a wasteful version is not compacted"));
   }
 
   /** Whether every operation begun before this time has had a final reply. */

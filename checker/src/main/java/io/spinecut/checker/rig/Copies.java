@@ -129,6 +129,17 @@ public final class Copies {
         .map(saved -> saved + " has a file with fewer than three good copies");
   }
 
+  /** What one copy takes of each chunk that is on at least so many machines. */
+  public long chunkBytes(int leastMachines) {
+    return holders.values().stream()
+        .flatMap(files -> files.entrySet().stream())
+        .filter(file -> file.getValue().size() >= leastMachines)
+        .map(file -> file.getKey().split("-", -1))
+        .filter(name -> name[0].equals("chunk"))
+        .mapToLong(name -> Long.parseLong(name[2]))
+        .sum();
+  }
+
   /** The API names no folders, so a version is known by the number and the size of its chunks. */
   private static boolean isWhole(Map<String, Set<Integer>> files, Saved saved) {
     List<String[]> safe =

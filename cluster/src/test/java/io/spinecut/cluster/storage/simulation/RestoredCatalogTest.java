@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore does to versions that share files, and to those that it has forgotten. */
 final class RestoredCatalogTest {
@@ -267,6 +268,22 @@ final class RestoredCatalogTest {
       document.settle();
       document.assertExact(document.latest());
     }
+  }
+
+  @Test
+  @ExpectedToFail("backups/01: a retention frees the large segments of a backup's latest version")
+  void andSoDoesOneMuchOfWhoseVersionIsThenReplaced() {
+    document.ingest(RECORDS.repeat(2), RECORDS.repeat(5));
+    catalog.setRetention(NAME, 1);
+    Runnable restore = document.backUp();
+    document.appendInside(RECORDS);
+    document.append(RECORDS.repeat(8));
+    document.settle();
+
+    restore.run();
+
+    document.settle();
+    document.assertExact(document.latest());
   }
 
   @ParameterizedTest

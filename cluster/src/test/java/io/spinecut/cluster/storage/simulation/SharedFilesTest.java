@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The copies, the health and the compaction of versions that share files. */
 final class SharedFilesTest {
@@ -122,6 +123,21 @@ final class SharedFilesTest {
     assertThat(document.latest().getUploadId()).isEqualTo(compacted);
     assertThat(document.catalog.sharedBy(compacted)).doesNotContain(first.getUploadId());
     document.assertExact(document.latest());
+  }
+
+  @Test
+  @ExpectedToFail("appends that never pause are never compacted")
+  void aDocumentIsCompactedThoughItsAppendsNeverPause() {
+    Version first = document.growWasteful();
+    document.catalog.setRetention(NAME, 1);
+
+    for (int pass = 0; pass < 10; pass++) {
+      document.append("<x/>");
+      document.convert();
+    }
+
+    assertThat(document.catalog.sharedBy(document.latest().getUploadId()))
+        .doesNotContain(first.getUploadId());
   }
 
   @Test
