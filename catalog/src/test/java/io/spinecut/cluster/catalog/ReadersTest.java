@@ -26,6 +26,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which versions a reader of several documents gets, and for how long it keeps them. */
 class ReadersTest {
@@ -201,6 +202,29 @@ class ReadersTest {
 
     asked.addNamesBuilder().setName("a");
     assertRefused("BAD_REQUEST", () -> catalog.resolve(asked.build(), LEASE));
+  }
+
+  @Test
+  @ExpectedToFail("writes9/09: earlier formats kept no time of a removal")
+  void aRemovalFromBeforeTheUpgradeCountsFromItsOwnTime() {
+    raiseTo(5);
+    ingest(catalog, "a");
+    catalog.removeVersion("a", ingest(catalog, "a").getNumber());
+    long afterwards = ++millis;
+    raiseTo(CatalogState.FORMAT);
+    assertThat(asOf(afterwards, query("", "a"))).containsExactly("a:1");
+  }
+
+  @Test
+  @ExpectedToFail("k/74: an unanswered ID keeps its version from retention for a week")
+  void anAbandonedQueryLetsGoOfATrimmedVersionWithinADay() {
+    raiseTo(CatalogState.FORMAT);
+    Version old = ingest(catalog, "a");
+    catalog.pin(query("q", "a"), LEASE);
+    ingest(catalog, "a");
+    catalog.setRetention("a", 1);
+    pass(Duration.ofDays(1));
+    assertThat(stateOf(old)).isEqualTo(Upload.State.DELETED);
   }
 
   @Test

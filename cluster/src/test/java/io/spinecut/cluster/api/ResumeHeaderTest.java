@@ -1,0 +1,29 @@
+package io.spinecut.cluster.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.storage.Envelope;
+import io.spinecut.cluster.storage.proto.VersionSummary;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class ResumeHeaderTest {
+  @Test
+  @ExpectedToFail(
+      value = "mixed8/02: it lasts a second for each MiB",
+      withExceptions = AssertionError.class)
+  void aRemovedTerabyteCannotBeExportedAgainAWeekLater() {
+    var summary =
+        VersionSummary.newBuilder()
+            .setManifestFile("manifest-0-1-00000000")
+            .setSourceBytes(1L << 40);
+    Version version =
+        Version.newBuilder().setInfo(ByteString.copyFrom(Envelope.wrap(summary.build()))).build();
+    ResumeHeader header = ResumeHeader.issue(version, "ada", "", Instant.EPOCH);
+    assertThat(header.admits(version, "ada", "", Instant.EPOCH.plus(Duration.ofDays(7)))).isFalse();
+  }
+}

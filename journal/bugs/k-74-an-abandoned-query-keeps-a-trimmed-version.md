@@ -1,0 +1,11 @@
+# k/74: an abandoned query keeps a trimmed version for a week
+
+**Open. Found by** models that read the ledger, and twice saw removed files stay.
+
+**How it shows.** A query passes its deadline and isn't cancelled. Its version's files outlast `keep` for a week.
+
+**Cause.** An ID has one version, and stays answerable for a week. So the ledger renews its hold against retention, though not against `rm`.
+
+**Why it stays.** A shorter hold would turn a long fault into the final `QUERY_EXPIRED`. No fix was tried, nor for a storing that keeps failing, or for polling that delays `rm`.
+
+**Test.** `ReadersTest.anAbandonedQueryLetsGoOfATrimmedVersionWithinADay`, which is expected to fail.
