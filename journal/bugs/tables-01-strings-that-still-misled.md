@@ -17,9 +17,14 @@
 **Fix.** Six more kinds. New kinds in the census would have made its bytes unreadable for 0.4.0, so each counts as an irregular word or date there, and the survey tells which it is.
 Plain words and dates got a new variant. So an older census, which has the old one, promises nothing, and its versions are surveyed too. `TimeEquality` treats literals, lists, computed strings and nodes alike.
 
+At first any word switched these rules off, as it does for quoted numbers. One `TBD` then let `12,500` sort before `3,000`. So an amount beside a plain number is refused whatever else is there, and there are more placeholders.
+
 **Not done.** Storing infinity as `1e999` would sort rightly, but plus and minus would then cancel in a sum. Exact decimals have no infinity.
 Refusing the JSON string `"true"` beside `true()` was tried and taken back: the data model says that a value of another type is unequal, and a test holds it to that.
 
+**Open (answers9/06).** Keys still go by spelling. So one instant that is written in two ways is two keys, and a look-up by each now finds the rows of both.
+A check that counted the keys by clock and by spelling was taken back: it can't be planned inside a group, and leaving it out where the census knows nothing made answers depend on the cut.
+
 **Cost.** Sorts and conditions on the strings of older versions read values that they skipped. An equality between dates and a computed string looks at that string's form on each row. Neither was timed.
 
-**Tests.** `stock.csv` in `files.tsv`, `clocks.jsonl.xq`, and five palettes and eleven questions in `strings.grammar`.
+**Tests.** `stock.csv` in `files.tsv`, `clocks.jsonl.xq`, `StoredTablesTest`, and five palettes and eleven questions in `strings.grammar`.

@@ -22,7 +22,9 @@ Two more signs count as text: an exponent that no program writes, and a quoted n
 **What was guessed wrongly.**
 - That codes could simply be strings. Then one `waived` among fees would sort 100 before 9, in silence. So codes that spell numbers are still *ordered* as numbers, and `json-type` still tells them from words.
   `nest` and `--into` hand the note on, for the same reason.
-- That `nest` needed nothing more. In an outline, the ids `1.10.1` hold text and the parents `1.10` don't. It now reads both as written if such a spelling is on both sides. An equality does so whenever one side has codes.
+- That `nest` needed nothing more. In an outline, the ids `1.10.1` hold text and the parents `1.10` don't. It now reads both as written if such a spelling is on both sides.
+- That an equality could go by spellings whenever one side has codes. A model testing the fix (answers9/01) showed a fee of 9 unequal to 9.00 paid, and the months `01` to `09` joining nothing. Beside a number, a code in its shortest form is now that number, and any other numeral is refused.
+- That `--into` could hand the note on by name (answers9/02). A group's key has a new one.
 
 **Cost.** A look at each cell while converting, and for `nest` one or two small queries more. None was timed. Versions from 0.4.0 have no note, and have to be ingested again.
 A name under which JSON or Parquet brought numbers to the same document never holds codes, since those numbers have their types.

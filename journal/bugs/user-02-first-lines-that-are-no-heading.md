@@ -11,7 +11,7 @@ Two columns named `amount` were summed together, a no-break space hid a name, a 
 An append's heading is compared with the document's names. A repeated name gets `_2`. A row labelled as totals is a bad line if one of its cells is the sum of those above.
 
 **What was guessed wrongly.** That a number in the first line shows a row: `land,2019,2020` and pandas' `,0,1` are headings. That the separator which gives most columns is right: `net, EUR;gross, EUR` above `1,5;2,5` has more commas.
-The label alone doesn't show totals either, since Total is a company.
+The label alone doesn't show totals either, since Total is a company. A model testing the fix put that company at rank 3, which is the sum of 1 and 2 (answers9/03).
 
 **Left.** A first file of nothing but words can't show that it has no heading. Totals aren't seen in a later part of a split file, or under another label. A row of empty cells is still a row, since a download has those for nulls.
 

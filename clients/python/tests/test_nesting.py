@@ -63,3 +63,10 @@ class NestingTest(unittest.TestCase):
     def test_a_row_does_not_get_a_key_twice(self) -> None:
         with self.assertRaisesRegex(SpinecutError, "already has the key 'up'.*--children"):
             self.client.nest("flat-rows", "no", rows="/json/_", id="id", parent="up", children="up")
+
+    def test_a_code_that_may_be_a_number_is_refused(self) -> None:
+        self.client.ingest("steps", b"id,up\n1,root\n2,1.0\n", format="csv")
+        with self.assertRaisesRegex(SpinecutError, "may or may not mean"):
+            self.client.nest("steps", "plan", rows="/json/_", id="id", parent="up")
+        self.client.nest("steps", "plan", rows="/json/_", id="number(id)", parent="number(up)")
+        self.assertEqual(self.client.scalar("plan", "count(/json/_)"), 1)

@@ -149,6 +149,8 @@ final class ObjectStoreTest {
     try (var trial = new Trial()) {
       trial.assertSame(
           "c/", putAll("c/%d.csv", table, table + "3\n", "s;n\nx;2\n"), "--skip-bad-lines");
+      // Only the last run shows that n holds codes.
+      trial.assertSame("codes/", putAll("codes/%d.csv", table, table, "n,s\nk7,x\n"));
       trial.assertSame(
           "b/",
           putAll(

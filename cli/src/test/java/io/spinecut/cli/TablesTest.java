@@ -62,6 +62,15 @@ class TablesTest {
     shell().output("query", "fees", "/json/_", "--into", "copy");
     assertThat(shell().output("query", "copy", "string-join(sort(//fee), ' ')").strip())
         .isEqualTo("9.50 100 waived");
+    shell()
+        .output(
+            "query",
+            "fees",
+            "for $r in /json/_ group by $f := $r/fee return [$f, count($r)]",
+            "--into",
+            "counts");
+    assertThat(shell().output("query", "counts", "string-join(sort(//f), ' ')").strip())
+        .isEqualTo("9.50 100 waived");
   }
 
   @Test
@@ -97,6 +106,25 @@ class TablesTest {
     String target = "/r[not(@name = 'Z\ufffdrich')]";
     assertThat(shell().error(WRONG_INPUT, "ingest", "towns", file, "--append", "--under", target))
         .contains("BAD_ENCODING");
+  }
+
+  @Test
+  void anAppendBelowTheRootSpellsItsNamesAlikeToo() throws IOException {
+    shell().output("ingest", "inner", file("a.json", "{\"rows\":[{\"k\":1,\"n\":5}]}"));
+    String part = file("b.csv", "k,N\n2,7\n");
+    assertThat(shell().error(WRONG_INPUT, "ingest", "inner", part, "--append", "--under", "//rows"))
+        .contains("spell them alike");
+  }
+
+  @Test
+  void secondsAreNotAppendedToNumbersOfAnUnknownUnit() throws IOException {
+    String waits = "../formats/src/test/resources/parquet/durations.parquet";
+    shell().output("ingest", "waits", file("a.jsonl", "{\"ns\":1500000000}"));
+    assertThat(shell().error(WRONG_INPUT, "ingest", "waits", waits, "--append"))
+        .contains("another unit");
+    shell().output("ingest", "waits", waits);
+    shell().output("ingest", "waits", waits, "--append");
+    assertThat(shell().output("query", "waits", "sum(//ns)").strip()).isEqualTo("3");
   }
 
   private String file(String name, String text) throws IOException {

@@ -3,6 +3,7 @@ package io.spinecut.formats;
 import static io.spinecut.formats.input.InputFormat.CSV;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,8 @@ class CsvHeadingTest {
           land,2019,2020/x,5,6 ~ {'land':'x','2019':5,'2020':6}
           land,2019,2020/x,1950,6/y,3,2000 ~ {'land':'x','2019':1950,'2020':6}{'land':'y','2019':3,'2020':2000}
           land,2024-01,2024-02/x,5,6 ~ {'land':'x','2024-01':5,'2024-02':6}
+          day,205,101,150/2024-01-05,1,2,3 ~ {'day':'2024-01-05','205':1,'101':2,'150':3}
+          n,firm,m/1,A,1/2,B,2/3,Total,3 ~ {'n':1,'firm':'A','m':1}{'n':2,'firm':'B','m':2}{'n':3,'firm':'Total','m':3}
           n,0.5,0.9/1,2,3 ~ {'n':1,'0.5':2,'0.9':3}
           who,1,2,3,4/x,8,8,0,4 ~ {'who':'x','1':8,'2':8,'3':0,'4':4}
           sep=,/land,2020/x,5 ~ {'land':'x','2020':5}
@@ -73,6 +76,13 @@ class CsvHeadingTest {
           .startsWith("!MALFORMED_CSV f1: Line 1: ")
           .contains(cause, "sep=");
     }
+  }
+
+  @Test
+  void theNamesOfAllFilesHaveALimit() {
+    String[] files = new String[101];
+    Arrays.setAll(files, at -> "k," + "n".repeat(10_000) + at + "\n");
+    assertThat(Converted.of(CSV, false, files).outcome()).startsWith("!TOO_LONG f100: ");
   }
 
   @Test

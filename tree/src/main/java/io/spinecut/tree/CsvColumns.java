@@ -26,10 +26,16 @@ public record CsvColumns(Map<String, Content> byName) {
    *
    * @param hasText whether one is neither a number, a Boolean nor a word for a missing value
    * @param hasNumbers whether one is stored as a number or a Boolean
+   * @param hasSeconds whether it is a duration from Parquet, which up to 0.4.0 kept its own unit
    */
-  public record Content(boolean hasText, boolean hasNumbers) {
+  public record Content(boolean hasText, boolean hasNumbers, boolean hasSeconds) {
+    public Content(boolean hasText, boolean hasNumbers) {
+      this(hasText, hasNumbers, false);
+    }
+
     public Content or(Content other) {
-      return new Content(hasText || other.hasText, hasNumbers || other.hasNumbers);
+      return new Content(
+          hasText || other.hasText, hasNumbers || other.hasNumbers, hasSeconds || other.hasSeconds);
     }
   }
 
@@ -43,12 +49,16 @@ public record CsvColumns(Map<String, Content> byName) {
 
   /** With those of more rows. */
   public CsvColumns plus(CsvColumns other) {
-    if (other.isEmpty()) {
+    if (other.byName.entrySet().stream().allMatch(it -> has(it.getKey(), it.getValue()))) {
       return this;
     }
     Map<String, Content> both = new HashMap<>(byName);
     other.byName.forEach((name, content) -> both.merge(name, content, Content::or));
     return new CsvColumns(both);
+  }
+
+  private boolean has(String name, Content content) {
+    return byName.get(name) instanceof Content own && own.or(content).equals(own);
   }
 
   /**
@@ -66,6 +76,25 @@ public record CsvColumns(Map<String, Content> byName) {
                   || document.mayHaveType(test, JsonType.BOOLEAN));
         });
     return new CsvColumns(kept);
+  }
+
+  /**
+   * Those of a document that a query made of these. It may have renamed amounts with a remark among
+   * them, so every name that has both numerals and words goes on being ordered as they were.
+   */
+  public CsvColumns handedOn(Profile made, Description names) {
+    Content amounts = new Content(true, true);
+    Map<String, Content> all = new HashMap<>(byName);
+    for (Description.Name name :
+        byName.containsValue(amounts) ? names.names() : List.<Description.Name>of()) {
+      StringForms forms = made.stringForms(LabelTest.named(NodeKind.ELEMENT, name.name()));
+      if (name.kind() == NodeKind.ELEMENT
+          && forms.mayHave(StringKind.NUMERAL)
+          && forms.mayHave(StringKind.OTHER)) {
+        all.putIfAbsent(name.name(), amounts);
+      }
+    }
+    return new CsvColumns(all).withoutTypedIn(made, NONE);
   }
 
   /** The names of the columns of codes that have a stored label which passes the test. */
@@ -93,6 +122,20 @@ public record CsvColumns(Map<String, Content> byName) {
       Collection<String> heading, Collection<String> names, String owner) {
     Set<String> own = Set.copyOf(heading);
     Set<String> known = Set.copyOf(names);
+    boolean isRow =
+        own.size() == known.size()
+            && Collections.disjoint(own, known)
+            && (own.size() > 1 || own.stream().anyMatch(it -> it.matches("-?[0-9.]+")));
+    return isRow
+        ? Optional.of("it has none of " + owner + " column names; each file needs a heading")
+        : respelling(heading, names, owner);
+  }
+
+  /** The same, only for a name that it spells in another way. */
+  public static Optional<String> respelling(
+      Collection<String> heading, Collection<String> names, String owner) {
+    Set<String> own = Set.copyOf(heading);
+    Set<String> known = Set.copyOf(names);
     Map<String, String> missing = new HashMap<>();
     names.stream().filter(it -> !own.contains(it)).forEach(it -> missing.put(folded(it), it));
     for (String name : heading) {
@@ -102,13 +145,7 @@ public record CsvColumns(Map<String, Content> byName) {
                 .formatted(name, owner, usual));
       }
     }
-    boolean isRow =
-        own.size() == known.size()
-            && Collections.disjoint(own, known)
-            && (own.size() > 1 || own.stream().anyMatch(it -> it.matches("-?[0-9.]+")));
-    return isRow
-        ? Optional.of("it has none of " + owner + " column names; each file needs a heading")
-        : Optional.empty();
+    return Optional.empty();
   }
 
   private static String folded(String name) {
@@ -120,14 +157,17 @@ public record CsvColumns(Map<String, Content> byName) {
     byName.forEach((name, content) -> {
       out.writeString(name);
       out.writeBoolean(content.hasText);
-      out.writeBoolean(content.hasNumbers);
+      out.writeVarint((content.hasNumbers ? 1 : 0) | (content.hasSeconds ? 2 : 0));
     });
   }
 
   public static CsvColumns read(ByteReader in) {
     Map<String, Content> columns = new HashMap<>();
     for (int left = in.readCount(); left > 0; left--) {
-      columns.put(in.readString(), new Content(in.readBoolean(), in.readBoolean()));
+      String name = in.readString();
+      boolean hasText = in.readBoolean();
+      int numbers = in.readCount();
+      columns.put(name, new Content(hasText, (numbers & 1) != 0, (numbers & 2) != 0));
     }
     return new CsvColumns(columns);
   }

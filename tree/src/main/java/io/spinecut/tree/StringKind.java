@@ -52,7 +52,10 @@ public enum StringKind {
   private static final int LAYOUT = (1 << LAYOUT_BITS) - 1 << KIND_BITS;
   private static final int MOST_PLACEHOLDER_BYTES = 7;
   private static final long[] PLACEHOLDERS =
-      Stream.of("n/a", "#n/a", "na", "nan", "null", "none", "unknown", "\\n", "-", "--", "?")
+      Stream.of(
+              "n/a", "#n/a", "na", "nan", "null", "none", "unknown", "\\n", "-", "--", "?", "n.a.",
+              "n/d", "<na>", "nil", "tba", "tbd", "missing", ".", "..", "...", "–", "—", "---", ":",
+              "*", "n.d.", "#div/0!", "#value!", "#ref!", "#num!", "#null!", "#name?")
           .mapToLong(word -> lowerCase(Slice.of(word)))
           .sorted()
           .toArray();

@@ -27,7 +27,15 @@ public final class SkippedJson {
           .columns()
           .byName()
           .forEach((name, it) ->
-              columns.put(name, Map.of("text", it.hasText(), "numbers", it.hasNumbers())));
+              columns.put(
+                  name,
+                  Map.of(
+                      "text",
+                      it.hasText(),
+                      "numbers",
+                      it.hasNumbers(),
+                      "seconds",
+                      it.hasSeconds())));
       json.put("columns", columns);
     }
     return json;
@@ -61,7 +69,10 @@ public final class SkippedJson {
       JsonNode has = column.getValue();
       columns.put(
           column.getKey(),
-          new CsvColumns.Content(has.path("text").asBoolean(), has.path("numbers").asBoolean()));
+          new CsvColumns.Content(
+              has.path("text").asBoolean(),
+              has.path("numbers").asBoolean(),
+              has.path("seconds").asBoolean()));
     }
     return new SkippedLines(count, first, json.path("cause").asText(), new CsvColumns(columns));
   }

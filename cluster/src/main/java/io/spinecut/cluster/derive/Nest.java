@@ -141,8 +141,19 @@ public final class Nest implements Derivation {
     }
     String odd =
         "(for $row in (%s) return $row/(%s) ! string()[matches(., '^-?[0-9]+([.][0-9]*0|[.0-9]*[eE][+-]?[0-9]+)$')])";
-    return holds(
-        source, Query.parse(odd.formatted(rows, id) + " = " + odd.formatted(rows, parent)));
+    if (holds(source, Query.parse(odd.formatted(rows, id) + " = " + odd.formatted(rows, parent)))) {
+      return true;
+    }
+    boolean idIsText = columns.getFirst().type() == Column.Type.STRING;
+    String byValue =
+        "%s ! number() = (for $row in (%s) return $row/(%s) ! number())"
+            .formatted(odd.formatted(rows, idIsText ? id : parent), rows, idIsText ? parent : id);
+    if (holds(source, Query.parse(byValue))) {
+      throw SpinecutException.invalid(
+          "BAD_ROWS",
+          "a text such as '1.0' may or may not mean the id 1: give number(…) or string(…) for both --id and --parent");
+    }
+    return false;
   }
 
   private static boolean holds(Source source, Query test) {

@@ -187,7 +187,7 @@ public final class Assembly {
     requireWanted();
     var finisher = new Finisher(services, manifests, upload, chain, slices, origin);
     Manifest sealed = finisher.sealAll();
-    Manifest manifest = sealed.with(columns.withoutTypedIn(sealed.profile(), CsvColumns.NONE));
+    Manifest manifest = sealed.with(columns.handedOn(sealed.profile(), sealed.description()));
     var _ = finisher.commit(manifest, SkippedLines.NONE, Optional.empty());
   }
 

@@ -19,10 +19,6 @@ enum CellKind {
   ADDRESS,
   TEXT;
 
-  private static final Pattern GAP =
-      Pattern.compile(
-          "(?i)\\p{Pd}+|\\.+|:|\\*+|n\\.[ad]\\.?|n/d|<na>|nil|tb[ad]|missing|undefined"
-              + "|#(div/0|value|ref|num|null)!|#name\\?");
   private static final Pattern YEARS = Pattern.compile("(1[89]|2[01])\\d\\d");
   private static final Pattern ZEROS = Pattern.compile("0\\d+");
   private static final Pattern TRUTHS = Pattern.compile("(?i)true|false");
@@ -50,9 +46,6 @@ enum CellKind {
   }
 
   private static CellKind ofWord(String text) {
-    if (GAP.matcher(text).matches()) {
-      return MISSING;
-    }
     return TRUTHS.matcher(text).matches()
         ? TRUTH
         : ADDRESSES.matcher(text).matches() ? ADDRESS : TEXT;

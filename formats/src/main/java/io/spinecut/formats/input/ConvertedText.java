@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class ConvertedText extends BulkInputStream {
   private static final int STEP_BYTES = 128 << 10;
 
+  /** The manifest lists the columns of CSV. */
+  private static final int MOST_NAMES = 1 << 16;
+
+  private static final int MOST_NAME_CHARS = 1_000_000;
+
   private final Inputs inputs;
   private final Reading reading;
   private final Compression.@Nullable Budget budget;
@@ -29,6 +34,7 @@ public final class ConvertedText extends BulkInputStream {
   private final ValueBuffer text = new ValueBuffer();
   private List<String> firstHeading = List.of();
   private CsvColumns columns = CsvColumns.NONE;
+  private long nameChars;
   private long earlierBytes;
   private int given;
   private boolean isPartial;
@@ -123,7 +129,7 @@ public final class ConvertedText extends BulkInputStream {
     if (converter != null) {
       if (!converter.step(text)) {
         if (converter instanceof TableRows table) {
-          columns = columns.plus(table.untypedColumns());
+          add(table.untypedColumns());
         }
         close();
         name = "";
@@ -152,6 +158,18 @@ public final class ConvertedText extends BulkInputStream {
                   ? new GoodLines(source, badLines, heap)
                   : joiner.add(name, source);
         };
+  }
+
+  private void add(CsvColumns more) {
+    for (String column : more.byName().keySet()) {
+      nameChars += columns.byName().containsKey(column) ? 0 : column.length();
+    }
+    columns = columns.plus(more);
+    if (columns.byName().size() > MOST_NAMES || nameChars > MOST_NAME_CHARS) {
+      throw SpinecutException.invalid(
+          "TOO_LONG",
+          "the sources' headings have at most 65,536 different names, of a million characters in all");
+    }
   }
 
   private CsvRows csvRows() throws IOException {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The first rows of a CSV file, as one separator splits them. They show what its first line is. */
 record CsvSample(String separator, List<String> names, List<List<String>> rows) {
@@ -109,7 +110,10 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
             .allMatch(at ->
                 CellKind.of(names.get(at)) == CellKind.YEAR && !has(at, it -> it == CellKind.YEAR));
     if (hasWordAboveData()) {
-      return !areYears && !isSeries(numbers);
+      // A word with digits in it may be a code among numbers.
+      return !areYears
+          && !isSeries(numbers)
+          && wordsAboveData().allMatch(it -> it.matches("(?s).*\\d.*"));
     }
     return !(areYears && isSeries(numbers)) && !countsColumns(numbers);
   }
@@ -141,8 +145,13 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
   }
 
   private boolean hasWordAboveData() {
+    return wordsAboveData().findAny().isPresent();
+  }
+
+  private Stream<String> wordsAboveData() {
     return columns()
-        .anyMatch(at -> CellKind.of(names.get(at)) == CellKind.TEXT && has(at, CellKind::isData));
+        .filter(at -> CellKind.of(names.get(at)) == CellKind.TEXT && has(at, CellKind::isData))
+        .mapToObj(names::get);
   }
 
   /** Whether a column has values, and only of some kinds. */

@@ -25,6 +25,7 @@ final class CsvTotals {
   /** Of the row's first cell that is no number, or -1. */
   private int labelLength = -1;
 
+  private int labelColumn;
   private long rows;
 
   CsvTotals(int columns) {
@@ -40,6 +41,7 @@ final class CsvTotals {
     cells[column] = Double.isNaN(number) ? 0 : number;
     if (Double.isNaN(number) && labelLength < 0) {
       labelLength = length > LONGEST_LABEL ? 0 : length;
+      labelColumn = column;
       System.arraycopy(chars, from, label, 0, labelLength);
     }
   }
@@ -68,8 +70,10 @@ final class CsvTotals {
   /** Ends a well-formed row, and says whether it holds totals. */
   boolean endRow() {
     boolean hasSum = false;
-    for (int at = 0; at < cells.length && rows > 1; at++) {
-      hasSum |= isNear(cells[at], sums[at]) || isNear(cells[at], latest[at]);
+    for (int at = labelColumn + 1; at < cells.length && rows > 1; at++) {
+      // The rank 3 is the sum of the ranks 1 and 2.
+      hasSum |=
+          cells[at] != rows + 1 && (isNear(cells[at], sums[at]) || isNear(cells[at], latest[at]));
     }
     if (hasSum
         && labelLength > 0

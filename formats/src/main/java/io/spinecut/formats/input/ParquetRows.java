@@ -3,6 +3,7 @@ package io.spinecut.formats.input;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.SchemaNode;
 import io.spinecut.formats.source.ValueBuffer;
+import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,7 +11,9 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,7 @@ final class ParquetRows implements TableRows {
   private long fileHeap;
   private long rowHeap;
   private @Nullable ParquetCursor rows;
+  private ArrowHint hint = ArrowHint.of(Map.of());
   private List<String> names = List.of();
   private ParquetValues.Writer writer = (_, _) -> {};
 
@@ -79,6 +83,17 @@ final class ParquetRows implements TableRows {
   }
 
   @Override
+  public CsvColumns untypedColumns() {
+    Map<String, CsvColumns.Content> durations = new HashMap<>();
+    for (int at = 0; at < names.size(); at++) {
+      if (hint.child(at).placesOfSeconds() >= 0) {
+        durations.put(names.get(at), new CsvColumns.Content(false, true, true));
+      }
+    }
+    return new CsvColumns(durations);
+  }
+
+  @Override
   public List<String> names() {
     return names;
   }
@@ -88,7 +103,8 @@ final class ParquetRows implements TableRows {
       rows = new ParquetCursor(bytes, this::holdForFile);
       SchemaNode.GroupNode root = rows.file().schema().getRootNode();
       names = root.children().stream().map(SchemaNode::name).toList();
-      writer = ParquetValues.writer(root, ArrowHint.of(rows.file().footer().keyValueMetadata()));
+      hint = ArrowHint.of(rows.file().footer().keyValueMetadata());
+      writer = ParquetValues.writer(root, hint);
     }
     RowReader row = rows.next();
     if (row == null) {

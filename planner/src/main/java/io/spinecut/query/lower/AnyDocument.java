@@ -1,5 +1,6 @@
 package io.spinecut.query.lower;
 
+import io.spinecut.tree.Codes;
 import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
@@ -8,13 +9,19 @@ import io.spinecut.tree.Profile;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.function.Function;
 
-/** The profile of any document whose elements have only these types. */
-public record AnyDocument(Set<JsonType> types, DocumentList documents) implements Profile {
+/** The profile of any document whose elements have only these types, and some codes. */
+public record AnyDocument(
+    Set<JsonType> types, DocumentList documents, Function<LabelTest, Codes> codes)
+    implements Profile {
   public static final Profile AT_ALL =
-      new AnyDocument(EnumSet.allOf(JsonType.class), DocumentList.UNNAMED);
+      new AnyDocument(EnumSet.allOf(JsonType.class), DocumentList.UNNAMED, _ -> Codes.NONE);
 
-  /** It knows only whether a document is XML, whose values compare in other ways. */
+  /**
+   * It knows only whether a document is XML, and its codes, since those values compare in other
+   * ways.
+   */
   public static Profile like(Profile profile) {
     EnumSet<JsonType> xml = EnumSet.of(JsonType.NONE);
     Set<JsonType> types = EnumSet.noneOf(JsonType.class);
@@ -25,7 +32,12 @@ public record AnyDocument(Set<JsonType> types, DocumentList documents) implement
           profile.within(one).mayHaveType(LabelTest.of(NodeKind.ELEMENT), JsonType.NONE);
       types.addAll(isXml ? xml : EnumSet.complementOf(xml));
     }
-    return new AnyDocument(types, profile.documents());
+    return new AnyDocument(types, profile.documents(), profile::codes);
+  }
+
+  @Override
+  public Codes codes(LabelTest test) {
+    return codes.apply(test);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.spinecut.query.lower;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.formats.Exporter;
 import io.spinecut.formats.Format;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** CSV columns that also hold text, however the table is cut or split into files. */
 class CodeColumnsTest {
@@ -77,8 +79,6 @@ class CodeColumnsTest {
           sort(distinct-values(//fee)) ~ '9' '20.0' '100' 'waived'
           for $r in /json/_ group by $k := $r/fee order by $k return $k ~ '9' '20.0' '100' 'waived'
           count(/json/_[fee != 'waived'][fee > zip]) ~ 1
-          count(for $a in /json/_, $b in /json/_ where $a/zip = $b/old return $a) ~ 3
-          count(/json/_[zip = old]), count(/json/_[old = //zip]) ~ 1 3
           substring(serialize(/json/_[1]), 1, 13) ~ '{"key":"2e3",'
           """)
   void codesAreAsWrittenAndAmountsAreNumbers(String query, String answer) {
@@ -86,6 +86,25 @@ class CodeColumnsTest {
       Manifest stored = Manifest.fromBytes(table.manifest().toBytes());
       assertThat(run(query, new LocalSet(stored, table.chunks()))).isEqualTo(answer);
     }
+  }
+
+  @Test
+  void aCodeEqualsTheNumberThatItSpellsInTheShortestWay() throws IOException {
+    var read = LocalSet.of(table(16, "fee,month,paid\n9,09,9.00\nwaived,10,0\n2.5,11,2.50\n"));
+    assertThat(run("count(/json/_[fee = paid]), count(/json/_[fee != paid])", read))
+        .isEqualTo("2 1");
+    String join = "count(for $a in /json/_, $b in /json/_ where $a/%s = $b/paid return $a)";
+    assertThat(run(join.formatted("fee"), read)).isEqualTo("2");
+    assertThatThrownBy(() -> run(join.formatted("month"), read))
+        .hasMessageContainingAll("string(x)", "'09'");
+  }
+
+  @Test
+  @ExpectedToFail("keys go by spelling: journal/bugs/tables-01-strings-that-still-misled.md")
+  void timestampsThatAreEqualAreOneKey() throws IOException {
+    var read = LocalSet.of(table(16, "at\n2023-06-01T07:00:00Z\n2023-06-01T07:00:00.000Z\n"));
+    assertThat(run("sum(for $t in distinct-values(//at) return count(//at[. = $t]))", read))
+        .isEqualTo("2");
   }
 
   @Test

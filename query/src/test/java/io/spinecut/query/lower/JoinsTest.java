@@ -332,15 +332,16 @@ class JoinsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"/json/_, 40000", "/json/_[n != 77], 4000"})
-  void aCommonNullMeetsTheOneEmptyKeyOfTheOtherSide(String side, String pairs) {
+  @CsvSource({"\"\", /json/_, 40000", "\"\", /json/_[n != 77], 4000", "null, /json/_, 4000"})
+  void aCommonEmptyKeyMeetsTheOneOfTheOtherSideButNullDoesNot(
+      String common, String side, String pairs) {
     LocalDocument rows =
         LocalIngest.inMemory(
             LongStream.range(0, 40_000)
                 .mapToObj(n ->
                     "{\"n\":%d,\"id\":\"%s\",\"re\":%s}\n"
                         .formatted(
-                            n, n == 77 ? "" : "p" + n, n % 10 == 0 ? "\"p" + n + "\"" : "null"))
+                            n, n == 77 ? "" : "p" + n, n % 10 == 0 ? "\"p" + n + "\"" : common))
                 .collect(Collectors.joining()),
             IngestOptions.of(Format.parse("jsonl")).withTileRows(500));
     assertThat(

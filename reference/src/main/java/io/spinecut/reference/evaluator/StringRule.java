@@ -49,7 +49,8 @@ final class StringRule {
               .replace("UNIT", UNIT));
   private static final String LOOSE_TIME = "[T ](\\d:\\d\\d.*|\\d\\d:\\d\\d[0-9:.]* ?(?i:[ap]m))";
   private static final Pattern PLACEHOLDER =
-      Pattern.compile("(?i)#?n/a|nan?|null|none|unknown|\\\\n|--?|\\?");
+      Pattern.compile(
+          "(?i)#?n/a|nan?|null|none|unknown|\\\\n|--?|\\?|n\\.a\\.|n/d|<na>|nil|tb[ad]|missing|\\.{1,3}|[–—:*]|---|n\\.d\\.|#(div/0|value|ref|num|null)!|#name\\?");
 
   /** The very objects that literals gave, which variables pass on. */
   private final Set<Object> literals = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -270,20 +271,9 @@ final class StringRule {
         && others.stream().anyMatch(it -> isLoose(it) || isTimestamp(it));
   }
 
-  /** Whether one would have to come before some number, and none is a mere word. */
+  /** Whether one may have to come before some number. */
   private static boolean belongAmongNumbers(Set<String> strings) {
-    return strings.stream().anyMatch(it -> isAmount(it) || it.matches("-(inf|Inf|INF|Infinity)"))
-        && strings.stream()
-            .allMatch(it ->
-                isAmount(it)
-                    || isTime(it)
-                    || hasNamedMonth(it)
-                    || isIso(it)
-                    || isLocal(it)
-                    || isSigned(it)
-                    || isIetf(it)
-                    || PLACEHOLDER.matcher(it).matches()
-                    || it.matches("[+-]?(inf|Inf|INF|Infinity)|false|False|FALSE"));
+    return strings.stream().anyMatch(it -> isAmount(it) || it.matches("-(inf|Inf|INF|Infinity)"));
   }
 
   private static boolean amountsDiffer(Set<String> values, Set<String> others) {

@@ -164,8 +164,18 @@ public final class Census implements Profile {
 
   @Override
   public StringForms stringForms(LabelTest test) {
-    if (test.name() == null || !test.kinds().equals(Set.of(NodeKind.ELEMENT))) {
-      return StringForms.ANY;
+    if (!test.kinds().equals(Set.of(NodeKind.ELEMENT))) {
+      // Other nodes have the strings of their elements.
+      return stringForms(LabelTest.of(NodeKind.ELEMENT));
+    }
+    if (test.name() == null) {
+      Stream<Tally> passing =
+          listed.entrySet().stream()
+              .filter(it -> it.getValue().hasStrings() && passes(test, it.getKey(), it.getValue()))
+              .map(Map.Entry::getValue);
+      return Stream.concat(passing, Stream.ofNullable(unlisted.get(NodeKind.ELEMENT)))
+          .map(tally -> tally.forms)
+          .reduce(StringForms.NONE, StringForms::or);
     }
     Tally named = listed.get(new Key(NodeKind.ELEMENT, test.name()));
     Tally others = named == null || named.incomplete ? unlisted.get(NodeKind.ELEMENT) : null;

@@ -2,45 +2,62 @@ package io.spinecut.tree.splice;
 
 import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.Description;
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** The {@link CsvColumns} of an append. */
 record AppendedColumns(Manifest base, Manifest source) {
-  /** Throws unless a CSV source has the heading of more rows for the base's root. */
-  void requireHeading() {
-    Set<String> heading = source.csvColumns().byName().keySet();
-    if (heading.isEmpty()) {
+  private static final String OWNER = "the document's";
+
+  /**
+   * Throws unless a table has the columns of more rows for the base. Below the root, it may be
+   * another table.
+   */
+  void requireFit(boolean atRoot) {
+    if (source.csvColumns().isEmpty()) {
       return;
     }
-    Collection<String> names = columnsOfBase();
-    if (Collections.disjoint(names, heading)) {
+    source.csvColumns().byName().forEach(this::requireSameUnit);
+    Collection<String> heading = columnsOf(source);
+    Collection<String> names = columnsOf(base);
+    Optional<String> cause = CsvColumns.respelling(heading, names, OWNER);
+    if (cause.isEmpty() && atRoot && Collections.disjoint(names, heading)) {
       // The base's files may have had different columns, so a narrower row is suspect too.
-      requireFit(heading, names.stream().limit(heading.size()).toList());
+      cause = CsvColumns.misfit(heading, names.stream().limit(heading.size()).toList(), OWNER);
     }
-    requireFit(heading, names);
+    if (cause.isPresent()) {
+      throw SpinecutException.invalid("MALFORMED_CSV", "Line 1: " + cause.get());
+    }
   }
 
-  private static void requireFit(Set<String> heading, Collection<String> names) {
-    CsvColumns.misfit(heading, names, "the document's")
-        .ifPresent(cause -> {
-          throw SpinecutException.invalid("MALFORMED_CSV", "Line 1: " + cause);
-        });
+  private void requireSameUnit(String name, CsvColumns.Content content) {
+    if (content.hasSeconds()
+        && !base.csvColumns().byName().containsKey(name)
+        && base.profile().mayHaveType(LabelTest.named(NodeKind.ELEMENT, name), JsonType.NUMBER)) {
+      throw SpinecutException.invalid(
+          "MALFORMED_PARQUET",
+          ("the durations in '%s' become seconds, but the document's may be in another unit, as up to 0.4.0:"
+                  + " ingest all of it again, or write this column as numbers in that unit")
+              .formatted(name));
+    }
   }
 
   /** Only the census has them for a table from another format, or from an earlier release. */
-  private Collection<String> columnsOfBase() {
-    return base.description().names().stream()
+  private static Collection<String> columnsOf(Manifest table) {
+    return table.description().names().stream()
         .filter(it -> it.kind() == NodeKind.ELEMENT)
         .map(Description.Name::name)
         .filter(name -> !name.equals("json") && !name.equals("_"))
-        .collect(Collectors.toCollection(() -> new TreeSet<>(base.csvColumns().byName().keySet())));
+        .collect(
+            Collectors.toCollection(() -> new TreeSet<>(table.csvColumns().byName().keySet())));
   }
 
   CsvColumns merged() {

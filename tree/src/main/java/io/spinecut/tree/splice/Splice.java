@@ -64,10 +64,8 @@ public final class Splice {
     Found target = position == ROOT ? root(ofBase) : element(ofBase.place(position));
     Found root = root(ofSource);
     Seam.requireFit(target.site, root.site, () -> root(ofBase).site);
-    if (position == ROOT || target.site.label().name().equals("json")) {
-      new AppendedColumns(base, source).requireHeading();
-    }
-
+    new AppendedColumns(base, source)
+        .requireFit(position == ROOT || target.site.label().name().equals("json"));
     List<Stretch> all = ofSource.stretches;
     int start = ofSource.cut(root.piece, root.site.start());
     int end = ofSource.cut(root.piece, root.site.close());

@@ -45,6 +45,8 @@ public final class StringSurvey extends Sink<Sightings> {
     NUMERALS,
     /** Those that begin as ISO dates. */
     DATES,
+    /** Amounts and minus infinity, which may belong before a number. */
+    AMOUNTS,
     /** The rows hold JSON numbers. */
     NUMBERS
   }
@@ -113,6 +115,9 @@ public final class StringSurvey extends Sink<Sightings> {
     return kind != StringKind.BLANK
         && form != usual
         && switch (aim) {
+          case AMOUNTS ->
+              kind == StringKind.AMOUNT
+                  || (kind == StringKind.INFINITY && StringKind.isIrregular(form));
           case DATES -> kind.beginsAsIsoDate();
           case NUMERALS -> kind == StringKind.NUMERAL;
           case UNLIKE_A_DATE ->

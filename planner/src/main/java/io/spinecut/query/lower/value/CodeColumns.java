@@ -4,19 +4,24 @@ import static io.spinecut.tree.JsonType.BOOLEAN;
 import static io.spinecut.tree.JsonType.NUMBER;
 import static io.spinecut.tree.JsonType.STRING;
 
+import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Axis;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.operator.scalar.InDocuments;
 import io.spinecut.query.operator.scalar.Nodes;
+import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.text.TextUse;
 import io.spinecut.tree.Codes;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringForms;
 import io.spinecut.tree.StringKind;
+import java.math.BigDecimal;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -95,15 +100,36 @@ public final class CodeColumns {
     return StringFacts.among(nodes).areCodes();
   }
 
-  /** For an equality with codes, where 42 isn't 0042. */
-  static Value asWritten(Context context, Value nodes) {
+  /** For an equality with codes: numbers become strings, in their shortest form. */
+  static Value asStrings(Context context, Value nodes) {
     if (!ItemTypes.anyUntyped(nodes, value -> value.types().mayBe(NUMBER, BOOLEAN))) {
       return nodes;
     }
     return Sequences.convertUntyped(
         context,
         nodes,
-        (_, value) -> with(value, value.types().turning(Mask.ALL, STRING, NUMBER, BOOLEAN)));
+        (there, value) ->
+            with(
+                Keys.respelled(there, value),
+                value.types().turning(Mask.ALL, STRING, NUMBER, BOOLEAN)));
+  }
+
+  /** Beside the number 7, the code 07 may be that month or another account. */
+  static void refuseOtherSpellings(Context context, Textual code) {
+    var start = code.text().use(context.where(code.present()), TextUse.head(StringKind.MOST_BYTES));
+    Atoms.refuseValue(
+        context,
+        code.text(),
+        code.present()
+            .and(Mask.of(Strings.test("is a longer numeral", start, CodeColumns::isLongerNumeral))),
+        StringChecks.CODE,
+        "this code may or may not mean the number that it spells: on both sides write string(x) to"
+            + " compare as written, or number(x) to compare as numbers");
+  }
+
+  private static boolean isLongerNumeral(Slice text) {
+    return Numeral.parse(text) instanceof BigDecimal number
+        && !Numbers.spell(number).equals(text.toString());
   }
 
   /** For a sort or an ordering, with the codes that spell numbers as numbers. */

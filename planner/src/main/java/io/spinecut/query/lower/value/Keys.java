@@ -156,7 +156,7 @@ public final class Keys {
         });
   }
 
-  private static Textual respelled(Context context, Textual value) {
+  static Textual respelled(Context context, Textual value) {
     if (!value.types().mayBe(NUMBER)) {
       return value;
     }

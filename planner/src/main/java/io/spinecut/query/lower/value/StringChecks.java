@@ -45,9 +45,19 @@ public final class StringChecks {
     ofXmlBesideJson(context, atoms, false);
     StringForms forms = forms(atoms);
     boolean partlyQuoted = forms.mayHave(StringKind.NUMERAL) && mayBe(atoms, NUMBER);
+    if (mayBe(atoms, NUMBER) && forms.mayHave(StringKind.AMOUNT)) {
+      List<StringSurvey> strings = survey(context, atoms, Aim.AMOUNTS, NO_FORM, STRING);
+      List<StringSurvey> numbers = survey(context, atoms, Aim.NUMBERS, NO_FORM, NUMBER);
+      check(
+          context,
+          List.of("beside numbers"),
+          strings,
+          numbers,
+          frame -> StringVerdicts.besideNumbers(found(frame, strings), found(frame, numbers)));
+    }
     if (partlyQuoted || mayMislead(forms)) {
       Aim aim =
-          mayBe(atoms, NUMBER)
+          partlyQuoted
                   || forms.mayHave(StringKind.LOOSE_TIMESTAMP)
                   || forms.mayMix(StringKind.TIMESTAMP)
               ? Aim.ANY_KIND

@@ -46,16 +46,14 @@ final class StringVerdicts {
   }
 
   static Optional<String> onSortKey(Sightings strings, Sightings numbers) {
-    return onKey(strings, numbers, false)
-        .or(() ->
-            numbers.all().isEmpty() || strings.has(StringKind.OTHER)
-                ? Optional.empty()
-                : besideNumbers(strings))
-        .or(() -> onNodes(strings, strings));
+    return onKey(strings, numbers, false).or(() -> onNodes(strings, strings));
   }
 
   /** Strings come after all numbers, whatever they mean. */
-  private static Optional<String> besideNumbers(Sightings strings) {
+  static Optional<String> besideNumbers(Sightings strings, Sightings numbers) {
+    if (numbers.all().isEmpty()) {
+      return Optional.empty();
+    }
     return strings
         .of(AMOUNT)
         .findFirst()

@@ -217,10 +217,13 @@ final class ValueComparison {
       return byTypes(
           CodeColumns.asOrdered(context, left), CodeColumns.asOrdered(context, right), backward);
     }
-    return CodeColumns.areAll(left) || CodeColumns.areAll(right)
-        ? byTypes(
-            CodeColumns.asWritten(context, left), CodeColumns.asWritten(context, right), backward)
-        : byTypes(left, right, backward);
+    if (!CodeColumns.areAll(left) && !CodeColumns.areAll(right)) {
+      return byTypes(left, right, backward);
+    }
+    check(left, () -> has(right, NUMBER), CodeColumns::refuseOtherSpellings, STRING);
+    check(right, () -> has(left, NUMBER), CodeColumns::refuseOtherSpellings, STRING);
+    return byTypes(
+        CodeColumns.asStrings(context, left), CodeColumns.asStrings(context, right), backward);
   }
 
   private Mask byTypes(Value left, Value right, ValueComparison backward) {
@@ -248,6 +251,11 @@ final class ValueComparison {
     } else {
       var times = new TimeEquality(context, left, right);
       times.check();
+      // XML meets JSON only where there are several documents.
+      if (times.goesByClocks()
+          && context.compilation().profile().documents().entries().size() == 1) {
+        return typed.apply(clocks(left, NONE, STRING), clocks(right, NONE, STRING));
+      }
       if (times.goesByClocks()) {
         return typed
             .apply(clocks(left, STRING), clocks(right, STRING))
@@ -298,11 +306,13 @@ final class ValueComparison {
 
   private void refuseNonNumbers(Value nodes, Supplier<Mask> beside, JsonType... types) {
     if (ItemTypes.anyUntyped(nodes, value -> value.text().mayBeNonNumeric())) {
+      String advice =
+          Coercions.NUMBER_ADVICE
+              + (StringFacts.among(nodes).mayBeAmounts()
+                  ? "; to order codes as text, use string() on both sides"
+                  : "");
       check(
-          nodes,
-          beside,
-          (there, value) -> Coercions.refuseNonNumbers(there, value, Coercions.NUMBER_ADVICE),
-          types);
+          nodes, beside, (there, value) -> Coercions.refuseNonNumbers(there, value, advice), types);
     }
   }
 
