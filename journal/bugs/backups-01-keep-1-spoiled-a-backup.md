@@ -6,7 +6,7 @@
 
 **Rejected.** Holding the whole version: a retention would then free nothing until two more backups, so space could double or treble, against the promise of a third. Listing the newer version from its files: a manifest doesn't say its document, its number or whether it committed, and a sender who repeats the lost appends would store them twice.
 
-**Still open.** Appends that replace over a quarter of a larger segment have it freed, and an earlier backup's version is then unreadable. So is that of a backup before the last two, or one taken before format 6. `status` names the version, and appends to it are refused.
+**Still open.** Appends that replace over a quarter of a larger segment have it freed, and an earlier backup's version is then unreadable. So is that of a backup before the last two, or one whose small segments had an older format of chunks. `status` names the version, and appends to it are refused.
 
 **Cost.** Up to 64 MiB for each appended document, three times over.
 

@@ -2,6 +2,7 @@ package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.Int64Value;
 import io.spinecut.cluster.catalog.proto.Group;
+import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import java.util.ArrayList;
@@ -75,11 +76,10 @@ final class BackedUpVersions {
     List<String> chosen = new ArrayList<>();
     long room = bytes;
     for (Version maker : makers) {
-      long size =
-          placements.get(maker.getUploadId()).orElseThrow().getGroupsList().stream()
-              .mapToLong(Group::getBytes)
-              .sum();
-      if (size < room) {
+      Placement placement = placements.get(maker.getUploadId()).orElseThrow();
+      long size = placement.getGroupsList().stream().mapToLong(Group::getBytes).sum();
+      // Chunks of an older format go once they are converted.
+      if (size < room && placement.getChunkFormat() >= Conventions.CONVERTED_FORMAT) {
         chosen.add(maker.getUploadId());
         room -= size;
       }

@@ -219,6 +219,9 @@ public final class CatalogState {
     history.resume();
     uploads.orphanOpenUploads();
     tokens.revokeAll();
+    if (timeline.isFormat6()) {
+      documents.releaseBackedUp();
+    }
     if (timeline.isTallied()) {
       documents.suspendRetentions();
     }
@@ -226,10 +229,12 @@ public final class CatalogState {
 
   private void raiseFormat(int format) {
     boolean wasTallied = timeline.isTallied();
-    boolean hadPastVersions = timeline.isFormat6();
+    boolean wasFormat6 = timeline.isFormat6();
     timeline.raiseFormat(format);
-    if (timeline.isFormat6() && !hadPastVersions) {
+    if (timeline.isFormat6() && !wasFormat6) {
       documents.beginPastVersions();
+      // An upgrade begins with a backup, which earlier formats didn't note.
+      documents.noteBackup();
     }
     if (timeline.isTallied() && !wasTallied) {
       documents.beginTallies();

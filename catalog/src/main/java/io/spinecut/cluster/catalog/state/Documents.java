@@ -265,6 +265,11 @@ final class Documents implements QueryVersions.Source {
     }
   }
 
+  /** What a restored catalog kept for earlier backups may be gone, and no user could remove it. */
+  void releaseBackedUp() {
+    documents.values().forEach(document -> backedUp.releaseAll(document.getName()));
+  }
+
   void noteBackup() {
     backedUp.noteBackup();
   }

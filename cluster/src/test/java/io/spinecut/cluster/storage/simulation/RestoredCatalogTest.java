@@ -266,6 +266,7 @@ final class RestoredCatalogTest {
     for (Runnable restore : backups.subList(1, 3)) {
       restore.run();
       document.settle();
+      assertThat(document.health().underReplicated()).isZero();
       document.assertExact(document.latest());
     }
   }

@@ -172,6 +172,9 @@ final class SharingSchedule {
   private void settleAndRead() {
     document.settle();
     List<Long> unavailable = document.unavailable();
+    assertThat(unavailable.isEmpty())
+        .as("TOLD: what to remove")
+        .isEqualTo(document.health().unavailable() == 0);
     for (Version version : document.catalog.versions(NAME)) {
       if (unavailable.contains(version.getNumber())) {
         assertThat(removed).as("KEPT").contains(version.getNumber());
