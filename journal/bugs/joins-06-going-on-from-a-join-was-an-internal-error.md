@@ -13,3 +13,5 @@
 **Tests:** `joins.json.xq`, and `SpellingsAgainstSaxonTest`.
 
 The first fix changed nothing: entering a route without moves forgets that the rows are groups. The third cause was only a lead, and the random spellings showed it.
+
+A fourth came from random queries on a cluster: `Counting` didn't know that the pairs of pairs are distinct, so a check for a second item fell back on places in the document.

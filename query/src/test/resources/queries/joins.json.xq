@@ -60,3 +60,7 @@ for $u in //users/_ return count(distinct-values(
 for $u in //users/_, $o in //orders/_ where $o/user = $u/id and $o/price > 2 return string-join(
   for $r in distinct-values(//id/number()) where $u/age > $r and $u/id + 0 = $r
   order by $u/pay return string($o/price))  (: => 8; 5 :)
+for $o in //orders/_ group by $k := number($o/user)
+let $all := (for $h in //users/_[ids/_ = $k]/homes/_ return $k) return [sum($all), count($all[2])]  (: => 2, 1; 0, 0; 0, 0 :)
+for $o in //orders/_[user = 1] group by $k := number($o/user)
+return [(for $h in //users/_[ids/_ = $k]/homes/_ return $k)[2]]  (: => 1 :)

@@ -83,7 +83,8 @@ public final class Counting {
     if (spread == Spread.ONE && link instanceof Link.Joined(Matching join) && join.liesApart()) {
       return Spread.APART;
     }
-    if (link instanceof Descend) {
+    if (link instanceof Descend
+        || (link instanceof Link.Joined(Matching join) && join.leadsBack())) {
       return Spread.ANY;
     }
     if (link.is(CHILD)) {
