@@ -16,6 +16,6 @@ And nothing can show that a reply to `HEAD` is whole, so a single object is now 
 
 **Dropped.** Believing an end that comes with TLS's closing alert: a proxy sends that when the server behind it dies. Reading twice and comparing the lengths: a proxy's limit cuts at the same byte each time.
 
-**Cost.** A server that gives neither a length nor chunks can no longer be fetched from. A redirect that is cut inside its `Location` still can't be told from a whole one. It leads to a file with another tag, or to none, and so to an error.
+**Cost.** A server that gives neither a length nor chunks can no longer be fetched from. We left cut redirects alone, thinking that they could only give an error. That was [wrong](storage9-06-cut-redirect.md).
 
 **Tests.** `RemoteFilesTest`: `aReplyMayBeCutAtAnyByte`, `soMayAPageOfAListing`, `aBodyThatEndsOnlyWithItsConnectionIsRefused` and `theEndOfARangeIsNotThatOfTheFile`.

@@ -20,6 +20,10 @@ import javax.net.ssl.SSLSocketFactory;
 /** HTTPS. It follows redirects itself, so as to check each. */
 final class WebServer implements Server {
   private static final int MOST_REDIRECTS = 8;
+
+  /** A signature may differ in length each time, so two alike can't be awaited for ever. */
+  private static final int MOST_DOUBTS = 3;
+
   private static final Set<Integer> REDIRECTS = Set.of(301, 302, 303, 307, 308);
 
   private final Prefixes prefixes;
@@ -56,7 +60,9 @@ final class WebServer implements Server {
 
   private Reply follow(String url, long offset) throws IOException, URISyntaxException {
     URI target = Urls.parse(url.getBytes(UTF_8));
-    for (int redirects = 0; ; redirects++) {
+    int doubts = 0;
+    int lastLength = 0;
+    for (int redirects = 0; ; ) {
       HttpsURLConnection connection = connect(target, offset);
       int status = connection.getResponseCode();
       if (status == 200 || status == 206) {
@@ -67,8 +73,17 @@ final class WebServer implements Server {
             connection.getInputStream());
       }
       String location = connection.getHeaderField("Location");
+      boolean mayBeCut = REDIRECTS.contains(status) && !hasHeaderAfterLocation(connection);
       connection.disconnect();
-      if (!REDIRECTS.contains(status) || location == null || redirects == MOST_REDIRECTS) {
+      // The JDK takes a broken connection for the headers' end, so a doubtful reply needs a second.
+      int length = Objects.toString(location, "").length();
+      if (mayBeCut && (doubts == 0 || (length != lastLength && doubts < MOST_DOUBTS))) {
+        lastLength = length;
+        doubts++;
+        continue;
+      }
+      doubts = 0;
+      if (!REDIRECTS.contains(status) || location == null || redirects++ == MOST_REDIRECTS) {
         throw Server.failure(url, status);
       }
       // The JDK gives each byte of a header as one character.
@@ -78,6 +93,15 @@ final class WebServer implements Server {
         throw prefixes.refusal(RemoteFiles.name(url) + " redirects to " + shown + ", which is");
       }
     }
+  }
+
+  private static boolean hasHeaderAfterLocation(HttpsURLConnection reply) {
+    for (int i = 1; reply.getHeaderField(i + 1) != null; i++) {
+      if ("Location".equalsIgnoreCase(reply.getHeaderFieldKey(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private HttpsURLConnection connect(URI target, long offset) throws IOException {

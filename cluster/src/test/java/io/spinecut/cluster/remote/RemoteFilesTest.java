@@ -82,6 +82,26 @@ final class RemoteFilesTest {
         TEXT + TEXT);
   }
 
+  @Test
+  void andSoMayARedirect() {
+    assertEveryCutIsMadeGood(
+        url,
+        1,
+        it ->
+            it.target().endsWith("a.csv")
+                ? head(302, "Content-Length: 0", "Location: /day12")
+                : chunked(it.target(), TAG),
+        "/day12");
+    assertEveryCutIsMadeGood(
+        url,
+        3,
+        it ->
+            it.target().endsWith("a.csv")
+                ? head(302, "Location: /day12", "Content-Length: 0")
+                : chunked(it.target(), TAG),
+        "/day12");
+  }
+
   private void assertEveryCutIsMadeGood(
       String source, int turn, Function<Request, String> whole, String expected) {
     var uncut = new AtomicInteger(2);
