@@ -1,7 +1,10 @@
 """Writes ParquetTest's files with pyarrow, so that the reader is checked against another writer."""
 
 import datetime as dt
+import io
+import lzma
 from decimal import Decimal
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -65,6 +68,16 @@ for name, chunks, more in (
 ):
     options = {"compression": "zstd", "use_dictionary": False, "write_statistics": False, **more}
     pq.write_table(pa.table({"v": pa.chunked_array(chunks)}), f"{name}.parquet", **options)
+uneven = {
+    "v": [list(range(row, row + (500 if 1743 <= row < 1843 else row % 3))) for row in range(3_000)],
+    "t": [[f"t{row}"] * (row % 3) if row % 7 else None for row in range(3_000)],
+}
+options = {"row_group_size": 1_000, "data_page_size": 4_096, "write_page_index": True}
+pq.write_table(pa.table(uneven), "uneven-lists.parquet", compression="zstd", **options)
+wide = io.BytesIO()
+table = pa.table({f"c{column}": range(6_000) for column in range(150)})
+pq.write_table(table, wide, max_rows_per_page=1_000, compression="none")
+Path("wide-in-xz.parquet").write_bytes(lzma.compress(wide.getvalue()))
 numbers = pa.table({"v": range(250_000)})
 options = {"use_dictionary": False, "column_encoding": "DELTA_BINARY_PACKED"}
 pq.write_table(numbers, "numbers.parquet", row_group_size=30_001, **options)

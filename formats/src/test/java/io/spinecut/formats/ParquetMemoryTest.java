@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -35,7 +36,7 @@ class ParquetMemoryTest {
     "texts-in-small-groups, 330220001, 100",
     "texts-after-blanks, 332020001, 100",
     "texts-with-one-beginning, 66036001, 256",
-    "lists-after-blanks, 16453201, 512",
+    "lists-after-blanks, 16453201, 350",
     "lists-with-an-index, 16453201, 256"
   })
   void aFileIsReadInWhatIsReserved(String name, long textBytes, long mostMebibytes)
@@ -55,7 +56,7 @@ class ParquetMemoryTest {
   @Test
   @ExpectedToFail("libs/01b")
   void listsWithoutAnIndexAreReadAPageAtATime() throws IOException {
-    aFileIsReadInWhatIsReserved("lists-after-blanks", 16453201, 256);
+    aFileIsReadInWhatIsReserved("lists-after-blanks", 16453201, 200);
   }
 
   @Test
@@ -81,6 +82,24 @@ class ParquetMemoryTest {
               .mapToObj(n -> "{\"v\":" + n + "}\n")
               .collect(Collectors.joining());
       assertThat(text.readAllBytes()).isEqualTo((rows + "\n").getBytes(UTF_8));
+    }
+  }
+
+  @Test
+  void norWhereMoreIsReservedInTheMiddleOfAGroup() throws IOException {
+    try (InputStream text = open("uneven-lists", _ -> {})) {
+      List<String> rows = new String(text.readAllBytes(), UTF_8).strip().lines().toList();
+      assertThat(rows).hasSize(3_000);
+      for (int row = 1; row < rows.size(); row += 3) {
+        assertThat(rows.get(row)).startsWith("{\"v\":[" + row);
+      }
+    }
+  }
+
+  @Test
+  void aWideTableWithoutAnIndexIsReadToItsEnd() throws IOException {
+    try (InputStream text = open("wide-in-xz", _ -> {})) {
+      assertThat(new String(text.readAllBytes(), UTF_8).strip().lines().count()).isEqualTo(6_000);
     }
   }
 

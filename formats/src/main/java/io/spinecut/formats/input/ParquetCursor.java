@@ -23,6 +23,7 @@ final class ParquetCursor implements Closeable {
   private static final long ROWS_MEASURED_TOGETHER = 100_000;
   private static final int HEAP_PER_FOOTER_BYTE = 16;
   private static final int TRAILER_BYTES = 8;
+  private static final long FIRST_AHEAD_BYTES = 8 << 20;
   private static final long SPARE_BYTES = 256 << 10;
 
   private final InputFile bytes;
@@ -33,9 +34,11 @@ final class ParquetCursor implements Closeable {
   private @Nullable RowReader rows;
   private final Queue<Long> groupEnds = new ArrayDeque<>();
   private int nextGroup;
+  private long groupStart;
   private long row;
   private long measuredRows;
   private long decodedBytes;
+  private long aheadBytes = FIRST_AHEAD_BYTES;
   private int batchRows;
 
   /** {@code heap} hears all that it is about to hold, and may throw. */
@@ -78,6 +81,12 @@ final class ParquetCursor implements Closeable {
         closeRows();
         decodedBytes += decodedBytes / 2;
         batchRows = Math.max(1, batchRows / 16);
+      } catch (IllegalStateException e) {
+        if (!ParquetLibrary.hasStalled(e) || aheadBytes > bytes.length()) {
+          throw e;
+        }
+        closeRows();
+        aheadBytes *= 2;
       }
     }
     return null;
@@ -88,7 +97,7 @@ final class ParquetCursor implements Closeable {
       file.dropUsedBatches();
     }
     while (!groupEnds.isEmpty() && groupEnds.element() <= row) {
-      groupEnds.remove();
+      groupStart = groupEnds.remove();
       file.dropUsedBatches();
     }
   }
@@ -115,11 +124,15 @@ final class ParquetCursor implements Closeable {
 
   private RowReader open() throws IOException {
     int batch = (int) Math.min(batchRows, measuredRows - row);
-    heap.accept(Math.addExact(footerHeap, memory.heapBytes(decodedBytes, batch)));
+    heap.accept(
+        Math.addExact(
+            footerHeap + Math.min(aheadBytes, bytes.length()),
+            memory.heapBytes(decodedBytes, batch)));
     return file.rows(
+        groupStart,
         row,
-        measuredRows - row,
-        new ParquetLibrary.Limits(decodedBytes, batch, memory.rangeBytes()));
+        measuredRows,
+        new ParquetLibrary.Limits(decodedBytes, batch, memory.rangeBytes(), aheadBytes));
   }
 
   private void closeRows() throws IOException {

@@ -7,6 +7,7 @@ import dev.hardwood.internal.reader.batch.NestedLevelComputer;
 import dev.hardwood.internal.reader.engine.PreparedRead;
 import dev.hardwood.internal.reader.engine.ReadEngine;
 import dev.hardwood.internal.reader.fetch.CoalescingPolicy;
+import dev.hardwood.internal.reader.memory.ReadAheadBuffer;
 import dev.hardwood.internal.reader.memory.WorkingSet;
 import dev.hardwood.internal.reader.plan.FileMetadataCache;
 import dev.hardwood.internal.reader.row.RowReaderImpl;
@@ -26,8 +27,13 @@ import java.util.Map;
  * takes no limit on its batches, or on how far it decodes ahead.
  */
 final class ParquetLibrary implements AutoCloseable {
-  /** {@link ParquetMemory} explains these. */
-  record Limits(long decodedBytes, int batchRows, int rangeBytes) {}
+  /** {@code aheadBytes} of the file may be read early. {@link ParquetMemory} explains the rest. */
+  record Limits(long decodedBytes, int batchRows, int rangeBytes, long aheadBytes) {}
+
+  static {
+    // Each read has its own limit. At this shared one, a read could wait for ever.
+    System.setProperty(ReadAheadBuffer.READ_AHEAD_BYTES_PROPERTY, Long.toString(1L << 60));
+  }
 
   /** Hears of each read. The caller of {@link #rows} closes it. */
   private final class Reads implements PreparedRead.Tracking {
@@ -60,7 +66,11 @@ final class ParquetLibrary implements AutoCloseable {
     return footer.getFile(0).schema();
   }
 
-  RowReader rows(long first, long count, Limits limits) throws IOException {
+  /**
+   * {@code groupStart} is the first row of the group that has row {@code first}. The library stalls
+   * if it skips into a group by the page index, so the rows between are decoded and dropped.
+   */
+  RowReader rows(long groupStart, long first, long end, Limits limits) throws IOException {
     FileSchema schema = schema();
     var all = ReadProjection.of(ProjectedSchema.create(schema, ColumnProjection.all()));
     var layers = NestedLevelComputer.computeLayers(schema);
@@ -68,14 +78,23 @@ final class ParquetLibrary implements AutoCloseable {
     Map<String, Number> properties =
         Map.of(
             WorkingSet.MAX_WORKING_SET_BYTES_PROPERTY, limits.decodedBytes,
-            ReadEngine.FETCH_AHEAD_BYTES_PROPERTY, 0,
+            ReadEngine.FETCH_AHEAD_BYTES_PROPERTY, limits.aheadBytes,
             CoalescingPolicy.MAX_SPAN_BYTES_PROPERTY, limits.rangeBytes);
     synchronized (ParquetLibrary.class) {
       properties.forEach((name, value) -> System.setProperty(name, value.toString()));
       try {
         var read =
             PreparedRead.prepare(
-                footer, context, new Reads(), schema, null, all, null, true, count, first);
+                footer,
+                context,
+                new Reads(),
+                schema,
+                null,
+                all,
+                null,
+                true,
+                end - groupStart,
+                groupStart);
         return RowReaderImpl.create(
             read,
             schema,
@@ -83,7 +102,7 @@ final class ParquetLibrary implements AutoCloseable {
             all,
             true,
             null,
-            read.leadingRows(),
+            first - groupStart,
             Long.MAX_VALUE,
             limits.batchRows,
             1);
@@ -106,6 +125,14 @@ final class ParquetLibrary implements AutoCloseable {
   /** Whether a read failed for want of {@link Limits#decodedBytes}. */
   static boolean needsMore(ParquetReadException failure) {
     return String.valueOf(failure.getMessage()).contains(WorkingSet.MAX_WORKING_SET_BYTES_PROPERTY);
+  }
+
+  /**
+   * Whether one failed for want of {@link Limits#aheadBytes}. Without a page index the library only
+   * guesses which rows a range has, so the next that it needs may count as early.
+   */
+  static boolean hasStalled(IllegalStateException failure) {
+    return String.valueOf(failure.getMessage()).contains("waits for F");
   }
 
   @Override

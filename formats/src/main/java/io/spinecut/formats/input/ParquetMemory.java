@@ -112,7 +112,7 @@ final class ParquetMemory {
               part.chunkStartOffset() + length,
               page -> {
                 int values = add(page, valuesPerRow);
-                all[0] += 2.0 * page.uncompressedPageSize() + 2.0 * values * BYTES_PER_VALUE;
+                all[0] += 2.0 * page.uncompressedPageSize() + (double) values * BYTES_PER_VALUE;
                 left[0] -= values;
                 return left[0] > 0;
               });
