@@ -6,6 +6,6 @@
 
 **Fix.** `UnsignedUrl` leaves out only the parameters of known signatures, and only beside the signature itself: `?expires=2027` alone may well select rows.
 
-**Cost.** A URL with another kind of token can't be resumed once that changes. An ID that 0.4.0 used for a URL with a query now gets `SOURCE_CHANGED`.
+**Cost.** A URL with another kind of token can't be resumed once that changes. For IDs of 0.4.0, see [writes9/09](writes9-09-upgrade-breaks-a-fetchs-id.md).
 
 **Test.** `RepeatedFetchTest.aQueryTellsFilesApartButASignatureDoesNot`.

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack
 from functools import partial
 from http.client import HTTPException, HTTPResponse
-from io import BytesIO, IOBase
+from io import BytesIO
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any, Union
 
@@ -170,14 +170,17 @@ def _to_the_end(file: Any) -> Iterator[bytes]:
         raise OSError(f"the download broke off {missing} bytes before its end")
 
 
-def _missing_bytes(file: Any) -> int:
-    """What a reply of http.client or urllib3 still lacks, even inside the usual wrappers."""
+def _missing_bytes(file: Any, wrappers: tuple[int, ...] = ()) -> int:
+    """What a reply of http.client or urllib3 still lacks, even inside other files."""
     if isinstance(file, HTTPResponse):
-        return file.length or 0
+        # One that is still open was only read in part, as for a member of an archive.
+        return (file.length or 0) if file.isclosed() else 0
     if isinstance(remaining := getattr(file, "length_remaining", None), int):
-        return remaining
-    inner = (getattr(file, name, None) for name in ("raw", "fp", "fileobj"))
-    return sum(_missing_bytes(each) for each in inner if isinstance(each, IOBase))
+        return remaining if file.isclosed() else 0
+    wrappers = (*wrappers, id(file))
+    members = [getattr(file, "raw", None), *getattr(file, "__dict__", {}).values()]
+    inner = (each for each in members if hasattr(type(each), "read") and id(each) not in wrappers)
+    return max((_missing_bytes(each, wrappers) for each in inner), default=0)
 
 
 def remote_urls(source: Content | Sequence[Content]) -> list[str]:

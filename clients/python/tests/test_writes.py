@@ -1,5 +1,6 @@
 """Writes that are called off, repeated or cut short, on a real cluster."""
 
+import codecs
 import io
 import os
 import signal
@@ -10,10 +11,11 @@ import tempfile
 import threading
 import time
 import unittest
+from collections.abc import Callable
 from contextlib import closing
 from http.client import HTTPConnection, HTTPResponse
 from pathlib import Path
-from typing import IO, cast
+from typing import Any
 from urllib.parse import urlsplit
 
 from spinecut import Client, SpinecutError
@@ -113,19 +115,23 @@ class WritesTest(unittest.TestCase):
         self.assertEqual(self.client.scalar("few-rows", "count(/json/_)"), 2)
 
     def test_a_download_that_breaks_off_is_not_stored(self) -> None:
+        wrappers: list[Callable[[Any], Any]] = [
+            lambda reply: reply,
+            io.BufferedReader,
+            lambda reply: codecs.EncodedFile(reply, "utf-8", "latin-1"),
+        ]
         for rest in (
             b"Content-Length: 9\r\n\r\n12",
             b"Transfer-Encoding: chunked\r\n\r\n2\r\n12\r\n",
         ):
-            for wrapped in False, True:
+            for wrap in wrappers:
                 near, far = socket.socketpair()
                 with far:
                     far.sendall(b"HTTP/1.1 200 OK\r\n" + rest)
                 with near, HTTPResponse(near) as reply:
                     reply.begin()
-                    file = io.BufferedReader(cast(io.RawIOBase, reply)) if wrapped else reply
                     with self.assertRaisesRegex(SpinecutError, "CANNOT_READ"):
-                        self.client.ingest("cut", cast(IO[bytes], file), format="jsonl")
+                        self.client.ingest("cut", wrap(reply), format="jsonl")
 
     def test_a_pipe_that_does_not_block_is_read_to_its_end(self) -> None:
         out, into = os.pipe()

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsServer;
 import io.spinecut.client.ApiException;
 import io.spinecut.client.Request;
 import io.spinecut.client.SpinecutClient;
+import io.spinecut.cluster.ingest.proto.SourceDescription;
 import io.spinecut.cluster.remote.RemoteSettings;
+import io.spinecut.cluster.storage.Envelope;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -18,6 +21,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -151,6 +155,22 @@ final class RepeatedFetchTest {
     assertThat(refusal(fetch("").header("Spinecut-Upload", upload))).contains("SOURCE_REFUSED");
     var _ = rig.catalog.acquireLease(turn, "test", Duration.ZERO);
     assertThat(waiting.join()).contains("SOURCE_REFUSED");
+  }
+
+  @Test
+  void anIdThatTheLastReleaseBeganStillTakesItsUrl() {
+    String queryless = begin();
+    byte[] source = rig.catalog.upload(queryless).orElseThrow().getSource().toByteArray();
+    client.abort(queryless);
+    var old = Envelope.unwrap(source, SourceDescription.parser()).toBuilder().clearOrder().build();
+    rig.catalog.beginUpload(
+        StorageRig.TOKEN,
+        "d",
+        "k",
+        OptionalLong.empty(),
+        ByteString.copyFrom(Envelope.wrap(old)),
+        Duration.ofHours(1));
+    assertThat(client.call(fetch("?day=1")).number("version")).isOne();
   }
 
   private String begin() {

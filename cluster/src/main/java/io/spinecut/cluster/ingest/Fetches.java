@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,10 +85,22 @@ public final class Fetches {
     }
 
     String digest(Reading reading) {
+      return digest(reading, UnsignedUrl::of);
+    }
+
+    /** Release 0.4.0 left out every query, so only files with a length are known well enough. */
+    boolean began(OpenUpload upload, Reading reading) {
+      return upload.listing().equals(digest(reading))
+          || (upload.order().isEmpty()
+              && files.stream().allMatch(it -> it.getBytes() >= 0)
+              && upload.listing().equals(digest(reading, RemoteFiles::name)));
+    }
+
+    private String digest(Reading reading, UnaryOperator<String> naming) {
       return Fetches.digest(
           reading.format() + " " + reading.skipBadLines(),
           files.stream()
-              .map(it -> UnsignedUrl.of(it.getUrl()) + "\n" + it.getBytes() + " " + it.getTag()));
+              .map(it -> naming.apply(it.getUrl()) + "\n" + it.getBytes() + " " + it.getTag()));
     }
   }
 
@@ -238,7 +251,7 @@ public final class Fetches {
     String digest = listing.digest(reading);
     Upload record = uploads.openFetched(request, order.dtd, order.digest(), digest);
     OpenUpload upload = upload(record);
-    if (upload.listing().equals(digest)) {
+    if (listing.began(upload, reading)) {
       if (!record.hasVersion() && record.getAttempt() > 1) {
         resume(order, upload);
       }
