@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.spinecut.cluster.storage.Concurrency;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -110,6 +111,16 @@ record ApiUser(HttpClient http, URI url, String token) {
 
   /** {@code headers} has names and values in turn. */
   Reply send(String method, String path, String body, String... headers) {
+    Reply reply = sendOnce(method, path, body, headers);
+    if (reply.status() != 503 || !reply.body().contains("This request was held up")) {
+      return reply;
+    }
+    // A busy machine stalls a coordinator just as a pause does, and it is wary for 2 s afterwards.
+    Concurrency.system().sleep(Duration.ofSeconds(3));
+    return sendOnce(method, path, body, headers);
+  }
+
+  private Reply sendOnce(String method, String path, String body, String... headers) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(url.resolve(withoutReuse(method, path)))
             .timeout(Duration.ofMinutes(2))
@@ -124,10 +135,7 @@ record ApiUser(HttpClient http, URI url, String token) {
       var response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
       Reply reply = new Reply(response.statusCode(), response.body());
       OpenApi.check(method, response.uri().getRawPath(), reply);
-      // A busy machine stalls a coordinator just as a pause does, and any client then retries.
-      boolean wasHeldUp =
-          reply.status() == 503 && reply.body().contains("This request was held up");
-      return wasHeldUp ? send(method, path, body, headers) : reply;
+      return reply;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

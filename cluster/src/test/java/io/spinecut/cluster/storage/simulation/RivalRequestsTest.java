@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.Delivery;
 import io.spinecut.cluster.ingest.UploadStatus;
 import io.spinecut.cluster.ingest.Uploads;
 import io.spinecut.cluster.storage.Envelope;
@@ -23,8 +24,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -203,6 +206,28 @@ final class RivalRequestsTest {
     cluster.sleep(Duration.ofSeconds(1));
     cluster.catalog.abortUpload(id, 1, ByteString.EMPTY);
     assertFinal("UPLOAD_CLOSED", committing::join);
+  }
+
+  @Test
+  void afterAnAbortOnlyABodyThatWasHeldUpIsRefused() {
+    Function<OptionalLong, Version> sending =
+        lateSince -> {
+          var delivery = new Delivery(Optional.empty(), () -> lateSince, () -> false, true);
+          var request =
+              new Uploads.Request(
+                  "ada",
+                  "d",
+                  "key",
+                  OptionalLong.empty(),
+                  Format.XML,
+                  0,
+                  Optional.empty(),
+                  delivery);
+          return coordinator.run(() -> put(request, new ByteArrayInputStream(FIRST.source())));
+        };
+    cluster.catalog.abortUpload(id, 1, ByteString.EMPTY);
+    assertRetryable("REQUEST_OVERTAKEN", () -> sending.apply(OptionalLong.of(0)));
+    invariants.exact(sending.apply(OptionalLong.empty()), FIRST);
   }
 
   private Version put(ByteArrayInputStream body) {
