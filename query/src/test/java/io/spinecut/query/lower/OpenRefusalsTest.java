@@ -1,0 +1,158 @@
+package io.spinecut.query.lower;
+
+import static io.spinecut.query.lower.LongConditionsTest.each;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalDocument;
+import io.spinecut.formats.LocalIngest;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Queries that get an error in place of their answer. Each kind follows a form that works. */
+class OpenRefusalsTest {
+  private static final int ROWS = 50_000;
+
+  /** More than a join may list. */
+  private static final String ALL_PAIRS = String.valueOf((long) ROWS * ROWS);
+
+  private static final LocalDocument ONE_KEY =
+      json(
+          "[{'k':1,'mixed':'1','ks':[1]}%s]"
+              .formatted(",{'k':1,'mixed':1,'ks':[1]}".repeat(ROWS - 1)));
+  private static final LocalDocument SHOP =
+      xml("<shop>" + each(ROWS, "<user id='u%1$d'/><order user='u%1$d'/>", "") + "</shop>");
+  private static final String ORDERS =
+      "return count(for $o in $shop/order, $u in $shop/user where $o/@user = $u/@id return 1)";
+  private static final LocalDocument ONE_WORD =
+      json("[{'k':1,'one':1,'v':5},{'k':2,'one':1,'v':'x'}]");
+  private static final LocalDocument PARAGRAPHS = xml("<f><t n='1'><p/><p/></t><t><p/></t></f>");
+  private static final LocalDocument TWO_CHILDREN = xml("<r w='5'><c w='1'/><c w='2'/></r>");
+
+  @Test
+  void pairsAreCountedWithoutListingThem() {
+    assertThat(pairs("$a/k = $b/k", ONE_KEY)).isEqualTo(ALL_PAIRS);
+  }
+
+  @Test
+  @ExpectedToFail("joins/08: with the equality in a predicate, a count lists the pairs")
+  void soAreThoseOfAPredicate() {
+    String query = "count(for $a in /json/_, $b in /json/_[k = $a/k] return $a)";
+    assertThat(Answers.of(query, ONE_KEY)).isEqualTo(ALL_PAIRS);
+  }
+
+  @Test
+  @ExpectedToFail("joins/08: with one quoted number among the keys, a count lists the pairs")
+  void soAreThoseOfAKeyThatIsOnceQuoted() {
+    assertThat(pairs("$a/mixed = $b/k", ONE_KEY)).isEqualTo(ALL_PAIRS);
+  }
+
+  @Test
+  @ExpectedToFail("joins/08: with one quoted number among the keys, a count lists the matches")
+  void soAreEachItemsMatchesOfSuchAKey() {
+    String query = "sum(for $a in /json/_ return count(/json/_[k = $a/mixed]))";
+    assertThat(Answers.of(query, ONE_KEY)).isEqualTo(ALL_PAIRS);
+  }
+
+  @Test
+  @ExpectedToFail("joins/08: an array's first item is taken for a key with several values")
+  void soAreThePairsOfAnArraysFirstItem() {
+    assertThat(pairs("$a/ks/_[1] = $b/k", ONE_KEY)).isEqualTo(ALL_PAIRS);
+  }
+
+  @Test
+  void anEqualityNarrowsAJoinBelowALet() {
+    assertThat(Answers.of("let $shop := /shop " + ORDERS, SHOP)).isEqualTo("" + ROWS);
+  }
+
+  @Test
+  @ExpectedToFail("joins/09: a join inside a node pairs all its items before it tests them")
+  void anEqualityNarrowsAJoinBelowAFor() {
+    assertThat(Answers.of("for $shop in /shop " + ORDERS, SHOP)).isEqualTo("" + ROWS);
+  }
+
+  @Test
+  void aConditionOnBothSidesGuardsALaterComparison() {
+    assertThat(pairs("$a/one = $b/one and $a/k + $b/k = 2 and $a/v + 0 >= $b/v + 0", ONE_WORD))
+        .isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail("a join's conditions: one on both sides guards no later equality")
+  void aConditionOnBothSidesGuardsALaterEquality() {
+    assertThat(pairs("$a/one = $b/one and $a/k + $b/k = 2 and $a/v + 0 = $b/v + 0", ONE_WORD))
+        .isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail("a join's conditions: one before a let is tested on items that have no pair")
+  void anEqualityGuardsAConditionBeforeALet() {
+    assertThat(pairs("$a/one = $b/k and $b/v > 1 let $n := $b/k where $a/k = $n", ONE_WORD))
+        .isEqualTo("1");
+  }
+
+  @Test
+  void aSharedStepWithADefaultIsListedAsValues() {
+    assertThat(Answers.of("for $p in //p return data($p/../p/(../@n, 0)[1])", PARAGRAPHS))
+        .isEqualTo("1; 1; 0");
+  }
+
+  @Test
+  @ExpectedToFail("queries2/02: inside a for, a shared step with a default needs data()")
+  void aSharedStepWithADefaultIsListedAsItIs() {
+    String attribute = Answers.of("//@n", PARAGRAPHS);
+    assertThat(Answers.of("for $p in //p return $p/../p/(../@n, 0)[1]", PARAGRAPHS))
+        .isEqualTo(String.join("; ", attribute, attribute, "0"));
+  }
+
+  @Test
+  void anEarlyTestOfWholeValuesGuardsThatOfAChild() {
+    assertThat(lastReplyAfter(2)).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail("engine4/01: late tests of whole values don't guard a child's overlap")
+  void aLateTestOfWholeValuesGuardsThatOfAChild() {
+    assertThat(lastReplyAfter(30)).isEqualTo("1");
+  }
+
+  /** The posts overlap too much to read each whole, and only {@code k = j} picks one. */
+  private static String lastReplyAfter(int tests) {
+    LocalDocument thread =
+        xml(
+            "<f><o>%s<k><b/></k><t><b/></t></o>%s%s</f>"
+                .formatted(
+                    each(tests, "<x%1$d><b/></x%1$d>", ""),
+                    each(1_000, "<p><k>%d</k><j>998</j><t>" + "word ".repeat(200) + "</t>", ""),
+                    "</p>".repeat(1_000)));
+    String earlier = each(tests, "not(x%d = t)", " and ");
+    return Answers.of("count(//p[" + earlier + " and k = j and count(tokenize(p)) > 0])", thread);
+  }
+
+  @Test
+  void severalItemsPlusNothingAreNothing() {
+    assertThat(Answers.of("max((/r/@w, /r/c/@w + /r/@v))", TWO_CHILDREN)).isEqualTo("5");
+  }
+
+  @Test
+  @ExpectedToFail("k/17: a fold refuses several results though the other operand is empty")
+  void severalResultsOfAFoldPlusNothingAreNothing() {
+    String query =
+        "declare function local:f($n) { max(($n/@w, $n/c/local:f(.) + $n/@v)) }; local:f(/r)";
+    assertThat(Answers.of(query, TWO_CHILDREN)).isEqualTo("5");
+  }
+
+  private static String pairs(String condition, LocalDocument rows) {
+    return Answers.of(
+        "count(for $a in /json/_, $b in /json/_ where " + condition + " return $a)", rows);
+  }
+
+  private static LocalDocument json(String text) {
+    return LocalIngest.inMemory(text.replace('\'', '"'), IngestOptions.of(Format.JSON));
+  }
+
+  private static LocalDocument xml(String text) {
+    return LocalIngest.inMemory(text, IngestOptions.of(Format.XML));
+  }
+}
