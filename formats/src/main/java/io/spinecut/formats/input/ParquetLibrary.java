@@ -132,7 +132,7 @@ final class ParquetLibrary implements AutoCloseable {
    * guesses which rows a range has, so the next that it needs may count as early.
    */
   static boolean hasStalled(IllegalStateException failure) {
-    return String.valueOf(failure.getMessage()).contains("waits for F");
+    return String.valueOf(failure.getMessage()).contains(" stalled: ");
   }
 
   @Override
