@@ -82,7 +82,7 @@ class LongNumbersTest {
 
   private static final List<String> ON_TIMESTAMPS =
       List.of(
-          "(count(//_[string(v) >= 'X']), count(//_[v = 'X']), count(//_[starts-with(v, '199')]))",
+          "(count(//_[string(v) >= 'X']), count(//_[string(v) = 'X']), count(//_[starts-with(v, '199')]))",
           "(count(//_[v > xs:dateTime('X')]), count(//_[xs:dateTime(v) = xs:dateTime('X')]))",
           "(count(//_[xs:dateTime(v) <= xs:dateTime('X')]), max(//v/xs:dateTime(.)))",
           "(sum(//v/year-from-dateTime(.)), sum(//v/day-from-dateTime(xs:dateTime(.))))",
