@@ -9,6 +9,11 @@
   <artifactId>spinecut-reference</artifactId>
   <description>Sequential evaluators that check the engine.</description>
 
+  <properties>
+    <!-- Several of these tests are long, and have one or two threads. -->
+    <test.forks>0.25C</test.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.spinecut</groupId>
