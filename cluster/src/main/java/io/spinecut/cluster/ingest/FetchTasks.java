@@ -6,6 +6,7 @@ import io.spinecut.cluster.ingest.proto.FetchRequest;
 import io.spinecut.cluster.ingest.proto.SavedFile;
 import io.spinecut.cluster.ingest.proto.SavedSlice;
 import io.spinecut.cluster.remote.RemoteFiles;
+import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.Spread;
@@ -154,9 +155,20 @@ final class FetchTasks {
         });
   }
 
-  private synchronized Member takeWorker() {
-    List<Member> workers = services.roster().workers();
+  /** The workers that may read a source. One of an earlier release would pass over its checks. */
+  static List<Member> fetchers(Roster roster) {
+    List<Member> workers = roster.workers();
     Spread.requireMachines(workers);
+    List<Member> upgraded = workers.stream().filter(it -> !Backlog.isOlder(it)).toList();
+    if (upgraded.isEmpty()) {
+      throw SpinecutException.unavailable(
+          "OLDER_NODES", "sources are fetched once a worker runs this release");
+    }
+    return upgraded;
+  }
+
+  private synchronized Member takeWorker() {
+    List<Member> workers = fetchers(services.roster());
     Member worker =
         Collections.min(
             workers,

@@ -17,7 +17,6 @@ import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.Peers;
-import io.spinecut.cluster.storage.Spread;
 import io.spinecut.cluster.storage.Suspects;
 import io.spinecut.formats.input.InputFormat;
 import io.spinecut.formats.input.Origins;
@@ -181,14 +180,13 @@ public final class Fetches {
         ListTask.newBuilder().addAllSources(order.sources).setTokenDocuments(order.tokenDocuments);
     var request = FetchRequest.newBuilder().setList(task).build();
     services.peers().view().refresh();
-    if (services.peers().view().members().stream().anyMatch(Backlog::isOlder)) {
+    if (services.peers().view().members().stream().anyMatch(Backlog::lacksChunkFormat)) {
       throw SpinecutException.unavailable(
           "OLDER_NODES",
           "sources are fetched once every node runs this release; see 'spinecut status'");
     }
     for (int tries = 1; ; tries++) {
-      List<Member> workers = new ArrayList<>(services.roster().workers());
-      Spread.requireMachines(workers);
+      List<Member> workers = new ArrayList<>(FetchTasks.fetchers(services.roster()));
       long longestAgo = workers.stream().mapToLong(cutOff::nanosLeft).min().orElseThrow();
       workers.removeIf(it -> cutOff.nanosLeft(it) > longestAgo);
       Member worker = services.roster().idlest(workers);

@@ -2,6 +2,9 @@ package io.spinecut.cluster.storage.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.ingest.FetchService;
 import io.spinecut.cluster.ingest.Fetches;
 import io.spinecut.cluster.ingest.Uploads;
@@ -29,6 +32,16 @@ final class CutOffWorkerTest {
   @Test
   void anotherWorkerListsTheSourceAndIsAskedFirstNextTime() {
     stage.addWorkers(4);
+    // As one that died before an upgrade, it says nothing of the catalog's format.
+    Member older =
+        stage.coordinator.peers().catalog().members().getFirst().toBuilder()
+            .setId("older")
+            .setDiskId(99)
+            .clearCatalogFormat()
+            .build();
+    stage.cluster.state.apply(
+        Command.newBuilder().setRegister(older).setSenderFormat(CatalogState.FORMAT).build());
+    stage.coordinator.peers().catalog().setMemberState("older", 99, Member.State.DEAD);
     List<String> asked = new ArrayList<>();
     var file = RemoteFile.newBuilder().setUrl("s3://data/a.xml").setTag("e").setBytes(4);
     FetchService firstTwoAreCutOff =
