@@ -142,7 +142,7 @@ public final class Fetches {
   private final Checkpoints checkpoints;
   private final FetchService network;
 
-  /** The workers that have lately failed to reach a source. They can still hold copies. */
+  /** The workers that have lately failed to list a source. They can still hold copies. */
   private final Suspects cutOff;
 
   Fetches(Uploads uploads, Services services, Checkpoints checkpoints, FetchService network) {
@@ -385,7 +385,9 @@ public final class Fetches {
     if (order.dtd != null) {
       common.setDtd(ByteString.copyFrom(order.dtd));
     }
-    var tasks = new FetchTasks(services, network, cutOff, upload, common);
+    // Those that failed another fetch may have asked another server.
+    var cutOffHere = new Suspects(services.peers().concurrency(), CUT_OFF);
+    var tasks = new FetchTasks(services, network, cutOffHere, upload, common);
     var watch =
         new Watch(
             services.peers(), upload, tasks, listing.bytes(), order.request.delivery()::hasLeft);
