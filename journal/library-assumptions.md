@@ -72,7 +72,7 @@ These libraries came after a5670f57. Each mismatch was shown on a running cluste
 
 - Ratis relies on a new log segment's name being saved with its first sync. ext4 and XFS do that; POSIX doesn't promise it. `SegmentNames` syncs the folder for it, so k/09, which was read from this line, is no open bug.
   Syncing the folder after each batch would add a disk flush to every command.
-- A node takes a message of at most an eighth of its heap, and 256 MiB. A larger one fails as a retryable error that states the limit,
+- A node takes a message of at most an eighth of its heap, and 256 MiB. A larger one fails as the final `MESSAGE_TOO_LARGE`, an error that states the limit,
   though no retry can help. The list of documents is one message, and so are a worker's tasks in one superstep, a task's result, and a DTD.
 - A slice that waits for memory holds up to 4 MiB of Netty's, outside the heap and outside the budget. Each upload has at most 24 in flight.
 - The JDK frees a virtual thread's carrier during `force`, but not during an ordinary read, write or deletion. A worker with one core
