@@ -32,7 +32,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- -Dlint.strictness=-g lists every warning, where -Werror stops at the first file with one. -->
     <lint.strictness>-Werror</lint.strictness>
-    <test.jvm.flags>-Xmx2g -Djdk.xml.maxElementDepth=0 --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.nio=ALL-UNNAMED -XX:+EnableDynamicAgentLoading</test.jvm.flags>
+    <test.heap>2g</test.heap>
+    <test.jvm.flags>-Xmx${test.heap} -Djdk.xml.maxElementDepth=0 --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.nio=ALL-UNNAMED -XX:+EnableDynamicAgentLoading</test.jvm.flags>
     <test.vector.flags/>
     <!-- Test classes run side by side, in one JVM for every eight cores. -->
     <test.forks>0.125C</test.forks>

@@ -12,6 +12,8 @@
   <properties>
     <!-- Several of these tests are long, and have one or two threads. -->
     <test.forks>0.25C</test.forks>
+    <!-- Others judge a document on every core. -->
+    <test.heap>6g</test.heap>
   </properties>
 
   <dependencies>
