@@ -112,6 +112,22 @@ class LongNumbersTest {
     }
   }
 
+  /** Across zones, that is refused. */
+  @Test
+  void timestampsOfOneZoneEqualALiteral() {
+    for (String pattern : CLOCKS) {
+      var form = DateTimeFormatter.ofPattern(pattern, Locale.ROOT).withZone(ZoneOffset.ofHours(-7));
+      check(
+          random ->
+              form.format(
+                  Instant.ofEpochSecond(
+                      random.nextLong(-(1L << 28), 1L << 31), random.nextInt(1 << 29))),
+          "\"",
+          List.of("count(//_[v = 'X'])"),
+          new SplittableRandom(1));
+    }
+  }
+
   /** Over three days, so that the order of the clocks differs much from that of the instants. */
   @Test
   void timestampsInManyZonesAndDecimals() {
