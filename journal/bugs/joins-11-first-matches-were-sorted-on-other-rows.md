@@ -13,3 +13,5 @@
 **Tests:** `joins.json.xq`, `SpellingsAgainstSaxonTest` and `NestedJoinsTest`.
 
 The first fix of joins/06 left out bodies of at most one item, to keep their positions. That mended the loud case and left this one.
+
+The model that tested the fixes to joins reported it as answers9/14 and answers9/15.

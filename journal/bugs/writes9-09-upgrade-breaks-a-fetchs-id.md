@@ -9,3 +9,5 @@
 **Cost.** Under such an old ID, another query with the same tag and length still gets the first one's version. The catalog has nothing to tell them by.
 
 **Test.** `RepeatedFetchTest.anIdThatTheLastReleaseBeganStillTakesItsUrl`.
+
+A model testing the upgrade found it too, as storage9/04.

@@ -1,0 +1,65 @@
+# Checking the fixes of 0.5.0
+
+## What they cost
+
+Commit 3a1fd000 beside 0.4.0, three runs each in turn, on a host of 32 cores. The two benchmarks ran at once, on 24 and 8 cores of their own. Every answer was right.
+
+```sh
+./spinecut bench analysts --set 8 --size 100MB --runs 3 --seed 673409
+./spinecut bench appends --first 20MB --appends 30 --ways lines,anywhere --pause 0 --seed 7
+```
+
+| Figure | 0.4.0 | 0.5.0 | Ratio of each pair |
+|---|---|---|---|
+| 30 questions, mean task ms a GB | 1,644, 1,596, 1,530 | 1,645, 1,627, 1,602 | 1.00, 1.02, 1.05 |
+| the same, geometric mean | 856, 861, 833 | 856, 895, 855 | 1.00, 1.04, 1.03 |
+| median append of lines, ms | 1,489, 1,336, 1,323 | 1,313, 1,563, 1,301 | 0.88, 1.17, 0.98 |
+| median append anywhere, ms | 319, 348, 344 | 380, 358, 335 | 1.19, 1.03, 0.97 |
+| a new cluster's first append, ms | 6,213, 4,622, 5,465 | 6,653, 6,362, 6,405 | 1.07, 1.38, 1.17 |
+
+Not timed: a busy hour, reading CSV and Parquet, `math:pow`, `path()`, and the hold that a listing now takes.
+
+## What testing found
+
+Three models tested 0.4.0 for about an hour, and made 14 finds, two of them twice. Three recorded loads, with 9,936 requests under 17 rounds of faults, broke no promise; the finds came from reading.
+
+Four more then tried the fixes for about half an hour each, and made 37 finds. About half were faults of the fixes themselves. What found most was running ordinary files and queries on both releases:
+our own tests had checked that each bug was gone, and seldom that its neighbours still worked. The fixes of those 37 have had no such test yet.
+
+## Leads
+
+None has a script. *Seen* means once; the others were only read.
+
+**Could lose or double data**
+
+- An append that commits between a backup's note and its snapshot has no segments kept for that backup.
+- A conversion's manifest isn't repaired before its switch, so a late switch may start short of copies.
+- *Seen:* a restore undoes the drains that were ordered since the backup.
+- A late `fetch/begin` names no upload, and lifts the mark of a refused fetch.
+- `Uploads.usedOtherwise` advises another ID and leaves the first upload open.
+- A whole `PUT`'s `VERSION_MISMATCH` closes only its own attempt.
+- `--into` onto its own source with `If-Match: N` reads the latest, not N.
+- `WorkerShelf.put` accepts one copy of a round of `nest`.
+- A weak tag is compared only within one stream, so a neighbour's read of a heading may see another body. A resume may switch between ranges and whole files.
+
+**Could answer wrongly**
+
+- *Seen:* a CSV column of only `3.1` and `3.10` is one group, and so are the folders `v=3.1/` and `v=3.10/`.
+- *Seen:* only the first file's heading is compared with the others. The row `A1,10,20` above numbers passes for a heading.
+- *Seen:* after a join, the inner sum of `sum($o/p * $u/r div sum($u/r))` takes each user once, and the outer each pair.
+- *Seen:* among codes, `a < '5'` holds for 100. A JSON row appended under codes retypes the older rows.
+- *Seen:* 11 random joins on nulls differ from Saxon. They look like the new rule that nulls don't pair, but weren't checked one by one.
+- After a restore, `--as-of` a time after the backup answers from the backup's version.
+
+**Could fail or hang**
+
+- *Seen:* grouping over a collection is refused if only one member's column has text. `(items/_/id, items[not(_)]/id)` is `MISLEADING_PATH`. 0.4.0 answered both.
+- *Seen:* addresses such as `10.100.200.100` count as amounts, so sorting them is refused.
+- *Seen:* Parquet of 200 integer columns from DuckDB reserves 425 MiB, more than a worker of 512 MiB spares.
+- *Seen:* Python's `frame` raises a bare `ValueError` for a number of over 4,300 digits. A grouped result's Arrow bytes differ each time that it is computed.
+- *Seen:* a voter on a full disk logged one failed snapshot 337 times.
+- Python's `frame`, `arrow` and `download` never renew their hold of 30 s.
+- A compaction of some 30,000 chunks is too large for its one command.
+- Nothing renews a derivation's lease between `/begin` and its work.
+- After a restore, one machine with several workers down counts as several.
+- `ResumingStream` opens an export again after `close`. `Uploader.sendWhole` gives up after two breaks 30 s apart. A bad TLS record in a handshake counts as an untrusted certificate.
