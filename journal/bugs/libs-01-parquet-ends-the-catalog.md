@@ -25,6 +25,6 @@ Reading in windows with the public `skip` and `head` would read a row group agai
 A file whose pages don't fit is refused with `TOO_LONG`: 40 columns of random doubles reserve 192 MiB and hold 105, so a worker of 256 MiB refuses them.
 The bound on lists is measured, not proved.
 
-**Still open, as libs/01b.** A large row group of lists with no page index is refused, where a reader that streams could store it. That takes `parquet-column`.
+Lists without a page index were left, as [libs/01b](libs-01b-lists-and-wide-tables-were-refused.md).
 
 **Tests.** `ParquetMemoryTest`, which compares the reservation with the live heap.

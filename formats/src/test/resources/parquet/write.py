@@ -78,6 +78,11 @@ wide = io.BytesIO()
 table = pa.table({f"c{column}": range(6_000) for column in range(150)})
 pq.write_table(table, wide, max_rows_per_page=1_000, compression="none")
 Path("wide-in-xz.parquet").write_bytes(lzma.compress(wide.getvalue()))
+# As DuckDB writes: a page for each column of a row group.
+for name, cell in ("wide-integers", pa.scalar(1, pa.int32())), ("wide-words", pa.scalar("a")):
+    table = pa.table({f"c{column}": pa.repeat(cell, 122_880) for column in range(100)})
+    options = {"max_rows_per_page": 122_880, "store_schema": False, "write_statistics": False}
+    pq.write_table(table, f"{name}.parquet", **options)
 numbers = pa.table({"v": range(250_000)})
 options = {"use_dictionary": False, "column_encoding": "DELTA_BINARY_PACKED"}
 pq.write_table(numbers, "numbers.parquet", row_group_size=30_001, **options)

@@ -23,7 +23,6 @@ import org.apache.commons.io.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares what reading Parquet reserves with what it holds. See resources/parquet/write.py. */
 class ParquetMemoryTest {
@@ -37,6 +36,8 @@ class ParquetMemoryTest {
     "texts-after-blanks, 332020001, 100",
     "texts-with-one-beginning, 66036001, 256",
     "lists-after-blanks, 16453201, 350",
+    "wide-integers, 97320961, 80",
+    "wide-words, 121896961, 80",
     "lists-with-an-index, 16453201, 256"
   })
   void aFileIsReadInWhatIsReserved(String name, long textBytes, long mostMebibytes)
@@ -54,7 +55,6 @@ class ParquetMemoryTest {
   }
 
   @Test
-  @ExpectedToFail("libs/01b")
   void listsWithoutAnIndexAreReadAPageAtATime() throws IOException {
     aFileIsReadInWhatIsReserved("lists-after-blanks", 16453201, 200);
   }

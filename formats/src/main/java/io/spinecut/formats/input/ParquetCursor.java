@@ -106,11 +106,15 @@ final class ParquetCursor implements Closeable {
     closeRows();
     List<RowGroup> groups = file.footer().rowGroups();
     memory = new ParquetMemory(file.schema().getColumns());
+    int firstGroup = nextGroup;
     while (nextGroup < groups.size() && measuredRows - row < ROWS_MEASURED_TOGETHER) {
-      RowGroup group = groups.get(nextGroup++);
-      memory.add(group, this::readHeader);
-      measuredRows += group.numRows();
+      measuredRows += groups.get(nextGroup++).numRows();
       groupEnds.add(measuredRows);
+    }
+    List<RowGroup> next = groups.subList(firstGroup, nextGroup);
+    for (RowGroup group :
+        file.prepare(row, next, this::readHeader, page -> heap.accept(footerHeap + page))) {
+      memory.add(group, this::readHeader);
     }
     decodedBytes = memory.decodedBytes() + SPARE_BYTES;
     batchRows = memory.batchRows();

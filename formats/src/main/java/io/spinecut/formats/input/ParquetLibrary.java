@@ -7,20 +7,30 @@ import dev.hardwood.internal.reader.batch.NestedLevelComputer;
 import dev.hardwood.internal.reader.engine.PreparedRead;
 import dev.hardwood.internal.reader.engine.ReadEngine;
 import dev.hardwood.internal.reader.fetch.CoalescingPolicy;
+import dev.hardwood.internal.reader.footer.FileFooter;
 import dev.hardwood.internal.reader.memory.ReadAheadBuffer;
 import dev.hardwood.internal.reader.memory.WorkingSet;
 import dev.hardwood.internal.reader.plan.FileMetadataCache;
 import dev.hardwood.internal.reader.row.RowReaderImpl;
+import dev.hardwood.internal.reader.step.ByteSource;
 import dev.hardwood.internal.schema.ProjectedSchema;
 import dev.hardwood.internal.schema.ReadProjection;
+import dev.hardwood.internal.thrift.FileMetaDataReader;
+import dev.hardwood.internal.thrift.FileMetaDataWriter;
+import dev.hardwood.internal.thrift.ThriftCompactReader;
+import dev.hardwood.internal.thrift.ThriftCompactWriter;
 import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetReadException;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.FileSchema;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /**
  * A file that is open in Hardwood. It uses the library's inner classes, since its public row reader
@@ -51,11 +61,20 @@ final class ParquetLibrary implements AutoCloseable {
   /** Each thread would have buffers of its own, so the reader's does the decoding. */
   private final HardwoodContextImpl context = HardwoodContextImpl.create(0);
 
+  private final InputFile bytes;
   private final FileMetadataCache footer;
+
+  /** The whole file, or the row groups that were given indexes, as a file of their own. */
+  private FileMetadataCache part;
+
+  private long partStart;
+
   private List<BatchExchange> columns = List.of();
 
   ParquetLibrary(InputFile bytes) {
+    this.bytes = bytes;
     footer = new FileMetadataCache(List.of(bytes), context);
+    part = footer;
   }
 
   FileMetaData footer() throws IOException {
@@ -64,6 +83,47 @@ final class ParquetLibrary implements AutoCloseable {
 
   FileSchema schema() throws IOException {
     return footer.getFile(0).schema();
+  }
+
+  /**
+   * Readies the groups that begin at a row for {@link #rows}. Returns them with the indexes that
+   * {@link ParquetPageIndex} adds.
+   */
+  List<RowGroup> prepare(long row, List<RowGroup> groups, ByteSource headers, LongConsumer heap)
+      throws IOException {
+    var file = new ParquetPageIndex(bytes, headers, context, heap);
+    List<RowGroup> indexed = new ArrayList<>();
+    for (RowGroup group : groups) {
+      indexed.add(file.add(group, schema().getColumns()));
+    }
+    part = file.isEmpty() ? footer : describe(file, indexed);
+    partStart = file.isEmpty() ? 0 : row;
+    return indexed;
+  }
+
+  /** The library takes only a footer that it has parsed itself. */
+  private FileMetadataCache describe(InputFile file, List<RowGroup> groups) throws IOException {
+    FileMetaData all = footer();
+    long rows = groups.stream().mapToLong(RowGroup::numRows).sum();
+    var writer = new ThriftCompactWriter();
+    FileMetaDataWriter.write(
+        writer,
+        new FileMetaData(
+            all.version(),
+            all.schema(),
+            rows,
+            groups,
+            all.keyValueMetadata(),
+            all.createdBy(),
+            List.of()));
+    var parsed =
+        FileMetaDataReader.readFooter(
+            new ThriftCompactReader(ByteBuffer.wrap(writer.toByteArray())));
+    return new FileMetadataCache(
+        List.of(file),
+        file,
+        new FileFooter(parsed, schema(), footer.getFile(0).unreadableGroups(), 0, file.length()),
+        context);
   }
 
   /**
@@ -85,7 +145,7 @@ final class ParquetLibrary implements AutoCloseable {
       try {
         var read =
             PreparedRead.prepare(
-                footer,
+                part,
                 context,
                 new Reads(),
                 schema,
@@ -94,7 +154,7 @@ final class ParquetLibrary implements AutoCloseable {
                 null,
                 true,
                 end - groupStart,
-                groupStart);
+                groupStart - partStart);
         return RowReaderImpl.create(
             read,
             schema,

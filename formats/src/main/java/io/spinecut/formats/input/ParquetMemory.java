@@ -1,7 +1,9 @@
 package io.spinecut.formats.input;
 
 import dev.hardwood.internal.metadata.PageHeader;
+import dev.hardwood.internal.reader.batch.BatchValueForm;
 import dev.hardwood.internal.reader.decode.PageFormatProbe;
+import dev.hardwood.internal.reader.memory.WorkingSet;
 import dev.hardwood.internal.reader.step.ByteSource;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.Encoding;
@@ -24,7 +26,6 @@ final class ParquetMemory {
 
   private static final int BYTES_PER_BATCH = 512;
   private static final int BYTES_PER_VALUE = 16;
-  private static final int BYTES_PER_LISTED_VALUE = 48;
   private static final int BYTES_PER_DICTIONARY_ENTRY = 8;
   private static final int BYTES_PER_STRING = 48;
 
@@ -67,7 +68,8 @@ final class ParquetMemory {
   long heapBytes(long allowedBytes, int batchRows) {
     boolean hasLists = columns.stream().anyMatch(it -> it.schema.maxRepetitionLevel() > 0);
     double unexpected = hasLists ? (double) Math.max(0, allowedBytes - decodedBytes()) : 0;
-    return (long) (unexpected * (BATCHES - 1) + allowedBytes + otherBytes(batchRows));
+    double unused = columns.stream().mapToDouble(it -> it.decoded - it.held).sum();
+    return (long) (unexpected * (BATCHES - 1) + allowedBytes - unused + otherBytes(batchRows));
   }
 
   /** The rest: pages as they are stored, batches, and the strings of dictionaries. */
@@ -87,6 +89,11 @@ final class ParquetMemory {
     private double stored;
     private double unpacked;
     private double decoded;
+
+    /** What {@link #decoded} really takes, which is less for strings from a dictionary. */
+    private double held;
+
+    private double lastPageOfLists;
     private double dictionary;
     private double strings;
     private double rowBytes;
@@ -126,7 +133,6 @@ final class ParquetMemory {
     private int add(PageHeader page, double valuesPerRow) {
       double size = page.uncompressedPageSize();
       stored = Math.max(stored, page.compressedPageSize());
-      unpacked = Math.max(unpacked, size);
       return switch (page.type()) {
         case DATA_PAGE ->
             addValues(
@@ -142,6 +148,7 @@ final class ParquetMemory {
                 valuesPerRow);
         case DICTIONARY_PAGE -> {
           double entries = page.dictionaryPageHeader().numValues();
+          unpacked = Math.max(unpacked, size);
           dictionary = Math.max(dictionary, size + entries * BYTES_PER_DICTIONARY_ENTRY);
           if (schema.type() == PhysicalType.BYTE_ARRAY) {
             strings = Math.max(strings, 2 * size + entries * BYTES_PER_STRING);
@@ -157,14 +164,7 @@ final class ParquetMemory {
       int width =
           BYTES_PER_VALUE
               + (schema.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY ? schema.typeLength() : 0);
-      unpacked = Math.max(unpacked, size + values * BYTES_PER_VALUE);
-      // A batch of lists keeps both the pages that it lies in.
-      decoded =
-          Math.max(
-              decoded,
-              schema.maxRepetitionLevel() > 0
-                  ? 2 * (2 * size + values * BYTES_PER_LISTED_VALUE)
-                  : size + values * BYTES_PER_VALUE);
+      addDecoded(size, count, encoding);
       pageRows = Math.max(pageRows, values / valuesPerRow);
       rowBytes =
           Math.max(rowBytes, (Math.max(size / values, shortPageBytes) + width) * valuesPerRow);
@@ -173,6 +173,25 @@ final class ParquetMemory {
       boolean sharesBytes = encoding == Encoding.DELTA_BYTE_ARRAY;
       shortPageBytes = sharesBytes && count < MOST_BATCH_ROWS ? size : 0;
       return count;
+    }
+
+    private void addDecoded(double size, int count, Encoding encoding) {
+      if (schema.maxRepetitionLevel() > 0) {
+        double page = (double) WorkingSet.standalone(schema).keptPage(count, (int) size, encoding);
+        // A batch of lists keeps both the pages that it lies in.
+        decoded = Math.max(decoded, page + lastPageOfLists);
+        lastPageOfLists = page;
+        held = decoded;
+        return;
+      }
+      unpacked = Math.max(unpacked, size + (double) count * BYTES_PER_VALUE);
+      BatchValueForm form = BatchValueForm.of(schema);
+      double bytes = (form.isBinary() ? size : 0) + (double) count * form.bytesPerValue();
+      boolean isCoded =
+          schema.type() == PhysicalType.BYTE_ARRAY
+              && (encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY);
+      decoded = Math.max(decoded, bytes);
+      held = Math.max(held, isCoded ? (double) count * Integer.BYTES : bytes);
     }
 
     double otherBytes(int batchRows, int rangeBytes) {
