@@ -429,15 +429,14 @@ describe("the console, on a real cluster", () => {
     await cluster.call("DELETE", "documents/novel");
   });
 
-  test("expected to fail, as console/02: opening a node adds nothing to the history", async () => {
+  test("opening a node adds nothing to the history", async () => {
     await tab.run("markup", "//a[@t]");
     await tab.press("Children");
     await tab.page.getByRole("list", { name: "Children" }).getByText("@t").waitFor();
     await tab.page.reload();
     const entries = tab.card("History").getByRole("button");
     await entries.first().waitFor();
-    const count = await entries.count();
-    assert.throws(() => assert.equal(count, 1));
+    assert.equal(await entries.count(), 1);
   });
 
   test("paging goes to any row, and back from there", async () => {

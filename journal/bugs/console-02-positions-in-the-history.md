@@ -8,8 +8,9 @@
 
 **Fix.** An entry with `has-position` is loaded with its version.
 
-**Still open.** The entries still count among the 50. Hiding them in the console would not bring back those that they push out: the catalog has to leave them off its list.
+Hiding the entries in the console would not bring back those that they push out, so the catalog leaves a query off its list if the text begins with `(: unlisted :)`.
+A mark in the ID was the first idea, but a restored catalog takes only IDs that are plain UUIDs of a later time.
 
-**Cost.** None.
+**Cost.** One more rule of catalog format 6.
 
-**Tests.** "a past query by position keeps its version", and one that is expected to fail, in `console.test.js`.
+**Tests.** "a past query by position keeps its version", and "opening a node adds nothing to the history", in `console.test.js`; `LedgerTest.unlistedQueriesPushNoneOutOfTheHistory`. The last two failed before the fix.

@@ -15,6 +15,8 @@ import { answerOf, newQueryId, PAGE_ROWS, pageOf } from "./requests.js";
  *   signal: AbortSignal}} Source
  */
 
+const UNLISTED = "(: unlisted :) ";
+
 /** @type {Record<string, (self: string) => string>} */
 const RELATIVES = {
   Children: (self) => `${self}/(@* | * | text()[normalize-space()])`,
@@ -39,7 +41,7 @@ export function nodeView(node, source) {
   const buttons = view.appendChild(element("div", { class: "row" }));
   for (const [label, queryOf] of Object.entries(RELATIVES)) {
     const list = element("ul", { "aria-label": label, hidden: true });
-    const query = queryOf(`//*[has-position(., ${node.position})]`);
+    const query = UNLISTED + queryOf(`//*[has-position(., ${node.position})]`);
     const flip = () => {
       list.hidden = !list.hidden;
       toggle.setAttribute("aria-expanded", String(!list.hidden));
@@ -58,7 +60,8 @@ export function nodeView(node, source) {
  * @param {HTMLElement} value
  */
 async function showWhole(node, { api, document, version, signal }, value) {
-  const request = { document, version, query: `string(//*[has-position(., ${node.position})])` };
+  const query = `${UNLISTED}string(//*[has-position(., ${node.position})])`;
+  const request = { document, version, query };
   try {
     const { answer } = await answerOf(api, newQueryId(), request, () => undefined, signal);
     show(value, shownValue({ ...node, text: String(answer) }));

@@ -29,6 +29,9 @@ final class Ledger {
   /** An entry is written again at each renewal, so larger options are kept apart from it. */
   private static final int MOST_OPTION_BYTES_INSIDE = 4 << 10;
 
+  /** The comment that begins a query which a program asks for its own needs. */
+  private static final String UNLISTED = "(: unlisted :)";
+
   private final Timeline timeline;
   private final Documents documents;
   private final Table<QueryEntry> entries;
@@ -311,7 +314,9 @@ final class Ledger {
             .setOrder(timeline.isGuarded() ? timeline.nextQueryOrder() : 0)
             .setEpoch(timeline.epoch())
             .build();
-    history.put(StringValue.of(entry.getId()), historyKey(entry));
+    if (!timeline.isFormat6() || !entry.getText().startsWith(UNLISTED)) {
+      history.put(StringValue.of(entry.getId()), historyKey(entry));
+    }
     if (!timeline.isTallied() || entry.getOptions().size() <= MOST_OPTION_BYTES_INSIDE) {
       return entry;
     }

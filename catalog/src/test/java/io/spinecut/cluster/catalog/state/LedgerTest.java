@@ -269,6 +269,15 @@ class LedgerTest {
   }
 
   @Test
+  void unlistedQueriesPushNoneOutOfTheHistory() {
+    catalog.pin(query("mine", "doc"), LEASE);
+    for (int query = 0; query < 60; query++) {
+      catalog.pin(query("q" + query, "doc").toBuilder().setText("(: unlisted :) 1").build(), LEASE);
+    }
+    assertThat(catalog.recentQueries(USER)).extracting(QueryEntry::getId).containsExactly("mine");
+  }
+
+  @Test
   void anAnswerPastTheLimitIsRefused() {
     catalog.pin(query("q", "doc"), LEASE);
     ByteString large = ByteString.copyFrom(new byte[Conventions.MAX_ANSWER_BYTES + 1]);
