@@ -18,9 +18,7 @@ export class Cluster {
 
   /** Starts the nodes that aren't running. */
   up() {
-    // The tests repeat queries, and want to see their tasks.
-    const noReuse = "--jvm-option=-Dspinecut.reuse.bytes=0";
-    this.#run("up", "--workers=3", "--port=0", "--cores=3", "--no-warmup", noReuse);
+    this.#run("up", "--workers=3", "--port=0", "--cores=3", "--no-warmup");
     const facts = JSON.parse(readFileSync(join(this.#folder, "cluster.json"), "utf8"));
     this.url = facts.urls[0];
     this.token = facts.token;

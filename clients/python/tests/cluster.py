@@ -19,8 +19,7 @@ class Cluster:
     def __init__(self) -> None:
         self.folder = Path(tempfile.mkdtemp(prefix="spinecut-python-"))
         atexit.register(self._stop)
-        # The tests repeat queries, and want them to meet their faults.
-        options = ["--port=0", "--no-warmup", "--jvm-option=-Dspinecut.reuse.bytes=0"]
+        options = ["--port=0", "--no-warmup"]
         self._run("up", "--workers=3", "--coordinators=2", "--cores=3", *options)
         facts = json.loads((self.folder / "cluster.json").read_text())
         self.urls: list[str] = facts["urls"]

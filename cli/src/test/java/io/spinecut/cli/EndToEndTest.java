@@ -39,9 +39,6 @@ import org.junit.jupiter.api.io.TempDir;
 class EndToEndTest {
   private static final String QUICK_START = "--jvm-option=-XX:TieredStopAtLevel=1";
 
-  /** Queries are repeated here to show that the workers can still answer them. */
-  private static final String NO_REUSE = "--jvm-option=-Dspinecut.reuse.bytes=0";
-
   @TempDir static Path folder;
 
   private static Path dir() {
@@ -68,7 +65,7 @@ class EndToEndTest {
 
   @BeforeAll
   static void up() {
-    shell().output("up", "--workers", "3", "--port", "0", "--no-warmup", QUICK_START, NO_REUSE);
+    shell().output("up", "--workers", "3", "--port", "0", "--no-warmup", QUICK_START);
   }
 
   @AfterAll
@@ -89,7 +86,7 @@ class EndToEndTest {
 
     List<Long> before = pids();
     new NodeGroup(dir()).kill();
-    shell().output("up", QUICK_START, NO_REUSE);
+    shell().output("up", QUICK_START);
 
     assertThat(pids()).hasSize(8).doesNotContainAnyElementsOf(before);
     askOneOfEach(workload, 1);
@@ -111,7 +108,7 @@ class EndToEndTest {
     }
     try {
       assertThat(shell().error(TRY_AGAIN, "ls", "--dir", copy.toString())).contains("is down");
-      assertThat(shell().error(WRONG_INPUT, "up", "--dir", copy.toString(), QUICK_START, NO_REUSE))
+      assertThat(shell().error(WRONG_INPUT, "up", "--dir", copy.toString(), QUICK_START))
           .contains("in use", "copy");
       assertThat(copy.resolve("logs")).isEmptyDirectory();
       assertThat(shell().error(TRY_AGAIN, "ls", "--dir", copy.toString())).contains("is down");
@@ -129,12 +126,12 @@ class EndToEndTest {
     String copy = folder.resolve("a copy that runs").toString();
     assertThat(new ProcessBuilder("cp", "-a", dir().toString(), copy).start().waitFor()).isZero();
     try {
-      shell().output("up", "--dir", copy, QUICK_START, NO_REUSE);
+      shell().output("up", "--dir", copy, QUICK_START);
       impatient.error(TRY_AGAIN, "rm", "precious");
       assertThat(shell().output("ls", "--dir", copy)).contains("precious");
     } finally {
       new NodeGroup(Path.of(copy)).kill();
-      shell().output("up", QUICK_START, NO_REUSE);
+      shell().output("up", QUICK_START);
     }
 
     impatient.error(TRY_AGAIN, "rm", "precious", "--dir", copy);
@@ -194,7 +191,7 @@ class EndToEndTest {
       Files.move(dir().resolve("data").resolve(voter), folder.resolve("lost " + voter));
     }
 
-    shell().output("up", QUICK_START, NO_REUSE);
+    shell().output("up", QUICK_START);
 
     assertThat(shell().output("query", "lasting", "count(//a)")).isEqualTo("1\n");
   }
@@ -215,7 +212,7 @@ class EndToEndTest {
       Thread.sleep(50);
     }
 
-    shell().output("up", QUICK_START, NO_REUSE);
+    shell().output("up", QUICK_START);
 
     assertThat(shell().output("query", "interrupted", "count(//a)")).isEqualTo("1\n");
   }
@@ -233,14 +230,14 @@ class EndToEndTest {
     List<Long> before = pids();
     new NodeGroup(dir()).node("w3").kill();
     assertThat(shell().output("query", "list", "sum(//_)")).isEqualTo("3\n");
-    shell().output("up", QUICK_START, NO_REUSE);
+    shell().output("up", QUICK_START);
     assertThat(pids()).startsWith(before.subList(0, 7).toArray(Long[]::new)).isNotEqualTo(before);
     assertThat(Files.getPosixFilePermissions(ClusterFile.in(dir())))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
 
     assertThat(shell().run("down").err()).contains("Stopped 8");
     assertThat(shell().error(TRY_AGAIN, "ls")).contains("is down");
-    shell().output("up", QUICK_START, NO_REUSE);
+    shell().output("up", QUICK_START);
     assertThat(shell().output("export", "list").strip()).isEqualTo("[1,2]");
     String items = "declare variable $n external; //_[. = $n]";
     assertThat(shell().output("export", "list", "--path", items, "--param", "n=2"))
@@ -255,7 +252,7 @@ class EndToEndTest {
     // Each coordinator learns of a version, and of a death, in its own time.
     List<Shell> coordinators = shellOfEachCoordinator();
     for (Shell each : coordinators) {
-      each.output("query", "unreached", "count(/r)");
+      each.output("query", "unreached", "count(/r)", "--no-reuse");
       assertThat(each.output("status")).doesNotContain("unreached");
     }
     try {
@@ -269,7 +266,7 @@ class EndToEndTest {
       }
       assertThat(shell().output("status")).contains("out of reach: unreached version 1\n");
     } finally {
-      shell().output("up", QUICK_START, NO_REUSE);
+      shell().output("up", QUICK_START);
     }
   }
 
@@ -285,10 +282,10 @@ class EndToEndTest {
             .redirectOutput(Redirect.DISCARD)
             .start();
     Files.writeString(dir().resolve("run/w2.pid"), Long.toString(other.pid()));
-    assertThat(shell().run("up", QUICK_START, NO_REUSE).err()).contains("Started 0 of 8");
+    assertThat(shell().run("up", QUICK_START).err()).contains("Started 0 of 8");
 
     group.node("w3").kill();
-    assertThat(shell().run("up", QUICK_START, NO_REUSE).err()).contains("Started 2 of 8");
+    assertThat(shell().run("up", QUICK_START).err()).contains("Started 2 of 8");
     assertThat(pids()).doesNotContain(other.pid());
   }
 
@@ -306,7 +303,7 @@ class EndToEndTest {
     shell().output("token", "create", "root", "--role", "admin");
     shell().output("token", "revoke", id);
     shell().output("down");
-    shell().output("up", QUICK_START, NO_REUSE);
+    shell().output("up", QUICK_START);
 
     assertThat(shell().output("token", "ls")).doesNotContain(id);
     assertThat(ClusterFile.read(dir()).token()).isNotEqualTo(first);

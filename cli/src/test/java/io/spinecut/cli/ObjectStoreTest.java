@@ -88,6 +88,21 @@ final class ObjectStoreTest {
   }
 
   @Test
+  void linesThatEndInCommasAreReadAboutTwice() throws IOException {
+    try (var trial = new Trial()) {
+      var requests = new AtomicInteger();
+      trial.relay.spoil(_ -> {
+        requests.incrementAndGet();
+        return FaultyRelay.Fault.NONE;
+      });
+      trial.assertSame(
+          "commas.jsonl", List.of(put("commas.jsonl", rows(0, 200_000).replace("\n", ",\n"))));
+      // It has 15 ranges. Each is read twice, and may leave a gap.
+      assertThat(requests).hasValueLessThan(55);
+    }
+  }
+
+  @Test
   void aListOfSeveralPagesIsReadInTheOrderOfItsKeys() throws IOException {
     try (var trial = new Trial()) {
       List<String> files =

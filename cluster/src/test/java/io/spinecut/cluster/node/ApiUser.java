@@ -15,9 +15,14 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Calls the HTTP API with one token, and checks every reply against the OpenAPI description. */
 record ApiUser(HttpClient http, URI url, String token) {
+  /** The bodies of the queries that were sent since their document last changed. */
+  private static final Set<String> ASKED = ConcurrentHashMap.newKeySet();
+
   static final ObjectMapper MAPPER = new ObjectMapper();
   private static final HttpClient PLAIN = builder().build();
 
@@ -102,9 +107,17 @@ record ApiUser(HttpClient http, URI url, String token) {
     return socket;
   }
 
-  /** Tests repeat queries to have their tasks run, so one that wants reuse has to say so. */
-  private static String withoutReuse(String method, String path) {
-    return method.equals("PUT") && path.startsWith("/v1/queries/") && !path.contains("reuse=")
+  /**
+   * Queries allow reuse, as a user's do. But a test repeats one on an unchanged document so that
+   * its tasks meet a fault, so a repeat that wants reuse has to say so.
+   */
+  private static String withTasksForRepeats(String method, String path, String body) {
+    if (!method.equals("GET") && path.startsWith("/v1/documents/")) {
+      String name = path.replaceAll("/v1/documents/([^/?]*).*", "\"$1\"");
+      ASKED.removeIf(query -> query.contains(name));
+    }
+    boolean isQuery = method.equals("PUT") && path.startsWith("/v1/queries/");
+    return isQuery && !ASKED.add(body) && !path.contains("reuse=")
         ? path + (path.contains("?") ? "&" : "?") + "reuse=false"
         : path;
   }
@@ -122,7 +135,7 @@ record ApiUser(HttpClient http, URI url, String token) {
 
   private Reply sendOnce(String method, String path, String body, String... headers) {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(url.resolve(withoutReuse(method, path)))
+        HttpRequest.newBuilder(url.resolve(withTasksForRepeats(method, path, body)))
             .timeout(Duration.ofMinutes(2))
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     if (headers.length > 0) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spinecut.cluster.scheduler.SimulatedCluster.Document;
 import io.spinecut.cluster.scheduler.SimulatedCluster.SimulatedQuery;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scheduling when a document is not in memory. Every time here is on the simulated clock. */
 class ColdDiskTest {
@@ -53,9 +55,10 @@ class ColdDiskTest {
     assertThat(beside.waitMillis()).isLessThan(2 * alone.waitMillis());
   }
 
-  @Test
-  void tasksThatLeaveTheirWorkerGoWhereTheyWentBefore() {
-    for (long time = 0; time < 10_000 * MILLIS; time += 1_000 * MILLIS) {
+  @ParameterizedTest
+  @CsvSource({"10, 2", "100, 3"})
+  void tasksThatLeaveTheirWorkerGoWhereTheyWentBefore(long seconds, int copies) {
+    for (long time = 0; time < seconds * 1_000 * MILLIS; time += 1_000 * MILLIS) {
       for (SimulatedCluster.Worker worker : cluster.workers.values()) {
         double slowness = Math.exp(0.3 * cluster.random.nextGaussian());
         cluster.at(time, () -> worker.slowness = slowness);
@@ -72,6 +75,6 @@ class ColdDiskTest {
     }
     cluster.runToEnd();
 
-    assertThat(chunksRead()).isLessThan(2 * CHUNKS);
+    assertThat(chunksRead()).isLessThan(copies * CHUNKS);
   }
 }

@@ -43,12 +43,10 @@ class TextChangesTest {
         TextChange change = upper ? TextChanges.UPPER_CASE : TextChanges.LOWER_CASE;
         String changed = upper ? own.toUpperCase(Locale.ROOT) : own.toLowerCase(Locale.ROOT);
         assertThat(change.apply(own)).isEqualTo(changed);
-        String around = "-" + changed + "-";
-        for (int from = 0;
-            from < around.length() && changed.chars().anyMatch(it -> it < 0x80);
-            from++) {
-          for (int to = from + 1; to <= around.length(); to++) {
-            var sought = List.of(new Needle(Slice.of(around.substring(from, to))));
+        int[] around = ("-" + changed + "-").codePoints().toArray();
+        for (int from = 0; from < around.length && !changed.equals(own); from++) {
+          for (int to = from + 1; to <= around.length; to++) {
+            var sought = List.of(new Needle(Slice.of(new String(around, from, to - from))));
             assertThat(change.wordsBefore(sought))
                 .as(own)
                 .allMatch(word -> word.test(Slice.of("-" + own + "-")));

@@ -22,11 +22,10 @@ class KeyHasherTest {
   }
 
   @Test
-  void everyBitCounts() {
-
+  void everyBitAndTheLengthCount() {
+    Set<Long> hashes = new HashSet<>();
     byte[] text = new byte[300];
     for (int length = 8; length <= 140; length++) {
-      Set<Long> hashes = new HashSet<>();
       assertThat(hashes.add(hasher.ofBytes(text, 0, length))).isTrue();
       for (int bit = 0; bit < Byte.SIZE * length; bit++) {
         text[bit / Byte.SIZE] = (byte) (1 << bit % Byte.SIZE);

@@ -9,12 +9,22 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class BucketRunTest {
   @ParameterizedTest
-  @CsvSource({"0, 0, 1", "1, 65535, 1", "50, 0, 65536", "1500, 0, 65536", "1500, 40000, 7"})
+  @CsvSource({
+    "0, 0, 1",
+    "1, 65535, 1",
+    "50, 0, 65536",
+    "1500, 0, 65536",
+    "1500, 40000, 7",
+    "3000, 0, 65536",
+    "3000, 40000, 7"
+  })
   void runsGiveExactlyTheRowsOfSomeBuckets(int count, int first, int span) {
     Random random = new Random(count + span);
     List<Row> rows = new ArrayList<>();
@@ -40,6 +50,24 @@ class BucketRunTest {
       List<Row> wanted = new ArrayList<>(rows);
       wanted.removeIf(it -> it.bucket() < buckets.from() || it.bucket() >= buckets.to());
       assertThat(sorted(found)).isEqualTo(sorted(wanted));
+    }
+  }
+
+  /** Among the lengths are those on either side of the longest that a short can give. */
+  @Test
+  void longValuesComeBackWhole() {
+    Random random = new Random(1);
+    int[] lengths = {0, 1, 3, 9, 40, 65_534, 65_535, 65_536};
+    RowColumn text =
+        RandomRows.text(random, lengths.length, IntStream.of(lengths).iterator()::nextInt, 0);
+    long[] buckets = random.longs(lengths.length, 0, Buckets.COUNT).toArray();
+    RowBlock block = new RowBlock(lengths.length, buckets, List.of(text));
+    List<MemorySegment> runs = List.of(MemorySegment.ofArray(BucketRun.write(block)));
+
+    for (List<MemorySegment> some : List.of(runs, forward(runs))) {
+      List<Row> found = new ArrayList<>();
+      BucketRun.read(some, Buckets.ALL, true, it -> found.addAll(RandomRows.rows(it)));
+      assertThat(sorted(found)).isEqualTo(sorted(RandomRows.rows(block)));
     }
   }
 

@@ -12,6 +12,7 @@ import io.spinecut.query.SerialExecutor;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -61,6 +62,16 @@ class NestedRecordsTest {
     assertThat(number(result)).isEqualTo(100 * answer);
     assertThat(result.supersteps()).isEqualTo(2);
     assertThat(number(run(query, CUT_RECORDS))).isEqualTo(answer);
+  }
+
+  @Test
+  void aKeyFromAnAncestorsArrayTakesASecondPass() {
+    String query = "max(for $b in /json/_/by/_ group by $k := $b/../../tags/_[1] return count($b))";
+    Query.Result result = run(query, WHOLE_RECORDS);
+
+    assertThat(number(result)).isEqualTo(4_000);
+    assertThat(result.supersteps()).isEqualTo(4);
+    assertThat(number(run(query, CUT_RECORDS))).isEqualTo(40);
   }
 
   private static Query.Result run(String query, LocalDocument document) {
