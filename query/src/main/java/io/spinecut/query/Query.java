@@ -137,8 +137,10 @@ public final class Query {
 
   /** The same, with values for its external variables. */
   public static Query parse(String text, Parameters parameters) {
-    Source source = new Source(text);
-    Program parsed = Parser.parse(text, parameters);
+    return of(new Source(text), Parser.parse(text, parameters));
+  }
+
+  private static Query of(Source source, Program parsed) {
     return new Query(
         source,
         DeepStack.run(
@@ -148,6 +150,11 @@ public final class Query {
   /** A query about this one's items, whose errors still point at the text as written. */
   Query within(UnaryOperator<Expr> around) {
     return new Query(source, new Program(written.functions(), around.apply(written.body())));
+  }
+
+  /** The same for a change to the whole of it, as it was parsed. */
+  Query changedTo(Program parsed) {
+    return of(source, parsed);
   }
 
   /** The same query as it runs once a set has overflowed, or null if it has no other way to run. */

@@ -141,8 +141,12 @@ public final class Listing implements Derivation {
   private Query.Result storeValues(WholeNodes nodes, Source source) {
     Query.Result plain = source.store(query);
     List<Column> columns = Objects.requireNonNull(plain.table()).columns();
+    Set<Integer> records =
+        nodes.columnsOfRecords(
+            at -> at < columns.size() && columns.get(at).type() != Column.Type.NODE, source::first);
     return nodes
-        .inColumns(at -> at < columns.size() && mayDescribeNodes(columns.get(at)))
+        .inColumns(at ->
+            records.contains(at) || (at < columns.size() && mayDescribeNodes(columns.get(at))))
         .map(source::store)
         .orElse(plain);
   }

@@ -27,6 +27,11 @@ class ClusterIntoTest {
     store("x", "xml", "<r><p id='0'/><p id='1'><b>LONG</b>LONG<!--LONG--><?i LONG?></p></r>");
     store("j", "jsonl", "{\"a\":\"LONG\",\"n\":1}\n{\"a\":\"b\",\"n\":[2]}");
     store("j-number", "json", "1.50");
+    store(
+        "s",
+        "xml",
+        "<s><u id='1'><n l='en'>ann</n><at><zip>7</zip><in>nz</in></at><geo x='2'/><e/></u>"
+            + "<o u='1'><t>a <i>b</i></t></o><o u='1'><t><i>c</i></t></o><v id='1'>bio</v></s>");
     store("j-text", "json", "\"LONG\"");
   }
 
@@ -56,6 +61,16 @@ class ClusterIntoTest {
           x => for $i in //@id return [$i, 1] => {"i":"0","value":1} {"i":"1","value":1}
           x => for $t in //b/text() return [$t, 1] => {"t":"LONG","value":1}
           x => for $b in //b, $r in doc('j')/json/_ where $b = $r/a return [$b, $r] => {"b":"LONG","r":{"a":"LONG","n":1}}
+          s => for $o in //o[1], $v in //v where $o/@u = $v/@id return [$o, $v] => {"o":"<o u=\\"1\\"><t>a <i>b</i></t></o>","v":"<v id=\\"1\\">bio</v>"}
+          s => for $o in //o[1] let $v := //v[@id = $o/@u] return [$o/@u, $v] => {"u":"1","v":"<v id=\\"1\\">bio</v>"}
+          s => for $o in //o, $v in //v where $o/@u = $v/@id return if ($o/t = 'c') then $v else 0 => 0 "<v id=\\"1\\">bio</v>"
+          s => for $v in //v group by $k := $v/@id return [$k, $v[1]] => {"k":"1","v":"<v id=\\"1\\">bio</v>"}
+          s => declare function local:row($v) { [$v, 1] }; for $o in //o[1], $v in //v where $o/@u = $v/@id return local:row($v) => {"v":"<v id=\\"1\\">bio</v>","value":1}
+          s => for $v in //v return [$v, <k/>] => {"v":"<v id=\\"1\\">bio</v>","concat":"<k/>"}
+          s => for $i in (//i)[1] return [$i/.., 1] => {"value":"<t>a <i>b</i></t>","value_2":1}
+          s => for $u in //u return [$u/n, $u/at, $u/geo, $u/e] => {"n":"ann","at":"<at><zip>7</zip><in>nz</in></at>","geo":"<geo x=\\"2\\"/>","e":""}
+          s => for $o in //o return [$o/t, 1] => {"t":"a b","value":1} {"t":"c","value":1}
+          s => for $u in //u, $v in //v where $u/@id = $v/@id return [$u/n, string($v)] => {"n":"ann","v":"bio"}
           x => //p/node() => "<b>LONG</b>" "LONG" "LONG" "LONG"
           x => //@id | //b => "0" "1" "<b>LONG</b>"
           x => //p/node()[1] => <r><b>LONG</b></r>
