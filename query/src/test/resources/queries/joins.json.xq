@@ -33,6 +33,13 @@ for $u in //users/_, $o in //orders/_ where $o/user = $u/id
 group by $c := $u/in return sum($o/price * $u/rate * (if ($u/age > 25) then 2 else 1))  (: => error MORE_THAN_ONE :)
 for $u in //users/_, $o in //orders/_ where $o/user = $u/id
 group by $c := $u/in return sum(round($o/price div $u/age, 1))  (: => 0.4; 0.5 :)
+(: A weighted mean takes its weights over the pairs too, and any other sum each node once :)
+for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz'
+return [sum($v/age * $u/pay) div sum($u/pay), sum($v/age * $u/pay div sum($u/pay))]  (: => 25, 25 :)
+for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz'
+return [sum($v/age * ($u/pay div sum($u/pay))), 2 * sum($u/pay * $v/age) div sum($u/pay)]  (: => 25, 50 :)
+for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz'
+return [sum($u/pay), sum($v/age * $u/pay) div sum($u/age), sum($u/pay - $v/age) div sum($u/pay)]  (: => 40, 40, -0.5 :)
 (: On one side, no item counts once for each of its matches :)
 for $u in //users/_, $o in //orders/_ where $o/user = $u/id let $p := $o/price, $n := $o/user
 group by $c := $u/in return [sum($p * $n), median($o/price * $o/user)]  (: => 18, 9; 15, 15 :)

@@ -57,7 +57,7 @@ public final class ArithmeticOnPairs {
             && !call.arguments().isEmpty()
             && AGGREGATES.matcher(call.name()).matches()
         ? aggregate(call, sides)
-        : marked;
+        : WeightedMeans.ofQuotient(marked);
   }
 
   private static Expr markLoops(Expr.Flwor flwor, Sides outer) {
@@ -83,7 +83,8 @@ public final class ArithmeticOnPairs {
       return call;
     }
     List<Expr> arguments = new ArrayList<>(call.arguments());
-    arguments.set(0, overPairs(marked, names));
+    arguments.set(
+        0, overPairs(sides.areOfBoth(names) ? WeightedMeans.ofProduct(marked) : marked, names));
     Expr paired = new Expr.Call(call.position(), call.name(), List.copyOf(arguments));
     if (sides.areOfBoth(names)) {
       return paired;
@@ -116,7 +117,7 @@ public final class ArithmeticOnPairs {
         new Expr.Comparison(at, Expr.Relation.EQUAL, true, items, ofPairs));
   }
 
-  private static Expr overPairs(Expr value, List<String> names) {
+  static Expr overPairs(Expr value, List<String> names) {
     List<Expr> parts = new ArrayList<>(List.of(value));
     names.forEach(name -> parts.add(new Expr.Variable(value.position(), name)));
     return new Expr.Call(value.position(), FUNCTION, List.copyOf(parts));

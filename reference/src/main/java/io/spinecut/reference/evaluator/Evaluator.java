@@ -160,7 +160,10 @@ public final class Evaluator {
       case Expr.Range range -> range(range, scope);
       case Expr.Call call -> call(call, scope);
       case Expr.Arithmetic sum ->
-          arithmetic(sum.operator(), value(sum.left(), scope), value(sum.right(), scope));
+          arithmetic(
+              sum.operator(),
+              value(sum.left(), scope),
+              value(Pairs.rightOperand(sum, scope), scope));
       case Expr.Negation minus ->
           arithmetic(
               Expr.Operator.SUBTRACT, List.of(BigDecimal.ZERO), value(minus.operand(), scope));

@@ -126,23 +126,92 @@ final class Pairs {
 
   private Optional<List<Object>> evaluate(Evaluator evaluator, Expr written) {
     Expr arithmetic = split(written);
-    List<Gathered> sides =
-        ofPair.stream().map(it -> Objects.requireNonNull(group.gathered().get(it))).toList();
-
-    if (sides.size() < 2
-        || !ofGroup.values().stream().allMatch(this::isPlainlyOfGroup)
-        || sides.stream().map(Gathered::grouping).distinct().count() > 1
+    List<Gathered> sides = sides();
+    if (sides.isEmpty()
         || !(areOfAJoin(sides) || hasOnePairForEachItem(evaluator, sides.getFirst()))) {
       return Optional.empty();
     }
     Scope scope = group;
     for (var operand : ofGroup.entrySet()) {
+      Expr value = operand.getValue();
+      if (areOfAJoin(sides) && terms(written, true).contains(value)) {
+        value = withRepeats(value, terms(written, false));
+      }
       scope =
           scope.with(
-              operand.getKey(),
-              Values.atom(evaluator.value(operand.getValue(), group)).stream().toList());
+              operand.getKey(), Values.atom(evaluator.value(value, group)).stream().toList());
     }
     return Optional.of(forEachPair(evaluator, arithmetic, sides.getFirst(), scope));
+  }
+
+  /** Those of the pair's operands, or none if the arithmetic isn't one that may go over pairs. */
+  private List<Gathered> sides() {
+    List<Gathered> sides =
+        ofPair.stream().map(it -> Objects.requireNonNull(group.gathered().get(it))).toList();
+    return sides.size() < 2
+            || !ofGroup.values().stream().allMatch(this::isPlainlyOfGroup)
+            || sides.stream().map(Gathered::grouping).distinct().count() > 1
+        ? List.of()
+        : sides;
+  }
+
+  /** The right operand. In a weighted mean it takes a weight for each pair. */
+  static Expr rightOperand(Expr.Arithmetic arithmetic, Scope group) {
+    if (arithmetic.operator() != Expr.Operator.DIVIDE || group.gathered().isEmpty()) {
+      return arithmetic.right();
+    }
+    List<Expr> weights = new ArrayList<>();
+    for (Expr factor : terms(arithmetic.left(), false)) {
+      if (factor instanceof Expr.Call(_, String name, List<Expr> given) && name.equals("sum")) {
+        Pairs pairs = new Pairs(group);
+        var _ = pairs.split(given.getFirst());
+        weights.addAll(areOfAJoin(pairs.sides()) ? terms(given.getFirst(), false) : List.of());
+      }
+    }
+    return withRepeats(arithmetic.right(), weights);
+  }
+
+  /** A product's factors without their casts, or else its divisors. */
+  private static List<Expr> terms(Expr product, boolean divisors) {
+    if (product instanceof Expr.Arithmetic(_, var operator, Expr left, Expr right)
+        && (operator == Expr.Operator.MULTIPLY || operator == Expr.Operator.DIVIDE)) {
+      List<Expr> terms = new ArrayList<>(terms(left, divisors));
+      terms.addAll(
+          operator == Expr.Operator.MULTIPLY
+              ? terms(right, divisors)
+              : divisors ? List.of(right) : List.of());
+      return terms;
+    }
+    boolean casts =
+        product instanceof Expr.Call(_, String name, _)
+            && (name.equals("number") || name.startsWith("xs:"));
+    return divisors ? List.of() : casts ? Exprs.operands(product) : List.of(product);
+  }
+
+  /**
+   * A sum of one of the weights gets {@code !} in place of {@code /}, and so keeps repeated nodes.
+   */
+  private static Expr withRepeats(Expr divisor, List<Expr> weights) {
+    return divisor instanceof Expr.Call(_, String name, List<Expr> given)
+            && name.equals("sum")
+            && weights.stream().anyMatch(it -> spelling(it).equals(spelling(given.getFirst())))
+        ? Exprs.map(divisor, Pairs::mapped)
+        : divisor;
+  }
+
+  private static Object spelling(Expr path) {
+    return switch (path) {
+      case Expr.Variable it -> it.name();
+      case Expr.Step it -> List.of(it.axis(), it.test(), it.predicates());
+      case Expr.Path it -> List.of(spelling(it.left()), spelling(it.right()));
+      default -> path;
+    };
+  }
+
+  private static Expr mapped(Expr path) {
+    return path instanceof Expr.Path(int at, Expr left, Expr right)
+        ? new Expr.SimpleMap(at, mapped(left), right)
+        : path;
   }
 
   private static boolean areOfAJoin(List<Gathered> variables) {
