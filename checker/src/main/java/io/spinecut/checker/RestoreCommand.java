@@ -8,6 +8,7 @@ import io.spinecut.checker.load.Api;
 import io.spinecut.checker.load.Ask;
 import io.spinecut.checker.load.Client;
 import io.spinecut.checker.load.Deadline;
+import io.spinecut.checker.load.Loggers;
 import io.spinecut.checker.load.Saved;
 import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
@@ -28,7 +29,9 @@ import picocli.CommandLine.Command;
  * What happens between the backup and the loss is rightly forgotten, so it is recorded apart from
  * the history that is judged.
  */
-@Command(name = "restore", description = "Lose all five voters, and restore an older backup.")
+@Command(
+    name = "restore",
+    description = "Lose all five voters, and restore a backup that was taken under load.")
 final class RestoreCommand extends RecordingCommand {
   private static final String DOCUMENT = "restored";
   private static final Duration MANY_HEALER_PASSES = Duration.ofSeconds(15);
@@ -55,8 +58,10 @@ final class RestoreCommand extends RecordingCommand {
     Saved kept = before.ingest(DOCUMENT, Client.newId(), recipe(1)).orElseThrow();
     Ask early = ask();
     before.query(early);
-    rig.catalog(rig.machines().getFirst(), "backup", backup.toString());
+    Loggers loggers = new Loggers();
     try (Api apart = connect(rig, forgotten)) {
+      loggers.appendAround(
+          apart, () -> rig.catalog(rig.machines().getFirst(), "backup", backup.toString()));
       Saved lost = client(apart).ingest(DOCUMENT, Client.newId(), recipe(2)).orElseThrow();
       Ask late = ask();
       client(apart).query(late);
@@ -85,6 +90,7 @@ final class RestoreCommand extends RecordingCommand {
         history.observe(
             Promise.RESTORE_IS_SAFE, shortage.isEmpty(), shortage.orElse("no file was deleted"));
         after.examine(next);
+        loggers.examine(judged);
       }
     }
   }
