@@ -429,6 +429,25 @@ describe("the console, on a real cluster", () => {
     await cluster.call("DELETE", "documents/novel");
   });
 
+  test("a long array stays JSON when it is read to its end", async () => {
+    const numbers = JSON.stringify(Array.from({ length: 100 }, (_, at) => at));
+    await cluster.call("PUT", "documents/series?format=json", `{"xs":${numbers}}`);
+    await tab.page.reload();
+    await tab.run("series", "//xs");
+    await tab.press("Whole text");
+    await tab.card("Result").getByText(numbers).waitFor();
+    await cluster.call("DELETE", "documents/series");
+  });
+
+  test("a long attribute can be read to its end", async () => {
+    await cluster.call("PUT", "documents/titled", `<r><p t="${"word ".repeat(100)}finis"/></r>`);
+    await tab.page.reload();
+    await tab.run("titled", "//p");
+    await tab.press("Whole text");
+    await tab.card("Result").getByText("finis").waitFor();
+    await cluster.call("DELETE", "documents/titled");
+  });
+
   test("opening a node adds nothing to the history", async () => {
     await tab.run("markup", "//a[@t]");
     await tab.press("Children");

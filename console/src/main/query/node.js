@@ -30,10 +30,11 @@ const RELATIVES = {
  */
 export function nodeView(node, source) {
   const value = element("span", { class: "value" }, shownValue(node));
+  const tag = element("code", {}, startTag(node));
   const view = element(
     "div",
     { class: "node" },
-    element("code", {}, startTag(node)),
+    tag,
     note(`position ${count(node.position)} · depth ${count(node.depth)}`),
     value,
   );
@@ -41,7 +42,7 @@ export function nodeView(node, source) {
   const buttons = view.appendChild(element("div", { class: "row" }));
   for (const [label, queryOf] of Object.entries(RELATIVES)) {
     const list = element("ul", { "aria-label": label, hidden: true });
-    const query = UNLISTED + queryOf(`//*[has-position(., ${node.position})]`);
+    const query = UNLISTED + queryOf(pathTo(node));
     const flip = () => {
       list.hidden = !list.hidden;
       toggle.setAttribute("aria-expanded", String(!list.hidden));
@@ -50,21 +51,38 @@ export function nodeView(node, source) {
     const toggle = buttons.appendChild(button(label, flip, { "aria-expanded": "false" }));
     view.append(list);
   }
-  if (node.cut) buttons.append(button("Whole text", () => showWhole(node, source, value)));
+  if (node.cut) buttons.append(button("Whole text", () => showWhole(node, source, tag, value)));
   return view;
+}
+
+/** @param {NodeCell} node */
+function pathTo({ position }) {
+  return `//*[has-position(., ${position})]`;
 }
 
 /**
  * @param {NodeCell} node
  * @param {Source} source
+ * @param {HTMLElement} tag
  * @param {HTMLElement} value
  */
-async function showWhole(node, { api, document, version, signal }, value) {
-  const query = `${UNLISTED}string(//*[has-position(., ${node.position})])`;
-  const request = { document, version, query };
+async function showWhole(node, { api, document, version, signal }, tag, value) {
+  const ignore = () => undefined;
+  /** @type {(id: string, query: string) => ReturnType<typeof answerOf>} */
+  const ask = (id, query) =>
+    answerOf(api, id, { document, version, query: UNLISTED + query }, ignore, signal);
+  const textOf = node.jsonType === "array" || node.jsonType === "object" ? "serialize" : "string";
   try {
-    const { answer } = await answerOf(api, newQueryId(), request, () => undefined, signal);
-    show(value, shownValue({ ...node, text: String(answer) }));
+    if (Object.keys(node.attributes).length > 0) {
+      const id = newQueryId();
+      await ask(id, pathTo(node));
+      const { rows } = await pageOf(api, id, { offset: 0, limit: 1, whole: true }, signal, ignore);
+      show(tag, startTag(/** @type {NodeCell} */ (rows[0]?.[0])));
+    }
+    if (node.text.endsWith("…")) {
+      const { answer } = await ask(newQueryId(), `${textOf}(${pathTo(node)})`);
+      show(value, shownValue({ ...node, text: String(answer) }));
+    }
   } catch (error) {
     show(value, shownValue(node), problem(error));
   }

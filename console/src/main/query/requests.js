@@ -51,14 +51,14 @@ export async function answerOf(api, id, request, onProgress, signal, onRetry) {
  *
  * @param {Api} api
  * @param {string} id
- * @param {{offset: number, limit: number}} rows
+ * @param {{offset: number, limit: number, whole?: boolean}} rows
  * @param {AbortSignal} signal
  * @param {(cause: Error) => void} onRetry
  * @returns {Promise<Table>}
  */
-export async function pageOf(api, id, { offset, limit }, signal, onRetry) {
+export async function pageOf(api, id, { offset, limit, whole }, signal, onRetry) {
   const path = `queries/${encodeURIComponent(id)}?offset=${offset}&limit=${limit}`;
-  return (await whenDone(api, path, signal, onRetry)).answer;
+  return (await whenDone(api, whole ? `${path}&whole=true` : path, signal, onRetry)).answer;
 }
 
 /**
