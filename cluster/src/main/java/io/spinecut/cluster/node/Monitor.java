@@ -243,9 +243,15 @@ final class Monitor {
       long now = System.nanoTime();
       long since = Math.min(now - answeredNanos, 2 * PING_TIMEOUT.toNanos());
       answeredNanos = now;
+      boolean late = Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED;
+      if (late && dispatcher.hasMovedWithin(member.getId(), PING_TIMEOUT)) {
+        // The ping is waiting behind tasks or results.
+        failingNanos = 0;
+        pending = false;
+        return;
+      }
       settle(null, failingNanos + since);
-      if (failingNanos > STALLED_AFTER.toNanos()
-          && Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED) {
+      if (late && failingNanos > STALLED_AFTER.toNanos()) {
         transfers.abandon(member.getAddress());
       }
     }

@@ -6,6 +6,7 @@ import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.tree.error.SpinecutException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class Dispatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
 
-  final Parcels parcels = new Parcels();
+  final Parcels parcels = new Parcels(this);
   final LongConsumer arrived;
   final PracticeOffers practice;
 
@@ -89,6 +90,15 @@ public final class Dispatcher implements AutoCloseable {
     return call(scheduler -> scheduler.canHelp(worker));
   }
 
+  /** Whether a request, a result or a part of one has lately crossed the link to this worker. */
+  public boolean hasMovedWithin(String worker, Duration time) {
+    return call(scheduler -> scheduler.stillNanos(worker) < time.toNanos());
+  }
+
+  void moved(String worker) {
+    run(scheduler -> scheduler.moved(worker));
+  }
+
   /** Takes no lock: see {@link Scheduler#assign}. */
   SuperstepRun assign(Job job, Superstep superstep) {
     return scheduler.assign(job, superstep);
@@ -107,7 +117,7 @@ public final class Dispatcher implements AutoCloseable {
     if (known != null && links.remove(call.worker(), known)) {
       known.close();
     }
-    return links.computeIfAbsent(call.worker(), _ -> new Link(channel));
+    return links.computeIfAbsent(call.worker(), worker -> new Link(channel, () -> moved(worker)));
   }
 
   void ended(Call call, SpinecutException cause) {

@@ -76,7 +76,9 @@ final class Hedging {
   Lateness judge(Call call, int running, long now) {
     long silence = call.silentNanos(now);
     long usual = Math.max(usualGapNanos, call.batchNanos());
-    if (now - call.heardNanos > policy.giveUp().toNanos()) {
+    // While its link moves, its request or its batches may be waiting behind other calls'.
+    if (Math.min(now - call.heardNanos, call.share.worker.stillNanos(now))
+        > policy.giveUp().toNanos()) {
       return Lateness.HOPELESS;
     }
     if (silence > Math.max(policy.lost().toNanos(), 8 * usual)) {

@@ -24,11 +24,17 @@ final class Link extends ClientCall.Listener<TaskResults> {
   private static final CallOptions ON_EVENT_LOOP = CallOptions.DEFAULT.withExecutor(Runnable::run);
 
   private final Channel channel;
+  private final Runnable moved;
   private final Map<Long, SentCall> calls = new ConcurrentHashMap<>();
   private @Nullable ClientCall<Order, TaskResults> stream;
   private volatile @Nullable SpinecutException broken;
 
-  Link(Channel channel) {
+  /** The highest number of a call that a batch has named. Only the event loop uses it. */
+  private long newestHeard;
+
+  /** {@code moved} is told when the request or the cancel of a call that is over has arrived. */
+  Link(Channel channel, Runnable moved) {
+    this.moved = moved;
     this.channel = channel;
   }
 
@@ -91,7 +97,14 @@ final class Link extends ClientCall.Listener<TaskResults> {
         batch.getLast() ? calls.remove(batch.getNumber()) : calls.get(batch.getNumber());
     if (call != null) {
       call.receive(batch);
+    } else if (batch.getLast() || batch.getNumber() > newestHeard || hasResults(batch)) {
+      moved.run();
     }
+    newestHeard = Math.max(newestHeard, batch.getNumber());
+  }
+
+  private static boolean hasResults(TaskResults batch) {
+    return batch.getResultsCount() > 0 || !batch.getPacked().getOutputs().isEmpty();
   }
 
   /** This may come inside {@link #start}, and the calls' retries take the locks of other links. */

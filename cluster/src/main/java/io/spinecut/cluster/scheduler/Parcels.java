@@ -3,6 +3,8 @@ package io.spinecut.cluster.scheduler;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Channel;
+import io.grpc.Status;
+import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.scheduler.proto.CallName;
 import io.spinecut.cluster.scheduler.proto.Part;
 import io.spinecut.cluster.scheduler.proto.TaskResults;
@@ -11,6 +13,14 @@ import io.spinecut.tree.memory.Heap;
 import io.spinecut.tree.memory.MemoryUse;
 import io.spinecut.tree.memory.Room;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /**
  * Moves what is too large for a call's own messages. The network holds a whole message outside the
@@ -23,21 +33,37 @@ final class Parcels {
 
   static final int PART_BYTES = 512 << 10;
 
-  /** A stalled transfer keeps others waiting for no longer than this. */
+  /** A part fails once nothing has crossed its link for this long. */
   private static final Duration PART_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  /** For each worker and direction. Many would share a slow link, and all end late together. */
+  private static final int PARTS_AT_ONCE = 2;
 
   // Apart, since a worker that waits for its request holds up others until it has run.
   private final Room sending = MemoryUse.PARCELS_SENT.room();
   private final Room fetching = MemoryUse.PARCELS_FETCHED.room();
 
+  private final Map<String, Semaphore> outward = new ConcurrentHashMap<>();
+  private final Map<String, Semaphore> inward = new ConcurrentHashMap<>();
+  private final Dispatcher dispatcher;
+
+  Parcels(Dispatcher dispatcher) {
+    this.dispatcher = dispatcher;
+  }
+
   /** Gives a worker the rest of its request, as if the arrays were one. */
-  void supply(Channel worker, CallName call, byte[]... arrays) throws InterruptedException {
+  void supply(String worker, Channel channel, CallName call, byte[]... arrays)
+      throws InterruptedException {
     long offset = 0;
     for (byte[] array : arrays) {
       for (int from = 0; from < array.length; from += PART_BYTES) {
         Part.Builder part = Part.newBuilder().setCall(call).setOffset(offset + from);
         try (var _ = sending.enter(PART_BYTES)) {
-          var _ = stub(worker).supply(part.setBytes(part(array, from)).build());
+          part.setBytes(part(array, from));
+          var _ =
+              move(worker, outward, () -> TasksGrpc.newFutureStub(channel).supply(part.build()));
         }
       }
       offset += array.length;
@@ -45,13 +71,17 @@ final class Parcels {
   }
 
   /** The result with the output that it announced. */
-  TaskResults.Result fetch(Channel worker, CallName call, TaskResults.Result announced)
+  TaskResults.Result fetch(
+      String worker, Channel channel, CallName call, TaskResults.Result announced)
       throws InterruptedException {
     try (var _ = fetching.enter(announced.getParcelBytes())) {
       byte[] output = Heap.within(() -> Heap.bytes(announced.getParcelBytes()));
       Part.Builder wanted = Part.newBuilder().setCall(call).setSlot(announced.getSlot());
       for (int from = 0; from < output.length; from += PART_BYTES) {
-        stub(worker).fetch(wanted.setOffset(from).build()).getBytes().copyTo(output, from);
+        wanted.setOffset(from);
+        move(worker, inward, () -> TasksGrpc.newFutureStub(channel).fetch(wanted.build()))
+            .getBytes()
+            .copyTo(output, from);
       }
       return announced.toBuilder().setOutput(UnsafeByteOperations.unsafeWrap(output)).build();
     }
@@ -61,7 +91,35 @@ final class Parcels {
     return UnsafeByteOperations.unsafeWrap(array, from, Math.min(PART_BYTES, array.length - from));
   }
 
-  private static TasksGrpc.TasksBlockingStub stub(Channel worker) {
-    return TasksGrpc.newBlockingStub(worker).withDeadlineAfter(PART_TIMEOUT);
+  private <T> T move(String worker, Map<String, Semaphore> direction, Supplier<Future<T>> part)
+      throws InterruptedException {
+    Semaphore turns = direction.computeIfAbsent(worker, _ -> new Semaphore(PARTS_AT_ONCE, true));
+    long startNanos = System.nanoTime();
+    turns.acquire();
+    try {
+      return await(part.get(), worker, startNanos);
+    } finally {
+      turns.release();
+    }
+  }
+
+  private <T> T await(Future<T> part, String worker, long startNanos) throws InterruptedException {
+    try {
+      while (System.nanoTime() - startNanos < PART_TIMEOUT.toNanos()
+          || dispatcher.hasMovedWithin(worker, PART_TIMEOUT)) {
+        try {
+          T moved = part.get(POLL.toNanos(), TimeUnit.NANOSECONDS);
+          dispatcher.moved(worker);
+          return moved;
+        } catch (TimeoutException notYet) {
+          // It may be behind other calls' bytes.
+        }
+      }
+      throw Status.DEADLINE_EXCEEDED.withDescription("its link stands still").asRuntimeException();
+    } catch (ExecutionException e) {
+      throw RpcErrors.fromStatus(e);
+    } finally {
+      part.cancel(true);
+    }
   }
 }

@@ -106,6 +106,9 @@ public final class Scheduler {
     SuperstepRun run = call.run;
     call.share.worker.suspect = false;
     call.share.worker.busy = batch.busy();
+    if (!call.everHeard || !batch.outcomes().isEmpty()) {
+      call.share.worker.moved(now);
+    }
     hedging.heard(call, now);
     if (!run.open.contains(call)) {
       return;
@@ -134,6 +137,18 @@ public final class Scheduler {
       hedge(run, now);
     }
     settle(run, now);
+  }
+
+  /** Something that is no open call's batch has crossed the link to this worker. */
+  void moved(String worker) {
+    long now = clock.getAsLong();
+    worker(worker).moved(now);
+    worker(worker).heard(0, now);
+  }
+
+  /** How long no request, result or part of one has crossed the link to this worker. */
+  long stillNanos(String worker) {
+    return worker(worker).stillNanos(clock.getAsLong());
   }
 
   /** The call is over. Whatever it has not returned goes to other copies at once. */

@@ -128,14 +128,16 @@ final class SentCall {
       return;
     }
     if (batch.getWantsRest()) {
-      move(channel -> dispatcher.parcels.supply(channel, name, call.superstep().shared(), tasks()));
+      move(channel ->
+          dispatcher.parcels.supply(
+              call.worker(), channel, name, call.superstep().shared(), tasks()));
     }
     long bytes = batch.getPacked().getOutputs().size();
     for (TaskResults.Result result : batch.getResultsList()) {
       bytes += result.getOutput().size();
       if (result.getParcelBytes() > 0) {
         move(channel -> {
-          var whole = dispatcher.parcels.fetch(channel, name, result);
+          var whole = dispatcher.parcels.fetch(call.worker(), channel, name, result);
           deliver(batch.toBuilder().clearPacked().clearResults().addResults(whole).build());
         });
       }

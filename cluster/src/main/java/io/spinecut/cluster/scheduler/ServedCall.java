@@ -106,6 +106,11 @@ final class ServedCall {
     }
   }
 
+  /** Behind a full link, a run of cancelled calls would otherwise look like silence. */
+  synchronized void cancel() {
+    write(TaskResults.newBuilder().setLast(true));
+  }
+
   synchronized void refuse(SpinecutException error) {
     write(TaskResults.newBuilder().setLast(true).setRefusal(Failures.encode(error)));
   }
@@ -309,8 +314,9 @@ final class ServedCall {
         end();
       }
     } catch (RuntimeException | OutOfMemoryError e) {
-      // The call falls silent, and the coordinator turns to other copies.
+      // The coordinator would wait for this call for as long as others use the link.
       end();
+      session.breakOff();
       LOG.atWarn().addKeyValue("query", request.getQueryId()).setCause(e).log("a reply failed");
     }
     sentNanos = System.nanoTime();

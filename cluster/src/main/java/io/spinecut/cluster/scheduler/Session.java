@@ -1,5 +1,6 @@
 package io.spinecut.cluster.scheduler;
 
+import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.scheduler.proto.Order;
@@ -72,7 +73,7 @@ final class Session implements StreamObserver<Order> {
   public void onNext(Order order) {
     switch (order.getKindCase()) {
       case REQUEST -> accept.accept(this, order.getRequest());
-      case CANCELLED -> call(order.getCancelled()).ifPresent(ServedCall::end);
+      case CANCELLED -> call(order.getCancelled()).ifPresent(ServedCall::cancel);
       case DEFERRAL ->
           call(order.getDeferral().getNumber())
               .ifPresent(
@@ -89,6 +90,16 @@ final class Session implements StreamObserver<Order> {
   /** A coordinator only ever cancels. */
   @Override
   public void onCompleted() {
+    end();
+  }
+
+  /** Ends all its calls, in a way that their coordinator hears of. */
+  void breakOff() {
+    synchronized (this) {
+      if (over.complete(true)) {
+        replies.onError(Status.UNAVAILABLE.withDescription("a reply failed").asException());
+      }
+    }
     end();
   }
 

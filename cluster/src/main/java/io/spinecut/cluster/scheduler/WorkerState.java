@@ -63,6 +63,8 @@ final class WorkerState {
   private volatile long observedNanos;
   private boolean everHeard;
   private long heardNanos;
+  private boolean everMoved;
+  private long movedNanos;
   private long longestGapNanos;
   private long longestGapEndNanos;
 
@@ -147,6 +149,17 @@ final class WorkerState {
 
   long silentNanos(long now) {
     return everHeard ? now - heardNanos : Long.MAX_VALUE;
+  }
+
+  /** A request, a result or a part of one has crossed its link. An empty batch is none of these. */
+  void moved(long now) {
+    everMoved = true;
+    movedNanos = now;
+  }
+
+  /** How long nothing has {@link #moved}. */
+  long stillNanos(long now) {
+    return everMoved ? now - movedNanos : Long.MAX_VALUE;
   }
 
   void heard(long gapNanos, long now) {

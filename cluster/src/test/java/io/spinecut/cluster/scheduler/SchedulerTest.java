@@ -526,7 +526,7 @@ class SchedulerTest {
     return worker;
   }
 
-  private static Network recordingTo(List<Call> calls) {
+  static Network recordingTo(List<Call> calls) {
     return new Network() {
       @Override
       public void send(Call call) {
