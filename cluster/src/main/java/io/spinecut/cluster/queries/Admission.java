@@ -161,7 +161,7 @@ final class Admission {
                   < pressure.places() + pressure.line()
               && (waiting < pressure.line() || mayStart(user, expected));
       if (!hasRoom && !(user.coming == 0 && (needsSample(user) || hasPrecedence(user, expected)))) {
-        user.demand.refusedUnread(now);
+        user.demand.unpriced(now);
         throw refuse();
       }
       countComing(user, 1);
@@ -199,7 +199,7 @@ final class Admission {
       if (waiting >= pressure.line()
           && !mayStart(user, expected)
           && !hasPrecedence(user, expected)) {
-        user.demand.refused(expected, now);
+        chargeRefusal(user, kind);
         throw refuse();
       }
       pressure.arrived();
@@ -231,14 +231,33 @@ final class Admission {
 
   private void learn(Ticket ticket, Work work) {
     long nanos = QueryCosts.LEAST_NANOS + work.taskNanos();
-    ticket.user.demand.ran(nanos, now);
-    all.ran(nanos, now);
-    if (!ticket.eviction.isDone()) {
+    double expected = costs.nanos(ticket.kind);
+    if (work.finished() || nanos > expected) {
+      ticket.user.demand.ran(nanos, now);
+      all.ran(nanos, now);
       costs.ran(ticket.kind, (double) nanos);
-      if (ticket.holdsCostlyPlace()) {
-        pressure.costlyEnded(work.busyShare());
-      }
+    } else if (costs.knows(ticket.kind)) {
+      ticket.user.demand.failed(nanos, expected, now);
+      all.failed(nanos, expected, now);
+    } else {
+      ticket.user.demand.unpriced(now);
     }
+    if (work.finished() && ticket.holdsCostlyPlace()) {
+      pressure.costlyEnded(work.busyShare());
+    }
+  }
+
+  private void chargeRefusal(User user, QueryCosts.Kind kind) {
+    if (costs.knows(kind)) {
+      user.demand.refused(costs.nanos(kind), now);
+    } else {
+      user.demand.unpriced(now);
+    }
+  }
+
+  /** The work that a user has lately asked for, with his next query, in nanoseconds of tasks. */
+  double askedBy(String name) {
+    return change(() -> askedBy(userWithRoomFor(name, 0)));
   }
 
   synchronized int running() {
@@ -416,7 +435,7 @@ final class Admission {
     while (waiting > pressure.line()) {
       Ticket refused = greediest().waiting.getLast();
       remove(refused);
-      refused.user.demand.refused(refused.expectedNanos, now);
+      chargeRefusal(refused.user, refused.kind);
       news.add(() -> refused.turn.completeExceptionally(full("queries waiting")));
     }
   }

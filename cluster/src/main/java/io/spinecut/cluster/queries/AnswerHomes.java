@@ -90,10 +90,10 @@ public final class AnswerHomes {
     return reply;
   }
 
-  void renew(String home, AnswerClaim claim) {
-    if (answering.contains(home)) {
-      var _ = call(home, claim, RecentAnswersStub::claim);
-    }
+  CompletableFuture<Optional<ClaimReply>> renew(String home, AnswerClaim claim) {
+    return answering.contains(home)
+        ? call(home, claim, RecentAnswersStub::claim)
+        : CompletableFuture.completedFuture(Optional.empty());
   }
 
   void settle(String home, Settlement settlement) {

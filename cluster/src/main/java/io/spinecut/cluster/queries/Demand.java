@@ -14,7 +14,7 @@ final class Demand {
   private double runs;
   private double refusals;
   private double refusedWork;
-  private double unread;
+  private double unpriced;
   private long changedNanos;
 
   Demand(long now) {
@@ -27,16 +27,22 @@ final class Demand {
     runs++;
   }
 
+  /** One that ended without its answer has asked for all that it was expected to take. */
+  void failed(long workNanos, double expectedNanos, long now) {
+    ran(workNanos, now);
+    refusedWork += Math.max(0, expectedNanos - (double) workNanos);
+  }
+
   void refused(double expectedNanos, long now) {
     fade(now);
     refusedWork += expectedNanos;
     refusals++;
   }
 
-  /** It counts at what his other queries prove to cost, even later ones. */
-  void refusedUnread(long now) {
+  /** Its cost is unknown, so it counts at what his other queries prove to cost, even later ones. */
+  void unpriced(long now) {
     fade(now);
-    unread++;
+    unpriced++;
   }
 
   /** Whether nothing is known of what his queries cost. */
@@ -48,14 +54,14 @@ final class Demand {
     return work * left(now);
   }
 
-  /** What one query has taken in the mean. */
+  /** What one query takes in the mean. */
   double typical() {
-    return runs == 0 ? QueryCosts.LEAST_NANOS : work / runs;
+    return guess(QueryCosts.LEAST_NANOS);
   }
 
   /** With what was refused. */
   double asked(double usualNanos, long now) {
-    return (work + refusedWork + unread * guess(usualNanos)) * left(now);
+    return (work + refusedWork + unpriced * guess(usualNanos)) * left(now);
   }
 
   /** For a query that hasn't been read: the mean of his others, or else {@code usualNanos}. */
@@ -77,7 +83,7 @@ final class Demand {
     runs *= left;
     refusals *= left;
     refusedWork *= left;
-    unread *= left;
+    unpriced *= left;
     changedNanos = now;
   }
 }

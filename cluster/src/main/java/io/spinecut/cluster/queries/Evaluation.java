@@ -1,5 +1,6 @@
 package io.spinecut.cluster.queries;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.exchange.Pin;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -87,6 +89,11 @@ final class Evaluation {
     this.versions = versions;
   }
 
+  /** The same, not yet started. */
+  Evaluation afresh() {
+    return new Evaluation(key, query, page, versions, method, shortcut);
+  }
+
   boolean reads(QueryVersions other) {
     return versions.hasFilesOf(other);
   }
@@ -144,6 +151,16 @@ final class Evaluation {
     }
   }
 
+  /** Whether {@link #join} would return or throw at once, after waiting up to this long. */
+  boolean endsWithin(Duration patience) {
+    try {
+      var _ = Uninterruptibles.getUninterruptibly(outcome, patience);
+      return true;
+    } catch (ExecutionException | TimeoutException e) {
+      return outcome.isDone();
+    }
+  }
+
   /** Cancels the tasks, unless they have all ended. */
   void stop() {
     if (!outcome.isDone()) {
@@ -162,8 +179,10 @@ final class Evaluation {
 
   Work work() {
     ClusterExecutor running = executor;
-    long taskNanos = timeline().stream().mapToLong(SuperstepStats::getTaskNanos).sum();
-    return running == null ? Work.NONE : new Work(taskNanos, running.busyShare());
+    Work work = running == null ? Work.NONE : Work.of(running);
+    return outcome.state() == Future.State.SUCCESS && !outcome.resultNow().hasFailure()
+        ? work
+        : work.unfinished();
   }
 
   private void run(Evaluator evaluator) {

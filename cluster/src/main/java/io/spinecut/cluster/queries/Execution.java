@@ -29,12 +29,11 @@ final class Execution {
 
   final Key key;
   final QueryEntry entry;
-  final Evaluation evaluation;
   final Admission.Ticket ticket;
-  final Duration timeout;
   final long startNanos;
   final CompletableFuture<QueryState.Done> result = new CompletableFuture<>();
-  final Joiners joiners = new Joiners();
+  final Deadlines deadlines;
+  volatile Evaluation evaluation;
 
   /** When the hold on the version was last renewed; the maximum while a renewal is under way. */
   volatile long renewedNanos;
@@ -52,9 +51,19 @@ final class Execution {
     this.entry = entry;
     this.evaluation = evaluation;
     this.ticket = ticket;
-    this.timeout = timeout;
+    this.deadlines = new Deadlines(timeout, startNanos);
     this.startNanos = startNanos;
     this.renewedNanos = startNanos;
+  }
+
+  /** Drops the work so far, for an evaluation that has yet to be started. */
+  void standBy() {
+    Evaluation dropped = evaluation;
+    evaluation = dropped.afresh();
+    dropped.stop();
+    if (result.isDone()) {
+      evaluation.stop();
+    }
   }
 
   /** Throws what the attempt failed with. */

@@ -121,6 +121,16 @@ final class Executions {
     }
   }
 
+  /** Fails the attempt if no request for it has any time left. */
+  void enforceDeadline(Execution execution) {
+    if (!execution.result.isDone()) {
+      execution
+          .deadlines
+          .endIfPassed(System.nanoTime())
+          .ifPresent(timeout -> fail(execution, Leases.pastDeadline(timeout)));
+    }
+  }
+
   void fail(Execution execution, SpinecutException error) {
     end(
         execution,

@@ -56,13 +56,12 @@ final class Leases implements AutoCloseable {
                 RENEW_RUNNING.toMillis(),
                 RENEW_QUEUED.toMillis()));
     for (Execution execution : executions.all()) {
+      executions.enforceDeadline(execution);
       Duration interval = execution.ticket.turn.isDone() ? renewRunning : RENEW_QUEUED;
       if (execution.result.isDone()) {
         if (now - execution.endedNanos > LEASE.toNanos()) {
           executions.forget(execution);
         }
-      } else if (now - execution.startNanos > execution.timeout.toNanos()) {
-        executions.fail(execution, pastDeadline(execution.timeout));
       } else if (execution.renewedNanos < now - interval.toNanos()) {
         execution.renewedNanos = Long.MAX_VALUE;
         Thread.ofVirtual().name("query-lease").start(() -> renew(execution));
@@ -75,7 +74,8 @@ final class Leases implements AutoCloseable {
         "DEADLINE_EXCEEDED", "the query took longer than " + timeout.toMillis() + " ms");
   }
 
-  private void renew(Execution execution) {
+  /** Ends the attempt if its query has ended elsewhere. */
+  void renew(Execution execution) {
     QueryVersions reading = QueryVersions.of(execution.entry);
     try {
       if (execution.key.laterPage() != null) {

@@ -32,6 +32,11 @@ final class QueryCosts {
     known.asMap().merge(kind, nanos, (old, latest) -> old + LEARNING_RATE * (latest - old));
   }
 
+  /** Whether a query on its document has lately been answered. */
+  boolean knows(Kind kind) {
+    return known.asMap().containsKey(kind.anyText());
+  }
+
   /** One on an unknown document is taken to be cheap, since only running it can tell. */
   double nanos(Kind kind) {
     double onItsDocument = known.asMap().getOrDefault(kind.anyText(), (double) LEAST_NANOS);

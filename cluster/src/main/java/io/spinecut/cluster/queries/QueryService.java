@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * Answers queries, each ID at most once. A query is pinned to a version in the catalog's ledger,
  * run, and recorded there, and the caller sees only what the ledger then holds. So any number of
  * coordinators may run the same ID at once, and adopting a dead coordinator's query is no more than
- * running it. A short query is pinned and recorded at once: see {@link Speculation}.
+ * running it. {@link Rivals} spares the workers the double work. A short query is pinned and
+ * recorded at once: see {@link Speculation}.
  */
 public final class QueryService implements AutoCloseable {
   /**
@@ -142,9 +143,14 @@ public final class QueryService implements AutoCloseable {
     QueryEntry asked = Outcomes.asOf(undated, request.asOf());
     Key key = new Key(user, id, null);
     Execution known = executions.get(key);
-    return known != null && asksTheSame(known.entry, asked)
-        ? join(known, request.timeout(), System.nanoTime(), wait)
-        : begin(key, asked, request, wait);
+    if (known != null && asksTheSame(known.entry, asked)) {
+      long now = System.nanoTime();
+      if (!known.deadlines.endedBefore(known.deadlines.of(request.timeout(), now))) {
+        return join(known, request.timeout(), now, wait);
+      }
+      executions.forget(known);
+    }
+    return begin(key, asked, request, wait);
   }
 
   /** The query's state, adopting it if it is not running here. */
@@ -183,13 +189,17 @@ public final class QueryService implements AutoCloseable {
     return new Key(entry.getUser(), entry.getId(), new Page(0, 0), storing);
   }
 
-  /** The attempt is another request's, and so it goes on when this one's time is up. */
+  /** When this request's time is up, the attempt goes on only if another's is not. */
   private QueryState join(Execution attempt, Duration timeout, long startNanos, Duration wait) {
-    long deadline = attempt.joiners.deadlineOf(timeout, startNanos);
+    long deadline = attempt.deadlines.of(timeout, startNanos);
     Duration left = Duration.ofNanos(deadline - System.nanoTime());
     QueryState state = executions.await(attempt, Collections.min(List.of(wait, left)));
     if (state instanceof QueryState.Running && left.compareTo(wait) <= 0) {
-      attempt.joiners.passed(deadline);
+      executions.enforceDeadline(attempt);
+      attempt.deadlines.told(timeout, deadline);
+      if (executions.await(attempt, Duration.ZERO) instanceof QueryState.Done justInTime) {
+        return justInTime;
+      }
       throw Leases.pastDeadline(timeout);
     }
     return state;
@@ -221,12 +231,13 @@ public final class QueryService implements AutoCloseable {
   /** The same for a query that may name other documents. */
   public Query.Result answerUnrecorded(
       String user, QueryVersions versions, Query query, Page page, BooleanSupplier abandoned) {
-    Admission.Ticket ticket = admission.enter(user, 0);
+    var kind = new QueryCosts.Kind(versions.own().getDocument(), query.text().hashCode());
+    Admission.Ticket ticket = admission.enter(user, 0, kind);
+    Unrecorded unrecorded = new Unrecorded(catalog, versions, abandoned);
     try {
-      return new Unrecorded(catalog, versions, abandoned)
-          .answer(user, ticket, evaluator, drivers, query, page);
+      return unrecorded.answer(user, ticket, evaluator, drivers, query, page);
     } finally {
-      admission.leave(ticket, Work.NONE);
+      admission.leave(ticket, unrecorded.work());
     }
   }
 
@@ -284,7 +295,7 @@ public final class QueryService implements AutoCloseable {
             ? leases.holdingForRows(reusing)
             : reusing;
     try (Start start = new Start(key, asked, query, shortcut, request.bytes())) {
-      Duration spent = start.awaitTurn(Collections.min(List.of(LONGEST_UNPINNED, timeout, wait)));
+      start.awaitTurn(Collections.min(List.of(LONGEST_UNPINNED, timeout, wait)));
       Duration patience = Collections.min(List.of(Speculation.LONGEST, timeout, wait));
       Speculation.Early early =
           speculation
@@ -295,7 +306,7 @@ public final class QueryService implements AutoCloseable {
       Speculation.Pinned pinned = speculation.pin(asked, early);
       return early != null && pinned.recorded()
           ? executions.answered(key, pinned.entry(), early.outcome(), start.nanos)
-          : start.run(pinned.entry(), request.storing(), timeout, wait.minus(spent));
+          : start.run(pinned.entry(), request.storing(), timeout, wait);
     }
   }
 
@@ -354,11 +365,8 @@ public final class QueryService implements AutoCloseable {
       ticket = admission.enter(key.user(), Math.max(bytes, asked.getSerializedSize()), kind);
     }
 
-    /** Returns how long it waited. Throws if the query loses its place in line meanwhile. */
-    Duration awaitTurn(Duration patience) {
-      if (ticket.turn.state() == Future.State.SUCCESS) {
-        return Duration.ZERO;
-      }
+    /** Throws if the query loses its place in line meanwhile. */
+    void awaitTurn(Duration patience) {
       try {
         var _ = ticket.turn.get(patience.toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException e) {
@@ -369,7 +377,6 @@ public final class QueryService implements AutoCloseable {
         Thread.currentThread().interrupt();
         throw shuttingDown();
       }
-      return Duration.ofNanos(System.nanoTime() - nanos);
     }
 
     /** Begins on a version that is only a guess, unless the query must wait for its turn. */
@@ -415,23 +422,24 @@ public final class QueryService implements AutoCloseable {
               : evaluate(entry, storing);
       Execution fresh = new Execution(key, entry, work, ticket, timeout, nanos);
       Execution rival = executions.add(fresh);
+      Duration left = wait.minusNanos(System.nanoTime() - nanos);
       if (rival != null) {
         close();
-        return join(rival, timeout, nanos, wait);
+        return join(rival, timeout, nanos, left);
       }
       taken = true;
       var _ =
           ticket.eviction.whenComplete(
               (_, why) -> executions.fail(fresh, RpcErrors.fromStatus(why)));
       var _ = ticket.turn.whenComplete((_, refusal) -> drive(fresh, refusal));
-      return executions.await(fresh, wait);
+      return join(fresh, timeout, nanos, left);
     }
 
     @Override
     public void close() {
       if (!taken) {
         stop(evaluation);
-        admission.leave(ticket, evaluation == null ? Work.NONE : evaluation.work());
+        admission.leave(ticket, evaluation == null ? Work.NONE.unfinished() : evaluation.work());
       }
     }
   }
@@ -448,11 +456,28 @@ public final class QueryService implements AutoCloseable {
       executions.fail(execution, RpcErrors.fromStatus(refusal));
       return;
     }
-    execution.evaluation.pinned();
-    execution.evaluation.start(evaluator, drivers, execution.ticket);
+    start(execution);
     Thread.ofVirtual()
         .name("query")
         .start(() -> executions.end(execution, () -> record(execution)));
+  }
+
+  private void start(Execution execution) {
+    execution.evaluation.pinned();
+    execution.evaluation.start(evaluator, drivers, execution.ticket);
+  }
+
+  private QueryOutcome outcomeOf(Execution execution) {
+    if (reuse != null
+        && execution.key.laterPage() == null
+        && !execution.evaluation.endsWithin(Reuse.RENEW)) {
+      new Rivals(reuse.homes, execution)
+          .watch(() -> {
+            leases.renew(execution);
+            start(execution);
+          });
+    }
+    return execution.evaluation.join();
   }
 
   private static QueryOutcome timed(
@@ -465,7 +490,7 @@ public final class QueryService implements AutoCloseable {
 
   private QueryState.Done record(Execution execution) {
     Supplier<QueryOutcome> attempt =
-        () -> timed(execution.evaluation.join(), execution.startNanos, execution.ticket);
+        () -> timed(outcomeOf(execution), execution.startNanos, execution.ticket);
     return execution.key.laterPage() != null
         ? recorder.laterPage(execution.entry, attempt)
         : recorder.firstPage(execution.entry, attempt);

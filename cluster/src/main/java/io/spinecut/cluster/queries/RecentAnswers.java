@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A catalog node's share of the recent answers, and of the claims of queries that are computing
- * one. It is only a cache, apart from the catalog: losing any of it costs a run. {@link Reuse} is
- * its client.
+ * one. It is only a cache, apart from the catalog: losing any of it costs a run. {@link Reuse} and
+ * {@link Rivals} are its clients.
  */
 public final class RecentAnswers extends RecentAnswersGrpc.RecentAnswersImplBase
     implements RpcServer.NonBlocking {
@@ -35,7 +35,7 @@ public final class RecentAnswers extends RecentAnswersGrpc.RecentAnswersImplBase
   private static final int MOST_CLAIMS = 50_000;
   private static final int BYTES_BESIDE_AN_ANSWER = 512;
 
-  private record Run(String claimant, CountDownLatch ended) {}
+  private record Run(String claimant, int progress, CountDownLatch ended) {}
 
   /** An outcome by its key, and the outputs of tasks by their series. */
   private final Cache<ByteString, ClaimReply> answers;
@@ -94,11 +94,13 @@ public final class RecentAnswers extends RecentAnswersGrpc.RecentAnswersImplBase
       return null;
     }
     Run run = runs.getIfPresent(claim.getKey());
-    if (run != null && !run.claimant.equals(claim.getClaimant())) {
+    if (run != null
+        && !run.claimant.equals(claim.getClaimant())
+        && run.progress >= claim.getProgress()) {
       return run;
     }
-    runs.put(
-        claim.getKey(), run != null ? run : new Run(claim.getClaimant(), new CountDownLatch(1)));
+    CountDownLatch ended = run != null ? run.ended : new CountDownLatch(1);
+    runs.put(claim.getKey(), new Run(claim.getClaimant(), claim.getProgress(), ended));
     return null;
   }
 

@@ -32,9 +32,9 @@ public final class Reuse implements AutoCloseable {
   /** After so many others have failed to give the answer, a query computes it by itself. */
   private static final int MOST_RUNNERS = 2;
 
-  private static final Duration RENEW = RecentAnswers.CLAIM.dividedBy(3);
+  static final Duration RENEW = RecentAnswers.CLAIM.dividedBy(3);
 
-  private final AnswerHomes homes;
+  final AnswerHomes homes;
   private final Set<Attempt> running = ConcurrentHashMap.newKeySet();
   private final Chore upkeep;
 
@@ -44,8 +44,9 @@ public final class Reuse implements AutoCloseable {
   }
 
   private void keepUp() {
-    running.forEach(
-        attempt -> homes.renew(attempt.home, attempt.claim.toBuilder().clearSeries().build()));
+    for (Attempt attempt : running) {
+      var _ = homes.renew(attempt.home, attempt.claim.toBuilder().clearSeries().build());
+    }
     homes.check();
   }
 

@@ -29,6 +29,7 @@ final class Unrecorded {
   private final BooleanSupplier abandoned;
   private final long startNanos = System.nanoTime();
   private long renewedNanos = startNanos;
+  private Work work = Work.NONE.unfinished();
 
   Unrecorded(Catalog catalog, QueryVersions versions, BooleanSupplier abandoned) {
     this.catalog = catalog;
@@ -46,19 +47,29 @@ final class Unrecorded {
     Evaluator.Opened opened =
         await(ticket.turn.thenApplyAsync(_ -> evaluator.open(user + "/export", versions), drivers));
     opened.executor().chargeTo(user);
+    CompletableFuture<Query.Result> run =
+        CompletableFuture.supplyAsync(() -> opened.run(query, page, Pin.NOT_NEEDED), drivers);
+    var _ = ticket.eviction.exceptionally(run::completeExceptionally);
     try {
-      return await(
-          CompletableFuture.supplyAsync(() -> opened.run(query, page, Pin.NOT_NEEDED), drivers));
+      Query.Result result = await(run);
+      work = Work.of(opened.executor());
+      return result;
     } catch (SpinecutException e) {
       opened.executor().stop(e);
+      work = Work.of(opened.executor()).unfinished();
       throw e;
     }
   }
 
-  private <T> T await(Future<T> work) {
+  /** What {@link #answer} took, however it ended. */
+  Work work() {
+    return work;
+  }
+
+  private <T> T await(Future<T> step) {
     while (true) {
       try {
-        return work.get(UPKEEP.toNanos(), TimeUnit.NANOSECONDS);
+        return step.get(UPKEEP.toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException e) {
         keepUp();
       } catch (ExecutionException e) {
