@@ -9,6 +9,7 @@ import io.spinecut.checker.load.Api;
 import io.spinecut.checker.load.Ask;
 import io.spinecut.checker.load.Client;
 import io.spinecut.checker.load.Deadline;
+import io.spinecut.checker.load.Unanswered;
 import io.spinecut.checker.model.Question;
 import io.spinecut.checker.model.Recipe;
 import io.spinecut.checker.rig.Machine;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -45,6 +47,8 @@ final class OverloadCommand extends RecordingCommand {
   private final AtomicBoolean over = new AtomicBoolean();
   private final AtomicInteger answered = new AtomicInteger();
   private final Queue<Refused> refused = new ConcurrentLinkedQueue<>();
+
+  private final Unanswered unanswered = new Unanswered();
 
   private record Refused(Api user, Ask ask) {}
 
@@ -73,6 +77,7 @@ final class OverloadCommand extends RecordingCommand {
     }
     Machine victim = rig.machines().get(random.nextInt(rig.machines().size()));
     long start = history.now();
+    long killedAt;
     try (ExecutorService collectors = Executors.newVirtualThreadPerTaskExecutor();
         ExecutorService crowd = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
@@ -82,7 +87,7 @@ final class OverloadCommand extends RecordingCommand {
           var _ = crowd.submit(() -> press(user, own, collectors));
         }
         watch(rig, quiet, random, "with every machine");
-        long killedAt = history.now();
+        killedAt = history.now();
         boolean killed = victim.voter().kill();
         killed &= victim.worker().kill();
         watch(rig, quiet, random, "without one");
@@ -93,6 +98,10 @@ final class OverloadCommand extends RecordingCommand {
         over.set(true);
       }
     }
+    unanswered.excuse(victim.url(), killedAt, history.now());
+    Optional<String> silence = unanswered.summary(start);
+    history.observe(
+        Promise.NO_COLLAPSE, silence.isEmpty(), silence.orElse("every request gets a reply"));
     history.add(
         new Event.Injection(
             "overload",
@@ -125,6 +134,7 @@ final class OverloadCommand extends RecordingCommand {
     while (reply.status() == 202) {
       reply = user.ask(reply.coordinator(), ask, true, 3_000);
     }
+    unanswered.note(reply);
     if (reply.status() == 429) {
       refused.add(new Refused(user, ask));
     } else if (reply.status() == 200) {
