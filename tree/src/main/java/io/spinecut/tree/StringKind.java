@@ -69,6 +69,12 @@ public enum StringKind {
   /** Stands for bytes that are no zone. */
   public static final int NO_ZONE = Integer.MIN_VALUE;
 
+  /** The {@link #formToEquate} of a timestamp that has no zone. */
+  public static final int WITHOUT_ZONE = TIMESTAMP.form(1);
+
+  /** That of one with any offset but zero. */
+  public static final int WITH_OFFSET = TIMESTAMP.form(2);
+
   public static StringKind of(int form) {
     return KINDS[form & (1 << KIND_BITS) - 1];
   }
@@ -85,6 +91,33 @@ public enum StringKind {
   /** Whether a timestamp names its zone. One that doesn't has the form of UTC. */
   public static boolean hasZone(String timestamp) {
     return !timestamp.substring(MINUTE_END).matches("[0-9:.]*");
+  }
+
+  /** A timestamp's offset in minutes, or for a zone that has only a name, a number past all. */
+  public static int zoneOf(int form) {
+    return form >> KIND_BITS + LAYOUT_BITS + 1;
+  }
+
+  /** Whether a timestamp's zone is only a name, such as {@code EST}, or is out of range. */
+  public static boolean hasUnknownOffset(int form) {
+    return Math.abs(zoneOf(form)) > TimeSpan.MAX_OFFSET;
+  }
+
+  /**
+   * The form, in which timestamps differ only by what is known of their zones: nothing, that it is
+   * UTC, that it is some other offset, or a name.
+   */
+  public static int formToEquate(Slice text) {
+    int form = formOf(text);
+    if (of(form) != TIMESTAMP) {
+      return form;
+    }
+    if (skipClock(text.bytes(), text.start() + MINUTE_END, text.end()) == text.end()) {
+      return WITHOUT_ZONE;
+    }
+    return zoneOf(form) == 0 || hasUnknownOffset(form)
+        ? TIMESTAMP.form(2 * zoneOf(form) << LAYOUT_BITS)
+        : WITH_OFFSET;
   }
 
   public boolean beginsAsIsoDate() {

@@ -11,6 +11,7 @@ import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Groups;
+import io.spinecut.query.lower.value.InstantKeys;
 import io.spinecut.query.lower.value.KeyLookup;
 import io.spinecut.query.lower.value.Keys;
 import io.spinecut.query.lower.value.Lists;
@@ -543,7 +544,7 @@ final class Flwors {
     if (!bound.containsAll(names)) {
       throw Refusal.unsupported("'group by' takes variables of its own FLWOR: write $key := ...");
     }
-    Groups groups = new Groups(tuples, keys);
+    Groups groups = new Groups(tuples, InstantKeys.spelledAlike(tuples, keys));
     List<SortKey> memberOrder = SortKey.then(order, tuples.naturalOrder());
     owned = owned == null ? null : owned.grouped(groups);
     Context grouped = owned == null ? tuples.enter(groups) : withOwnersVariables(owned, needed);

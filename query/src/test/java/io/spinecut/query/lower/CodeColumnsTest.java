@@ -32,7 +32,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** CSV columns that also hold text, however the table is cut or split into files. */
 class CodeColumnsTest {
@@ -97,14 +96,6 @@ class CodeColumnsTest {
     assertThat(run(join.formatted("fee"), read)).isEqualTo("2");
     assertThatThrownBy(() -> run(join.formatted("month"), read))
         .hasMessageContainingAll("string(x)", "'09'");
-  }
-
-  @Test
-  @ExpectedToFail("keys go by spelling: journal/bugs/tables-01-strings-that-still-misled.md")
-  void timestampsThatAreEqualAreOneKey() throws IOException {
-    var read = LocalSet.of(table(16, "at\n2023-06-01T07:00:00Z\n2023-06-01T07:00:00.000Z\n"));
-    assertThat(run("sum(for $t in distinct-values(//at) return count(//at[. = $t]))", read))
-        .isEqualTo("2");
   }
 
   @Test

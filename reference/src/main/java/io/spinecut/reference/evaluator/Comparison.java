@@ -48,7 +48,7 @@ record Comparison(Relation relation) {
           unequal(value);
       case String _ when value.type() == JsonType.NUMBER -> !unequal(value);
       case String string when isEquality() && value.type() == JsonType.STRING ->
-          ofTyped(StringRule.clock(value.text()), StringRule.clock(string));
+          ofTyped(StringRule.instant(value.text()), StringRule.instant(string));
       case String string -> ofTyped(value.text(), string);
       case Boolean _ when value.type() == JsonType.NONE || value.type() == JsonType.BOOLEAN ->
           ofConverted(value.asBoolean(), other);
@@ -78,11 +78,15 @@ record Comparison(Relation relation) {
     if (left.type() == JsonType.NULL || right.type() == JsonType.NULL) {
       return false;
     }
-    return left.type() == JsonType.NUMBER || right.type() == JsonType.NUMBER
-        ? ofConverted(left.asNumber(), right.asNumber())
-        : isEquality() && left.type() != right.type()
-            ? ofTyped(left.text(), right.text())
-            : ofTyped(StringRule.toOrder(left).text(), StringRule.toOrder(right).text());
+    if (left.type() == JsonType.NUMBER || right.type() == JsonType.NUMBER) {
+      return ofConverted(left.asNumber(), right.asNumber());
+    }
+    if (!isEquality()) {
+      return ofTyped(StringRule.toOrder(left).text(), StringRule.toOrder(right).text());
+    }
+    return left.type() == JsonType.STRING && right.type() == JsonType.STRING
+        ? ofTyped(StringRule.instant(left.text()), StringRule.instant(right.text()))
+        : ofTyped(left.text(), right.text());
   }
 
   /** Values of different types are unequal, and have no order. */

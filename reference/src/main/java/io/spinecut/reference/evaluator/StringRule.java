@@ -4,6 +4,9 @@ import io.spinecut.query.logical.Expr;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -78,7 +81,7 @@ final class StringRule {
     boolean misleadsBeside(Side other) {
       return hasTimeAndDate(nodes, other.all)
           || hasTimeAndDate(other.all, nodes)
-          || zonesDiffer(nodes, other.all);
+          || zonesAreInDoubt(nodes, other.all);
     }
 
     private static boolean hasTimeAndDate(Set<String> times, Set<String> dates) {
@@ -173,11 +176,34 @@ final class StringRule {
   }
 
   /** The same for any text, which stays as it is unless it is a timestamp. */
-  static String clock(String text) {
+  private static String clock(String text) {
     return isTimestamp(text)
         ? text.substring(0, 16)
             + text.substring(16).replaceAll("[^0-9:.].*", "").replaceAll("[0:.]*$", "")
         : text;
+  }
+
+  /** What is equal for all timestamps of one instant. Any other text stays as it is. */
+  static String instant(String text) {
+    if (!isTimestamp(text)) {
+      return text;
+    }
+    String minute = text.substring(0, 16).replace(' ', 'T');
+    String seconds = clock(text).substring(16);
+    String zone = separatorAndZone(text).substring(1);
+    try {
+      ZoneOffset offset = ZoneOffset.ofTotalSeconds(60 * Integer.parseInt(zone));
+      return "at " + LocalDateTime.parse(minute).toInstant(offset) + seconds;
+    } catch (DateTimeException | NumberFormatException _) {
+      return "at " + minute + seconds + " in " + zone;
+    }
+  }
+
+  /** An atom as a key tells it from others. */
+  static Object toTellApart(Object atom) {
+    return atom instanceof Untyped value && value.type() == JsonType.STRING
+        ? new Untyped(instant(value.text()), value.type(), value.node())
+        : atom;
   }
 
   /** Its digits, as a fraction. */
@@ -311,6 +337,17 @@ final class StringRule {
             || (values.stream().allMatch(StringRule::isSigned)
                 && differ(
                     values, others, StringRule::isSigned, it -> digits(it.split("(?<=.)-")[0]))));
+  }
+
+  /** A zone's name beside another zone, or no zone beside one that isn't UTC. */
+  private static boolean zonesAreInDoubt(Set<String> left, Set<String> right) {
+    List<Matcher> all =
+        Stream.concat(left.stream(), right.stream())
+            .map(TIMESTAMP::matcher)
+            .filter(Matcher::matches)
+            .toList();
+    return differ(left, right, StringRule::isTimestamp, it -> separatorAndZone(it).substring(1))
+        && all.stream().anyMatch(it -> it.group(2) == null || it.group(6) != null);
   }
 
   private static boolean zonesDiffer(Set<String> left, Set<String> right) {

@@ -85,7 +85,7 @@ final class Tuples {
     Map<Keyed, List<Scope>> groups = new TreeMap<>(order(keys));
     tuples.forEach(tuple ->
         groups
-            .computeIfAbsent(keyed(tuple, keys, atom -> atom), _ -> new ArrayList<>())
+            .computeIfAbsent(keyed(tuple, keys, StringRule::toTellApart), _ -> new ArrayList<>())
             .add(tuple));
     List<Scope> merged = new ArrayList<>();
     for (List<Scope> members : groups.values()) {
@@ -100,6 +100,7 @@ final class Tuples {
       }
       merged.add(tuple);
     }
+    merged.sort(Comparator.comparing(tuple -> keyed(tuple, keys, atom -> atom), order(keys)));
     return merged;
   }
 

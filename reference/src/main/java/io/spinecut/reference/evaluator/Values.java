@@ -214,11 +214,23 @@ final class Values {
   static List<Object> distinct(List<Object> atoms) {
     Map<Object, Object> byKey = new TreeMap<>(Values::orderKeys);
     for (Object atom : atoms) {
-      key(atom)
+      key(StringRule.toTellApart(atom))
           .ifPresent(key ->
               byKey.merge(
-                  key, atom instanceof Untyped value ? value.canonical() : atom, Moment::shown));
+                  key, atom instanceof Untyped value ? value.canonical() : atom, Values::shown));
     }
-    return List.copyOf(byKey.values());
+    return byKey.values().stream()
+        .sorted(Comparator.comparing(it -> key(it).orElseThrow(), Values::orderKeys))
+        .toList();
+  }
+
+  /** Of two equal timestamps, the least spelling. */
+  private static Object shown(Object earlier, Object later) {
+    return earlier instanceof Untyped one
+            && later instanceof Untyped other
+            && other.type() == JsonType.STRING
+            && other.text().compareTo(one.text()) < 0
+        ? later
+        : Moment.shown(earlier, later);
   }
 }

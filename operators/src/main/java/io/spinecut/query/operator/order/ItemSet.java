@@ -178,6 +178,11 @@ public record ItemSet(
     }
   }
 
+  /** Without one of its several items. */
+  public ItemSet without(List<Datum> item) {
+    return new ItemSet(order, tree().minus(item), characters - Union.characters(item), false);
+  }
+
   /** The last values of its items, one after another. */
   public String text() {
     StringBuilder text = new StringBuilder();

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * For each {@link StringKind} among some values, the earliest value, and the earliest of another
- * form. That is the same in whatever order the values are added.
+ * form, or for timestamps of two others. That is the same in whatever order the values are added.
  */
 public final class Sightings {
   /** The position of a value that is on no node's row. Those go by their text. */
@@ -19,8 +19,6 @@ public final class Sightings {
       Comparator.comparingLong(Sighting::position)
           .thenComparing(Sighting::text)
           .thenComparingInt(Sighting::form);
-
-  private static final int FORMS_A_KIND = 2;
 
   /**
    * One value.
@@ -37,16 +35,24 @@ public final class Sightings {
   /** Earliest first. */
   private final List<Sighting> kept = new ArrayList<>();
 
+  private static int mostForms(StringKind kind) {
+    return kind == StringKind.TIMESTAMP ? 3 : 2;
+  }
+
   public void add(Sighting next) {
     kept.add(next);
     kept.sort(EARLIEST_FIRST);
     List<Sighting> alike = of(next.kind()).toList();
     for (int at = 1; at < alike.size(); at++) {
-      if (alike.get(at).form == alike.getFirst().form) {
+      int form = alike.get(at).form;
+      if (alike.subList(0, at).stream().anyMatch(it -> it.form == form)) {
         kept.remove(kept.lastIndexOf(alike.get(at)));
       }
     }
-    of(next.kind()).skip(FORMS_A_KIND).toList().forEach(it -> kept.remove(kept.lastIndexOf(it)));
+    of(next.kind())
+        .skip(mostForms(next.kind()))
+        .toList()
+        .forEach(it -> kept.remove(kept.lastIndexOf(it)));
   }
 
   /** Whether a value of this form would change nothing, if it came at a position or later. */
@@ -54,7 +60,7 @@ public final class Sightings {
     StringKind kind = StringKind.of(form);
     for (int at = 0, forms = 0; at < kept.size() && kept.get(at).position < position; at++) {
       Sighting earlier = kept.get(at);
-      if (earlier.form == form || (earlier.kind() == kind && ++forms == FORMS_A_KIND)) {
+      if (earlier.form == form || (earlier.kind() == kind && ++forms == mostForms(kind))) {
         return true;
       }
     }

@@ -43,7 +43,7 @@ public final class StringSurvey extends Sink<Sightings> {
     /** The values that can't be ordered as text against one date. */
     UNLIKE_A_DATE,
     NUMERALS,
-    /** Those that begin as ISO dates. */
+    /** Those that begin as ISO dates, by {@link StringKind#formToEquate}. */
     DATES,
     /** Amounts and minus infinity, which may belong before a number. */
     AMOUNTS,
@@ -110,6 +110,10 @@ public final class StringSurvey extends Sink<Sightings> {
     };
   }
 
+  private int formOf(Slice text) {
+    return aim == Aim.DATES ? StringKind.formToEquate(text) : StringKind.looseFormOf(text);
+  }
+
   private boolean isSought(int form, int usual) {
     StringKind kind = StringKind.of(form);
     return kind != StringKind.BLANK
@@ -144,7 +148,7 @@ public final class StringSurvey extends Sink<Sightings> {
     ValueColumn column = texts instanceof StoredTexts stored ? stored.column() : null;
     Timestamps times = column == null ? null : column.timestamps();
     if (times != null) {
-      int form = StringKind.looseFormOf(times.earliest());
+      int form = formOf(times.earliest());
       if (!isSought(form, usual) || partial.covers(form, from)) {
         return partial;
       }
@@ -184,7 +188,7 @@ public final class StringSurvey extends Sink<Sightings> {
       }
       texts.retain(
           value -> {
-            int form = StringKind.looseFormOf(value);
+            int form = formOf(value);
             return isSought(form, usual) && !partial.covers(form, from);
           },
           left);
@@ -241,7 +245,7 @@ public final class StringSurvey extends Sink<Sightings> {
     Slice text = new Slice();
     for (int row = scratch.next(chosen, 0); row >= 0; row = scratch.next(chosen, row + 1)) {
       texts.read(row, text);
-      int form = aim == Aim.NUMBERS ? StringKind.NUMBER.form() : StringKind.looseFormOf(text);
+      int form = aim == Aim.NUMBERS ? StringKind.NUMBER.form() : formOf(text);
       long position = names == null ? Sightings.NOWHERE : positions.applyAsLong(row);
       text.set(text.bytes(), text.start(), Math.min(text.end(), text.start() + KEPT_BYTES));
       if (!(earliest.get(form) instanceof Candidate best) || best.follows(position, text)) {

@@ -14,6 +14,7 @@ import io.spinecut.query.lower.value.DistinctValues;
 import io.spinecut.query.lower.value.Fields;
 import io.spinecut.query.lower.value.Flattening;
 import io.spinecut.query.lower.value.Groups;
+import io.spinecut.query.lower.value.InstantKeys;
 import io.spinecut.query.lower.value.ItemSets;
 import io.spinecut.query.lower.value.ItemTypes;
 import io.spinecut.query.lower.value.OwnGroups;
@@ -163,7 +164,7 @@ final class Joins {
       return null;
     }
     if (kind == Arranged.Kind.DISTINCT) {
-      return JoinsWithinTile.Keys.VALUE;
+      return InstantKeys.areNeeded(items) ? null : JoinsWithinTile.Keys.VALUE;
     }
     return keys.size() == 2
             && !keys.getFirst().descending()
@@ -235,16 +236,18 @@ final class Joins {
     var _ = ItemTypes.oneType(context, atoms);
     Dates.requireOneZoneEach(context, atoms);
     ItemSet.Union union = union(List.of(SortKey.DOCUMENT_ORDER), backward);
-    return new ItemSets(
-        union,
-        Sequences.total(
-            context,
-            atoms,
-            new Carried<>(union),
-            (inner, item) -> {
-              Atom atom = ((Atom) item).here();
-              return placed(inner, List.of(SortKey.ascending(atom)), atom, backward).cells();
-            }));
+    ItemSets sets =
+        new ItemSets(
+            union,
+            Sequences.total(
+                context,
+                atoms,
+                new Carried<>(union),
+                (inner, item) -> {
+                  Atom atom = ((Atom) item).here();
+                  return placed(inner, List.of(SortKey.ascending(atom)), atom, backward).cells();
+                }));
+    return InstantKeys.areNeeded(atoms) ? InstantKeys.onceEach(sets, backward) : sets;
   }
 
   /** On each row that has a string, the set of it after its keys. */

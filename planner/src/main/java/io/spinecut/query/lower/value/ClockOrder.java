@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClockOrder {
   private static final int DAY_END = "2024-06-01".length();
-  private static final int MINUTE_END = "2024-06-01T00:00".length();
+  static final int MINUTE_END = "2024-06-01T00:00".length();
 
   private ClockOrder() {}
 
@@ -39,11 +39,16 @@ final class ClockOrder {
 
   /** Without a timestamp's zone and the zeros that end its seconds, text order is right. */
   static Textual shortened(Textual value) {
+    return withStrings(value, "clock", ClockOrder::shorten);
+  }
+
+  /** Changes the JSON strings among some nodes' values. */
+  static Textual withStrings(Textual value, String name, TextChange change) {
     if (!value.untyped() || !value.types().mayBe(JsonType.STRING)) {
       return value;
     }
     Text.Column whole = value.text().column();
-    Operator<Texts> clocks = Strings.map("clock", whole.operator(), ClockOrder::shorten);
+    Operator<Texts> clocks = Strings.map(name, whole.operator(), change);
     Text text =
         Text.choose(
             value.types().is(JsonType.NONE),
@@ -84,7 +89,7 @@ final class ClockOrder {
     return ValueSets.of(context, keys).size();
   }
 
-  private static boolean isTimestamp(Slice text) {
+  static boolean isTimestamp(Slice text) {
     return text.length() >= MINUTE_END
         && text.bytes()[text.start() + MINUTE_END - ":00".length()] == ':'
         && StringKind.of(StringKind.formOf(text)) == StringKind.TIMESTAMP;

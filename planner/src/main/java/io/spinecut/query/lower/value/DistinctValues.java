@@ -64,7 +64,8 @@ public final class DistinctValues {
     Tables.Flat merged =
         parts.size() > 1 ? Lists.ofValues(detached, parts, Keys.model(context, atoms)) : null;
     Tables.Flat part = merged != null ? merged : Tables.only(context, parts, "distinct-values");
-    Groups groups = new Groups(part.rows(), List.of((Atom) part.item()));
+    Groups groups =
+        new Groups(part.rows(), InstantKeys.spelledAlike(part.rows(), List.of((Atom) part.item())));
     return new Table(detached.enter(groups), List.of(), groups.key(0));
   }
 
@@ -86,10 +87,10 @@ public final class DistinctValues {
 
   /** The same along any path, for as many as a set holds. */
   static Value asParts(Context context, Value atoms) {
+    ItemSets sets =
+        ItemSets.of(context, ItemSets.DISTINCT, atoms).checked(context, "distinct-values", ADVICE);
     PartRows rows =
-        ItemSets.of(context, ItemSets.DISTINCT, atoms)
-            .checked(context, "distinct-values", ADVICE)
-            .parts(context);
+        (InstantKeys.areNeeded(atoms) ? InstantKeys.onceEach(sets, false) : sets).parts(context);
     return new Parted(rows, Mask.ALL, rows.value(Keys.model(context, atoms)));
   }
 
@@ -105,8 +106,9 @@ public final class DistinctValues {
   }
 
   /** How many distinct values each row's own sequence has. */
-  static Amounts countDistinct(Context context, Value atoms) {
-    var _ = ItemTypes.oneType(context, atoms);
+  static Amounts countDistinct(Context context, Value spelled) {
+    var _ = ItemTypes.oneType(context, spelled);
+    Value atoms = InstantKeys.toCount(context, spelled);
     Amounts ofGroups =
         atoms instanceof Members members
             ? GroupMembers.countDistinct(context, hoped(context, members))

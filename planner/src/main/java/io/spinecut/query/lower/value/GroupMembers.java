@@ -162,7 +162,7 @@ public final class GroupMembers {
                 (rows, item, _) -> {
                   Atom value = ((Atom) item).here();
                   List<Atom> keys = OuterSequence.keyed(context, rows, value).atoms();
-                  return value.where(Ordinal.isFirst(rows, keys));
+                  return value.where(InstantKeys.isFirst(rows, keys));
                 });
     return OwnOrder.sort(
         context,

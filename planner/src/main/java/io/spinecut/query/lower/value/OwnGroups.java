@@ -52,7 +52,7 @@ public record OwnGroups(Context owners, Each each, Context rows) {
   /** The distinct values, ascending: each on the first of its owner's rows that has it. */
   Value distinct() {
     Atom item = item();
-    Mask first = Ordinal.isFirst(rows.where(item.present()), List.of(owner(), item));
+    Mask first = InstantKeys.isFirst(rows.where(item.present()), List.of(owner(), item));
     return new Arranged(
         new Each(each.over().along(each.over().route().keep(first)), item),
         Arranged.Kind.SORTED,

@@ -148,7 +148,12 @@ public final class StringChecks {
         second,
         frame -> {
           Sightings others = found(frame, second);
-          literals.forEach(it -> others.add(StringVerdicts.literal(it.in(frame))));
+          for (Constant<String> literal : literals) {
+            String text = literal.in(frame);
+            others.add(
+                new Sightings.Sighting(
+                    StringKind.formToEquate(Slice.of(text)), Sightings.NOWHERE, "", text));
+          }
           return StringVerdicts.onEquality(found(frame, first), others);
         });
   }

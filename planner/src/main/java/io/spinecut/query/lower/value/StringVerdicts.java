@@ -141,7 +141,7 @@ final class StringVerdicts {
         + found(values);
   }
 
-  /** For an equality, where timestamps of one form compare by their clocks. */
+  /** For an equality, where timestamps compare as instants if their zones tell those. */
   static Optional<String> onEquality(Sightings left, Sightings right) {
     return pair(left, TIMESTAMP, right, DATE)
         .or(() -> pair(left, DATE, right, TIMESTAMP))
@@ -152,9 +152,33 @@ final class StringVerdicts {
             pair(left, LOOSE_TIMESTAMP, right, TIMESTAMP)
                 .or(() -> pair(left, TIMESTAMP, right, LOOSE_TIMESTAMP))
                 .map(StringVerdicts::hours))
-        .or(() ->
-            disagreeing(left, right, TIMESTAMP)
-                .map(pair -> timestamps(pair, "xs:dateTime", " on both sides")));
+        .or(() -> inDoubtfulZones(left, right));
+  }
+
+  /** A time without a zone passes for UTC only where no other offset is about. */
+  private static Optional<String> inDoubtfulZones(Sightings left, Sightings right) {
+    if (!left.has(TIMESTAMP) || !right.has(TIMESTAMP)) {
+      return Optional.empty();
+    }
+    Sightings both = new Sightings();
+    Stream.concat(left.of(TIMESTAMP), right.of(TIMESTAMP)).forEach(both::add);
+    for (Sighting one : both.all()) {
+      for (Sighting other : both.all()) {
+        List<Sighting> pair = Stream.of(one, other).sorted(Sightings.EARLIEST_FIRST).toList();
+        if (StringKind.hasUnknownOffset(one.form()) && one.form() != other.form()) {
+          return Optional.of(timestamps(pair, "xs:dateTime", " on both sides"));
+        }
+        if (one.form() == StringKind.WITHOUT_ZONE && other.form() == StringKind.WITH_OFFSET) {
+          return Optional.of(
+              ("a timestamp without a zone may mean UTC or the other's zone: add its zone, or for UTC"
+                          + " write xs:dateTime(%1$s) on both sides"
+                          + AS_TEXT)
+                      .formatted(name(pair.getFirst()))
+                  + found(pair));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private static String timestampAndDate(List<Sighting> pair) {
@@ -169,7 +193,7 @@ final class StringVerdicts {
     return onSides(left, right, List.of(left, right), "");
   }
 
-  static Sighting literal(String text) {
+  private static Sighting literal(String text) {
     return new Sighting(StringKind.looseFormOf(Slice.of(text)), Sightings.NOWHERE, "", text);
   }
 
@@ -302,7 +326,7 @@ final class StringVerdicts {
     }
     Sightings both = new Sightings();
     Stream.concat(left.of(kind), right.of(kind)).forEach(both::add);
-    return Optional.of(both.all())
+    return Optional.of(both.all().stream().limit(2).toList())
         .filter(it -> it.size() > 1 || StringKind.isIrregular(it.getFirst().form()));
   }
 

@@ -20,9 +20,9 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
 /**
- * An equality between JSON strings that may be dates and other nodes or strings. Timestamps of one
- * zone are equal by their clocks. A timestamp fails the query beside a date, or one of another
- * zone.
+ * An equality between JSON strings that may be dates and other nodes or strings. Timestamps are
+ * equal as {@linkplain InstantKeys instants}. One fails the query beside a date, or where its zone
+ * is in doubt.
  */
 final class TimeEquality {
   private final Context context;
@@ -101,18 +101,15 @@ final class TimeEquality {
     return own.mayHave(TIMESTAMP) && theirs.mayHave(TIMESTAMP) && own.or(theirs).mayMixLayouts();
   }
 
-  /**
-   * The others, which aren't nodes, with each timestamp {@linkplain ClockOrder#shortened
-   * shortened}.
-   */
+  /** The others, which aren't nodes, with each timestamp as its instant. */
   Value clocksOfOthers() {
     if (literals.isEmpty()) {
       return Sequences.convertUntyped(
-          context, asNodes(others), (_, value) -> Atoms.string(ClockOrder.shortened(value)));
+          context, asNodes(others), (_, value) -> Atoms.string(InstantKeys.of(value)));
     }
     List<Value> clocks =
         literals.stream()
-            .<Value>map(it -> Textual.of(Text.of(it.map("clock", TimeEquality::clock))))
+            .<Value>map(it -> Textual.of(Text.of(it.map("instant", TimeEquality::clock))))
             .toList();
     return clocks.size() == 1 ? clocks.getFirst() : new Items(clocks, false);
   }
@@ -153,7 +150,7 @@ final class TimeEquality {
 
   private static String clock(String text) {
     Slice clock = Slice.of(text);
-    ClockOrder.shorten(clock);
+    InstantKeys.normalize(clock);
     return clock.toString();
   }
 }

@@ -138,7 +138,7 @@ final class ValueComparison {
     }
     Mask xml = mayBe(nodes, NONE) ? typed.apply(spellings(nodes, NONE), strings) : Mask.NONE;
     return xml.or(
-        typed.apply(clocks(nodes, STRING, NUMBER, BOOLEAN, NULL), times.clocksOfOthers()));
+        typed.apply(instants(nodes, STRING, NUMBER, BOOLEAN, NULL), times.clocksOfOthers()));
   }
 
   private Mask ordered(Value nodes, Value strings) {
@@ -254,11 +254,11 @@ final class ValueComparison {
       // XML meets JSON only where there are several documents.
       if (times.goesByClocks()
           && context.compilation().profile().documents().entries().size() == 1) {
-        return typed.apply(clocks(left, NONE, STRING), clocks(right, NONE, STRING));
+        return typed.apply(instants(left, NONE, STRING), instants(right, NONE, STRING));
       }
       if (times.goesByClocks()) {
         return typed
-            .apply(clocks(left, STRING), clocks(right, STRING))
+            .apply(instants(left, STRING), instants(right, STRING))
             .or(ofSpellings(left, NONE, right, NONE, STRING))
             .or(ofSpellings(left, STRING, right, NONE));
       }
@@ -378,6 +378,13 @@ final class ValueComparison {
         Mask.ALL,
         nodes,
         (_, value) -> Atoms.string(ClockOrder.shortened(Coercions.ofType(value, types))));
+  }
+
+  private Value instants(Value nodes, JsonType... types) {
+    return convert(
+        Mask.ALL,
+        nodes,
+        (_, value) -> Atoms.string(InstantKeys.of(Coercions.ofType(value, types))));
   }
 
   private Value convert(Mask asking, Value nodes, BiFunction<Context, Textual, Atom> conversion) {
