@@ -10,6 +10,6 @@ A model read the history for tests that had lost cases or sizes, and listed them
 | k/60 | `KeyHasherTest` tells lengths apart again. `TextChangesTest` tries every change of case again, and cuts its words between characters | They pass. Keys under 8 bytes are words, and never reach `ofBytes` |
 | k/60 | The two claims about cost were tried again | **Both are false.** Grouping by `../../tags/_[1]` takes two passes, and now has a test of its answer and of that. A group's first member is exchanged for every group, which is among the slow cases; its answer is in the random test. A look-up's six supersteps include its sample |
 | k/63 | Reuse is on in the tests of the console, of Python and in `EndToEndTest`. The cluster's tests forbid it only when they repeat a query on an unchanged document | `LargeResultTest`, `SmallHeapClusterTest` and most of the checker's clients keep it off, since they repeat queries so that tasks meet faults |
-| k/85 | `check restore` takes its backup while twelve documents are appended to under `keep 1` | It passed on a build that had operator10/01, whose window is a few milliseconds |
+| k/85 | `check restore` takes its backup while twelve documents are appended to under `keep 1` | It fails on 0.4.0, where it did not end in its 360 s. It passed once on a build that had operator10/01, which takes a race |
 
 Turning reuse on for every query of the cluster's tests was the first plan. A test that kills a worker and asks again would then pass without running a task, and nothing would say so.

@@ -468,6 +468,22 @@ describe("the console, on a real cluster", () => {
     assert.equal(await tab.card("Result").locator("td").first().textContent(), "10100");
   });
 
+  test("a table on the screen outlasts its version's retention", async () => {
+    await cluster.call("PUT", "documents/kept", `<r>${"<a/>".repeat(150)}</r>`);
+    await cluster.call("PUT", "documents/kept/retention", '{"keepVersions": 1}');
+    await tab.page.reload();
+    const renewal = tab.page.waitForResponse(
+      (reply) => reply.request().method() === "GET" && reply.url().endsWith("hold=true"),
+    );
+    await tab.run("kept", "//a");
+    await tab.page.getByText("Rows 1 to 100 of 150").waitFor();
+    await cluster.call("PUT", "documents/kept", "<r/>");
+    assert.ok((await renewal).ok());
+    await tab.press("Next");
+    await tab.page.getByText("Rows 101 to 150 of 150").waitFor();
+    await cluster.call("DELETE", "documents/kept");
+  });
+
   test("a refused text leaves nothing to be labelled as shown", async () => {
     await tab.run("forum", "count(");
     await tab.page.locator("mark").waitFor({ state: "attached" });

@@ -8,6 +8,8 @@ import { ApiError, pause } from "../api.js";
 export const PAGE_ROWS = 100;
 const POLL_MILLIS = 250;
 const PATIENCE_MILLIS = 30_000;
+const RENEW_HOLD_MILLIS = 10_000;
+const LONGEST_HOLD_MILLIS = 3_600_000;
 
 /** A UUID of version 7: a restored catalog takes only IDs that show they are newer than it. */
 export function newQueryId() {
@@ -34,7 +36,8 @@ export function newQueryId() {
  */
 export async function answerOf(api, id, request, onProgress, signal, onRetry) {
   const path = `queries/${encodeURIComponent(id)}?wait=${POLL_MILLIS}`;
-  const submit = () => api.call("PUT", path, signal, { ...request, limit: PAGE_ROWS });
+  const submit = () =>
+    api.call("PUT", `${path}&hold=true`, signal, { ...request, limit: PAGE_ROWS });
   // Polling with GET keeps the audit log to a line at each end of the query.
   const poll = () => api.call("GET", path, signal);
   const deadlines = new Map();
@@ -44,6 +47,23 @@ export async function answerOf(api, id, request, onProgress, signal, onRetry) {
     reply = await patiently(poll, deadlines, signal, onRetry);
   }
   return reply;
+}
+
+/**
+ * Keeps a table's versions from retention while it is shown, but not for a tab that was forgotten.
+ *
+ * @param {Api} api
+ * @param {string} id
+ * @param {AbortSignal} signal
+ */
+export function holdVersions(api, id, signal) {
+  const end = Date.now() + LONGEST_HOLD_MILLIS;
+  const path = `queries/${encodeURIComponent(id)}?hold=true`;
+  const timer = setInterval(() => {
+    if (signal.aborted || Date.now() > end) clearInterval(timer);
+    // The next renewal is the retry.
+    else api.call("GET", path, signal).catch(() => undefined);
+  }, RENEW_HOLD_MILLIS);
 }
 
 /**

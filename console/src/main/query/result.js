@@ -2,7 +2,7 @@ import { element, show } from "../dom.js";
 import { count } from "../format.js";
 import { button, card, note, placeholder, problem, retrying, table } from "../widgets.js";
 import { nodeView } from "./node.js";
-import { PAGE_ROWS, pageOf } from "./requests.js";
+import { holdVersions, PAGE_ROWS, pageOf } from "./requests.js";
 
 /** @import { Api } from "../api.js" */
 /** @import { Cell, Done, Table } from "../types.js" */
@@ -36,6 +36,7 @@ export function resultCard(api, done, downloads, signal) {
       ...hints,
     );
   }
+  holdVersions(api, done.id, signal);
   const actions = element("div", { class: "row" }, source, ...downloads.buttons(done));
   return card("Result", actions, pager(api, done, answer, signal), ...hints);
 }
