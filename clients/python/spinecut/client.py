@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import json
+import math
 import os
 import re
 import secrets
@@ -23,7 +24,7 @@ from .coordinator import Coordinator, Request
 from .downloads import ResumingCopy, file_of_scalar, ranges, write_all
 from .errors import SpinecutError
 from .failover import Failover
-from .holds import holding
+from .holds import holding, start_hold
 from .parameters import Parameters, to_json
 from .source import Content, Form, Source, open_sources, remote_urls
 from .writes import UPLOAD_HEADER, call_off, calling_off, telling_id
@@ -243,7 +244,24 @@ class Client:
         if an equal one has the answer.
         """
         body = _body(document, text, version, parameters, limit)
-        return _under(id, lambda id: self._submit(id, body, on_progress, False, timeout, reuse))
+
+        def ask(chosen: str) -> Result:
+            end = (
+                time.monotonic()
+                + (math.inf if timeout is None else timeout)
+                + _TIMEOUT_GRACE_SECONDS
+            )
+            try:
+                return self._submit(chosen, body, on_progress, False, timeout, reuse)
+            except SpinecutError as error:
+                if id is None and error.code == "DEADLINE_EXCEEDED":
+                    # Nobody will ask again under this ID, which would keep its version for a week.
+                    with suppress(SpinecutError):
+                        cancel = Request("DELETE", _path("queries", chosen), deadline=end)
+                        self._cluster.send(cancel, 0)
+                raise
+
+        return _under(id, ask)
 
     def nest(
         self,
@@ -355,9 +373,7 @@ class Client:
         rows = self._rows_from(result.answer, result.id, page_size, whole)
         if len(result.answer.rows) == result.answer.total and not whole:
             return rows
-        return holding(
-            rows, self._cluster, Request("GET", _path("queries", result.id, hold="true"))
-        )
+        return holding(rows, self._hold(result.id))
 
     def frame(
         self,
@@ -525,12 +541,17 @@ class Client:
     @contextmanager
     def _stored(self, id: str) -> Iterator[Json]:
         """Has every row stored, and describes them. Afterwards the cluster may delete them."""
+        end_hold = self._hold(id)
         try:
             yield self._finish(
                 Request("GET", _path("queries", id, "result", wait=_WAIT_MILLIS)), None
             )
         finally:
+            end_hold()
             self._release(id)
+
+    def _hold(self, id: str) -> Callable[[], None]:
+        return start_hold(self._cluster, Request("GET", _path("queries", id, hold="true")))
 
     def _download(self, stored: Json, format: str) -> Iterator[bytes]:
         """The parts of a file with every row."""

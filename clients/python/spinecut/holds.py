@@ -2,7 +2,7 @@
 
 import threading
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from .answers import Row
@@ -13,8 +13,8 @@ from .failover import Failover
 _RENEWAL_SECONDS = 10.0
 
 
-def holding(rows: Iterator[Row], cluster: Failover, renewal: Request) -> Iterator[Row]:
-    """The same rows. The hold is renewed until they end, or until nobody can read them."""
+def start_hold(cluster: Failover, renewal: Request) -> Callable[[], None]:
+    """Renews the hold until the result is called."""
     ended = threading.Event()
 
     def renew() -> None:
@@ -22,13 +22,19 @@ def holding(rows: Iterator[Row], cluster: Failover, renewal: Request) -> Iterato
             with suppress(SpinecutError):
                 cluster.send(renewal)
 
+    threading.Thread(target=renew, name="spinecut-hold", daemon=True).start()
+    return ended.set
+
+
+def holding(rows: Iterator[Row], end_hold: Callable[[], None]) -> Iterator[Row]:
+    """The same rows. Their hold lasts until they end, or until nobody can read them."""
+
     def read() -> Iterator[Row]:
         try:
             yield from rows
         finally:
-            ended.set()
+            end_hold()
 
     reader = read()
-    weakref.finalize(reader, ended.set)
-    threading.Thread(target=renew, name="spinecut-hold", daemon=True).start()
+    weakref.finalize(reader, end_hold)
     return reader

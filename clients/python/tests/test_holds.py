@@ -1,5 +1,6 @@
 """Tables that are read while retention removes their version, on a real cluster."""
 
+import io
 import os
 import subprocess
 import threading
@@ -7,10 +8,10 @@ import time
 import unittest
 from unittest.mock import patch
 
-from spinecut import Client
+from spinecut import Client, SpinecutError
 
 from .cluster import LAUNCHER, cluster
-from .proxy import proxy_to
+from .proxy import Sent, proxy_to
 
 ROWS = 12_000
 QUERY = "/json/_/string()"
@@ -55,3 +56,38 @@ class HoldsTest(unittest.TestCase):
                 if thread.name == "spinecut-hold":
                     thread.join(60)
                     self.assertFalse(thread.is_alive())
+
+    @patch("spinecut.holds._RENEWAL_SECONDS", 0.05)
+    def test_a_download_holds_its_version_while_it_waits(self) -> None:
+        renewed = threading.Event()
+
+        def delay_until_renewed(sent: Sent) -> bool:
+            if sent.path.endswith("?hold=true"):
+                renewed.set()
+            elif "/rows" in sent.path:
+                renewed.wait(20)
+            return False
+
+        out = io.BytesIO()
+        with proxy_to(cluster().urls[0]) as proxy:
+            proxy.holds_back = delay_until_renewed
+            Client(proxy.url, cluster().token).download("kept-once", QUERY, out)
+        self.assertTrue(renewed.is_set())
+        self.assertEqual(out.getvalue().count(b"a row"), ROWS)
+
+    def test_a_query_that_times_out_is_cancelled_unless_its_id_was_given(self) -> None:
+        late = {"error": {"code": "DEADLINE_EXCEEDED", "message": "late", "retryable": True}}
+        methods: list[str] = []
+
+        def note(sent: Sent) -> bool:
+            if sent.path.startswith("/v1/queries/"):
+                methods.append(sent.method)
+            return False
+
+        with proxy_to(cluster().urls[0]) as proxy:
+            proxy.holds_back = note
+            for id in ("to-be-asked-again", None):
+                proxy.false_replies = [(503, late)]
+                with self.assertRaisesRegex(SpinecutError, "DEADLINE_EXCEEDED"):
+                    Client(proxy.url, cluster().token).query("kept-once", "1", id=id, timeout=60)
+        self.assertEqual(methods, ["PUT", "PUT", "DELETE"])

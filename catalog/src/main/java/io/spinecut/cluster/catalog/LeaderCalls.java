@@ -71,7 +71,9 @@ final class LeaderCalls {
     Context.CancellableContext context = Context.ROOT.withCancellation();
     Context previous = context.attach();
     try {
-      return race(patience, request);
+      return race(
+          CallerDeadline.patience().filter(it -> it.compareTo(patience) < 0).orElse(patience),
+          request);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw unavailable("the call was interrupted");
@@ -150,7 +152,7 @@ final class LeaderCalls {
     return now - due >= 0 && nextSearchNanos.compareAndSet(due, now + ROUND_NANOS);
   }
 
-  private static SpinecutException unavailable(String why) {
+  static SpinecutException unavailable(String why) {
     return SpinecutException.unavailable(
         "CATALOG_UNAVAILABLE", "The catalog is unavailable: " + why);
   }

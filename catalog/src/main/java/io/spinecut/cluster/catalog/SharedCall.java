@@ -4,6 +4,8 @@ import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -43,14 +45,21 @@ final class SharedCall<T> {
     if (open != null) {
       return await(open);
     }
+    if (CallerDeadline.patience().isPresent()) {
+      // Those who share the call may have more time.
+      Thread.startVirtualThread(() -> complete(own, askedNanos));
+    } else {
+      complete(own, askedNanos);
+    }
+    return await(own);
+  }
+
+  private void complete(CompletableFuture<T> own, long askedNanos) {
     calling.lock();
     try {
-      T result = makeCall(askedNanos);
-      own.complete(result);
-      return result;
+      own.complete(makeCall(askedNanos));
     } catch (RuntimeException | Error e) {
       own.completeExceptionally(e);
-      throw e;
     } finally {
       calling.unlock();
     }
@@ -77,8 +86,14 @@ final class SharedCall<T> {
 
   private T await(CompletableFuture<T> shared) {
     try {
-      return shared.join();
+      return CallerDeadline.patience()
+          .map(it -> shared.copy().orTimeout(it.toNanos(), TimeUnit.NANOSECONDS))
+          .orElse(shared)
+          .join();
     } catch (CompletionException e) {
+      if (e.getCause() instanceof TimeoutException) {
+        throw LeaderCalls.unavailable("no leader answered within the request's wait");
+      }
       throw e.getCause() instanceof SpinecutException cause ? copyOf(cause) : e;
     }
   }

@@ -3,6 +3,7 @@ package io.spinecut.cluster.api;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.javalin.http.HttpStatus;
+import io.spinecut.cluster.catalog.CallerDeadline;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.cluster.security.AuditLog;
@@ -29,6 +30,9 @@ public final class Guard {
   /** These are wanted most when the catalog is away, and neither show nor change a document. */
   private static final Set<String> SERVED_OUT_OF_TOUCH =
       Set.of("/v1/status", "/metrics", "/v1/explain");
+
+  private static final Set<String> TAKING_A_WAIT =
+      Set.of("/v1/queries/{id}", "/v1/queries/{id}/result");
 
   private final Function<String, Optional<Caller>> callers;
   private final Function<String, Optional<Caller>> lastKnownCallers;
@@ -84,6 +88,15 @@ public final class Guard {
   }
 
   void serve(Routes.Route route, Context context) {
+    if (TAKING_A_WAIT.contains(route.path()) && !route.method().equals(HandlerType.DELETE)) {
+      CallerDeadline.run(
+          QueryRoutes.catalogDeadlineOf(context), () -> checkAndServe(route, context));
+    } else {
+      checkAndServe(route, context);
+    }
+  }
+
+  private void checkAndServe(Routes.Route route, Context context) {
     Caller caller =
         (SERVED_OUT_OF_TOUCH.contains(route.path()) ? lastKnownCallers : callers)
             .apply(secret(context))

@@ -39,6 +39,9 @@ public final class QueryRoutes {
   private static final long MAX_PAGE_OFFSET = 1L << 62;
   private static final long MAX_TIMEOUT_MILLIS = Duration.ofDays(1).toMillis();
 
+  /** Even a request that doesn't wait needs the catalog, and this outlasts an election. */
+  private static final Duration LEAST_CATALOG_WAIT = Duration.ofSeconds(5);
+
   /** Asks the client to send its next query here too. */
   private static final String INVITATION = "Spinecut-Ask-Again";
 
@@ -111,7 +114,7 @@ public final class QueryRoutes {
     Guard.audit(context, "document", request.document());
     Guard.audit(context, "query", request.text());
     Intake.arrive(context);
-    QueryState state = queries.submit(caller.user(), id(context), request, waitOf(context));
+    QueryState state = results.submit(caller.user(), id(context), request, waitOf(context));
     if (invitesAfter(state)) {
       context.header(INVITATION, "1");
     }
@@ -160,7 +163,7 @@ public final class QueryRoutes {
 
   private void explain(Context context, Caller caller) throws IOException {
     JsonNode body = Requests.body(context, "query", "document", Requests.PARAMETERS);
-    Query query = Query.parse(text(body), Requests.queryParameters(body));
+    Query query = queries.plan(caller.user(), text(body), Requests.queryParameters(body));
     String plan;
     if (body.hasNonNull("document")) {
       QueryEntry asked =
@@ -262,7 +265,24 @@ public final class QueryRoutes {
     return Requests.name("a query's ID", context.pathParam("id"));
   }
 
+  /** What is left of the request's wait, which began when it arrived. */
   static Duration waitOf(Context context) {
+    Duration left =
+        wholeWaitOf(context).minusNanos(System.nanoTime() - Guard.arrivedNanos(context));
+    return left.isNegative() ? Duration.ZERO : left;
+  }
+
+  /** When a request for a query stops waiting for the catalog. A bad wait is refused later. */
+  static long catalogDeadlineOf(Context context) {
+    long nanos = LEAST_CATALOG_WAIT.toNanos();
+    try {
+      return Guard.arrivedNanos(context) + Math.max(nanos, wholeWaitOf(context).toNanos());
+    } catch (SpinecutException badWait) {
+      return Guard.arrivedNanos(context) + nanos;
+    }
+  }
+
+  private static Duration wholeWaitOf(Context context) {
     return Duration.ofMillis(
         Requests.number(context, "wait", MAX_WAIT_MILLIS).orElse(DEFAULT_WAIT_MILLIS));
   }

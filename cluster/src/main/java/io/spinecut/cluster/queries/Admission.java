@@ -72,6 +72,13 @@ final class Admission {
       enteredNanos = now;
     }
 
+    /** Throws if it has lost its place, in line or after its turn. */
+    void checkKept() {
+      if (turn.isCompletedExceptionally() || eviction.isCompletedExceptionally()) {
+        throw full("queries waiting");
+      }
+    }
+
     /** Whether it has had its turn as a quiet user's. */
     boolean hasPassed() {
       return passed;
@@ -354,7 +361,7 @@ final class Admission {
   }
 
   private double askedBy(User user, double expected) {
-    return user.demand.asked(all.typical(), now) + expected;
+    return user.demand.asked(expected, now);
   }
 
   private User userWithRoomFor(String name, long size) {

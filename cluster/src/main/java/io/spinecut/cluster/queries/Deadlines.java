@@ -14,7 +14,8 @@ import java.util.SequencedMap;
 final class Deadlines {
   private static final int MOST_KEPT = 16;
 
-  private final SequencedMap<Duration, Long> byTimeout = new LinkedHashMap<>();
+  private final SequencedMap<Duration, Long> byTimeout =
+      new LinkedHashMap<>(MOST_KEPT, 0.75f, /* accessOrder= */ true);
   private Duration latestTimeout;
   private long latestNanos;
   private boolean over;

@@ -59,9 +59,10 @@ final class Demand {
     return guess(QueryCosts.LEAST_NANOS);
   }
 
-  /** With what was refused. */
-  double asked(double usualNanos, long now) {
-    return (work + refusedWork + unpriced * guess(usualNanos)) * left(now);
+  /** With what was refused, and with his next query, which helps to price the unpriced ones. */
+  double asked(double nextNanos, long now) {
+    double mean = (work + refusedWork + nextNanos) / (runs + refusals + 1);
+    return (work + refusedWork + unpriced * mean) * left(now) + nextNanos;
   }
 
   /** For a query that hasn't been read: the mean of his others, or else {@code usualNanos}. */

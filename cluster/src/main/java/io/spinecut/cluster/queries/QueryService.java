@@ -61,7 +61,23 @@ public final class QueryService implements AutoCloseable {
       boolean hold,
       boolean reuse,
       long bytes,
-      String visible) {}
+      String visible) {
+    Request withLimit(int rows) {
+      return new Request(
+          document,
+          version,
+          asOf,
+          text,
+          parameters,
+          rows,
+          timeout,
+          storing,
+          hold,
+          reuse,
+          bytes,
+          visible);
+    }
+  }
 
   /** Hears how each of this coordinator's attempts ended. */
   public interface Observer {
@@ -95,6 +111,9 @@ public final class QueryService implements AutoCloseable {
   /** Solving a skeleton is computation, which would hold up the virtual threads that serve HTTP. */
   private final ExecutorService drivers =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("query-", 0).factory());
+
+  private final Planning planning =
+      new Planning(drivers, Runtime.getRuntime().availableProcessors());
 
   /** One that reuses nothing. */
   public QueryService(
@@ -151,6 +170,11 @@ public final class QueryService implements AutoCloseable {
       executions.forget(known);
     }
     return begin(key, asked, request, wait);
+  }
+
+  /** The size of the first page that a known ID is pinned to. */
+  Optional<Integer> limitOf(String user, String id) {
+    return catalog.query(user, id).map(entry -> Outcomes.firstPage(entry).limit());
   }
 
   /** The query's state, adopting it if it is not running here. */
@@ -277,37 +301,41 @@ public final class QueryService implements AutoCloseable {
     }
   }
 
-  /** A query that this coordinator has not seen, which may be new. */
-  private QueryState begin(Key key, QueryEntry asked, Request request, Duration wait) {
-    return withParsed(
-        key, asked, query -> begin(key, NamedDocuments.addTo(asked, query), query, request, wait));
+  /** For a text that is not to be run under an ID. It waits its turn among other users'. */
+  public Query plan(String user, String text, Parameters parameters) {
+    return planning.plan(user, text, parameters, () -> {});
   }
 
-  private QueryState begin(Key key, QueryEntry asked, Query query, Request request, Duration wait) {
+  /** A query that this coordinator has not seen, which may be new. */
+  private QueryState begin(Key key, QueryEntry asked, Request request, Duration wait) {
+    return admit(key, asked, request.bytes(), start -> begin(start, asked, request, wait));
+  }
+
+  private QueryState begin(Start start, QueryEntry unnamed, Request request, Duration wait) {
+    Query query = start.query;
+    QueryEntry asked = NamedDocuments.addTo(unnamed, query);
     Duration timeout = request.timeout();
     boolean needsAllRows = request.storing() != null && !query.givesScalar();
     Evaluation.Shortcut reusing =
         reuse != null && request.reuse()
-            ? reuse.shortcut(asked, key.label(), needsAllRows)
+            ? reuse.shortcut(asked, start.key.label(), needsAllRows)
             : Evaluation.Shortcut.NONE;
-    Evaluation.Shortcut shortcut =
+    start.shortcut =
         needsAllRows || (request.hold() && !query.givesScalar())
             ? leases.holdingForRows(reusing)
             : reusing;
-    try (Start start = new Start(key, asked, query, shortcut, request.bytes())) {
-      start.awaitTurn(Collections.min(List.of(LONGEST_UNPINNED, timeout, wait)));
-      Duration patience = Collections.min(List.of(Speculation.LONGEST, timeout, wait));
-      Speculation.Early early =
-          speculation
-              .guess(asked)
-              .filter(_ -> asked.getOptions().size() <= MOST_SPECULATED_OPTION_BYTES)
-              .flatMap(version -> start.tryOn(version, patience))
-              .orElse(null);
-      Speculation.Pinned pinned = speculation.pin(asked, early);
-      return early != null && pinned.recorded()
-          ? executions.answered(key, pinned.entry(), early.outcome(), start.nanos)
-          : start.run(pinned.entry(), request.storing(), timeout, wait);
-    }
+    start.awaitTurn(start.leftOf(Collections.min(List.of(LONGEST_UNPINNED, timeout, wait))));
+    Duration patience = Collections.min(List.of(Speculation.LONGEST, timeout, wait));
+    Speculation.Early early =
+        speculation
+            .guess(asked)
+            .filter(_ -> asked.getOptions().size() <= MOST_SPECULATED_OPTION_BYTES)
+            .flatMap(version -> start.tryOn(version, patience))
+            .orElse(null);
+    Speculation.Pinned pinned = speculation.pin(asked, early);
+    return early != null && pinned.recorded()
+        ? executions.answered(start.key, pinned.entry(), early.outcome(), start.nanos)
+        : start.run(pinned.entry(), request.storing(), timeout, wait);
   }
 
   /**
@@ -315,24 +343,25 @@ public final class QueryService implements AutoCloseable {
    * doesn't say whether its author allowed reuse, so there is none.
    */
   private QueryState adopt(Key key, QueryEntry entry, Supplier<QueryEntry> hold, Duration wait) {
-    return withParsed(
-        key,
-        entry,
-        query -> {
-          try (Start start = new Start(key, entry, query, Evaluation.Shortcut.NONE, 0)) {
-            return start.run(hold.get(), key.storing(), DEFAULT_TIMEOUT, wait);
-          }
-        });
+    return admit(
+        key, entry, 0, start -> start.run(hold.get(), key.storing(), DEFAULT_TIMEOUT, wait));
   }
 
   /**
-   * Another release may have accepted a text that this one refuses, and then the ledger decides.
+   * Takes a place before it plans, so that what overload sheds is never planned. Another release
+   * may have accepted a text that this one refuses, and then the ledger decides.
    */
-  private QueryState withParsed(Key key, QueryEntry asked, Function<Query, QueryState> run) {
+  private QueryState admit(Key key, QueryEntry asked, long bytes, Function<Start, QueryState> run) {
+    long nanos = System.nanoTime();
+    var kind = new QueryCosts.Kind(asked.getDocument(), asked.getText().hashCode());
+    var ticket = admission.enter(key.user(), Math.max(bytes, asked.getSerializedSize()), kind);
     Query query;
     try {
-      query = Query.parse(asked.getText(), Outcomes.parameters(asked));
-    } catch (SpinecutException refusal) {
+      query =
+          planning.plan(key.user(), asked.getText(), Outcomes.parameters(asked), ticket::checkKept);
+    } catch (RuntimeException | Error e) {
+      admission.leave(ticket, Work.NONE.unfinished());
+      SpinecutException refusal = RpcErrors.fromStatus(e);
       if (refusal.kind() != Kind.INVALID || key.laterPage() != null) {
         throw refusal;
       }
@@ -342,27 +371,32 @@ public final class QueryService implements AutoCloseable {
           .map(known -> recorder.refuse(known, refusal))
           .orElseThrow(() -> refusal);
     }
-    return run.apply(query);
+    try (Start start = new Start(key, asked, query, ticket, nanos)) {
+      return run.apply(start);
+    }
   }
 
   /** A query's place and its early work, which are given back unless an execution takes them. */
   private final class Start implements AutoCloseable {
-    final long nanos = System.nanoTime();
-    private final Key key;
-    private final Query query;
+    final long nanos;
+    final Key key;
+    final Query query;
+    Evaluation.Shortcut shortcut = Evaluation.Shortcut.NONE;
     private final Page page;
-    private final Evaluation.Shortcut shortcut;
     private final Admission.Ticket ticket;
     private @Nullable Evaluation evaluation;
     private boolean taken;
 
-    Start(Key key, QueryEntry asked, Query query, Evaluation.Shortcut shortcut, long bytes) {
-      this.shortcut = shortcut;
+    Start(Key key, QueryEntry asked, Query query, Admission.Ticket ticket, long nanos) {
       this.key = key;
       this.query = query;
+      this.ticket = ticket;
+      this.nanos = nanos;
       page = key.laterPage() != null ? key.laterPage() : Outcomes.firstPage(asked);
-      var kind = new QueryCosts.Kind(asked.getDocument(), asked.getText().hashCode());
-      ticket = admission.enter(key.user(), Math.max(bytes, asked.getSerializedSize()), kind);
+    }
+
+    Duration leftOf(Duration time) {
+      return time.minusNanos(System.nanoTime() - nanos);
     }
 
     /** Throws if the query loses its place in line meanwhile. */
@@ -422,7 +456,7 @@ public final class QueryService implements AutoCloseable {
               : evaluate(entry, storing);
       Execution fresh = new Execution(key, entry, work, ticket, timeout, nanos);
       Execution rival = executions.add(fresh);
-      Duration left = wait.minusNanos(System.nanoTime() - nanos);
+      Duration left = leftOf(wait);
       if (rival != null) {
         close();
         return join(rival, timeout, nanos, left);

@@ -66,6 +66,39 @@ public final class ResultService {
     return new Storing(results, whole);
   }
 
+  /** A repeat with another limit is the same query, and gets a page of its one answer. */
+  public QueryState submit(String user, String id, QueryService.Request request, Duration wait) {
+    try {
+      return queries.submit(user, id, request, wait);
+    } catch (SpinecutException e) {
+      if (!e.code().equals("QUERY_ID_CONFLICT")) {
+        throw e;
+      }
+      int pinned =
+          queries.limitOf(user, id).filter(it -> it != request.limit()).orElseThrow(() -> e);
+      long end = System.nanoTime() + wait.toNanos();
+      return wayToFirstRows(
+              queries.submit(user, id, request.withLimit(pinned), wait), request.limit(), end)
+          .get();
+    }
+  }
+
+  private Supplier<QueryState> wayToFirstRows(QueryState state, int limit, long endNanos) {
+    if (!(state instanceof QueryState.Done done) || !Outcomes.isTable(done.outcome())) {
+      return () -> state;
+    }
+    Page page = new Page(0, limit);
+    var recorded =
+        RecordedRows.of(done.outcome(), false)
+            .filter(rows -> rows.areAll() || rows.table().rows().size() >= limit)
+            .flatMap(rows -> rows.page(page));
+    if (recorded.isPresent()) {
+      return () -> withPage(done, AnswerJson.encode(recorded.get()));
+    }
+    QueryState.Done table = withoutRows(done);
+    return () -> laterPage(table, page, Duration.ofNanos(endNanos - System.nanoTime()));
+  }
+
   /** The query's state, with the page that the ledger holds. Only a few are fetched at once. */
   public QueryState get(String user, String id, Duration wait) {
     QueryState state;

@@ -3,6 +3,7 @@ package io.spinecut.cluster.queries;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.CallerDeadline;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Document;
 import io.spinecut.cluster.catalog.proto.Proposal;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,8 +102,10 @@ final class Speculation {
     }
     QueryEntry entry;
     int bytes = asked.getSerializedSize();
-    try (Room.Place _ = bytes > SMALL_PIN_BYTES ? largePins.enter(bytes) : () -> {}) {
-      entry = catalog.pin(asked, Leases.PIN_LEASE, proposal.build());
+    boolean large = bytes > SMALL_PIN_BYTES;
+    try (Room.Place _ = large ? largePins.enter(bytes) : () -> {}) {
+      Supplier<QueryEntry> pin = () -> catalog.pin(asked, Leases.PIN_LEASE, proposal.build());
+      entry = large ? CallerDeadline.without(pin) : pin.get();
     } catch (SpinecutException e) {
       if (e.kind() == SpinecutException.Kind.NOT_FOUND) {
         resolved.invalidate(nameIn(asked));

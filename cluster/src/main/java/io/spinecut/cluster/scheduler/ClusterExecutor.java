@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -144,7 +145,7 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
       SpinecutException error = RpcErrors.fromStatus(e);
       fruitlessWaves = run.filled > 0 ? 0 : fruitlessWaves + 1;
       boolean again =
-          error.code().equals("CHUNK_UNAVAILABLE")
+          Set.of("CHUNK_UNAVAILABLE", Slot.RESULT_UNAVAILABLE).contains(error.code())
               && (hasNewHolders(run)
                   || (fruitlessWaves < MOST_FRUITLESS_WAVES && awaitReconnection(run)));
       if (!again && !error.code().equals(SuperstepRun.BEHIND)) {

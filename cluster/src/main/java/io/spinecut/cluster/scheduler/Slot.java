@@ -16,6 +16,9 @@ final class Slot {
   private static final Set<String> TELLING_CODES =
       Set.of(Failures.ENDS_ITS_PROCESS, "DISK_FULL", "NO_ROOM_FOR_RESULT");
 
+  /** The task had its chunk, but too few workers took or gave its rows. */
+  static final String RESULT_UNAVAILABLE = "RESULT_UNAVAILABLE";
+
   /** A JVM that crashes falls silent at once, and its connections close within about this time. */
   private static final long DYING_NANOS = 3_000_000_000L;
 
@@ -195,11 +198,13 @@ final class Slot {
     StringJoiner causes = new StringJoiner("; ").setEmptyValue("no worker holds one");
     boolean allBugs = copies.length > 0;
     boolean allFull = allBugs;
+    SpinecutException ofRows = null;
     for (int copy = 0; copy < copies.length; copy++) {
       SpinecutException failure = failure(copy);
       if (failure != null && TELLING_CODES.contains(failure.code())) {
         return failure;
       }
+      ofRows = failure != null && failure.code().equals(RESULT_UNAVAILABLE) ? failure : ofRows;
       allBugs &= failure != null && failure.kind() == Kind.INTERNAL;
       allFull &= failure != null && failure.kind() == Kind.OVERLOADED;
       causes.add(
@@ -208,6 +213,9 @@ final class Slot {
               + (failure == null
                   ? "silent for " + patience.toMillis() + " ms"
                   : failure.getMessage()));
+    }
+    if (ofRows != null) {
+      return ofRows;
     }
     if (allFull) {
       return new SpinecutException(

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries through the HTTP API of real nodes. */
 class ClusterQueriesTest {
@@ -83,12 +82,25 @@ class ClusterQueriesTest {
   }
 
   @Test
-  @ExpectedToFail("clients7/03: an ID is pinned to the size of its first page")
   void aRepeatMayAskForALongerFirstPage() {
     String path = "/v1/queries/limited?wait=60000";
     first.put(path, Map.of("document", "small", "query", "//a", "limit", 1)).expect(200);
     JsonNode longer = second.put(path, Map.of("document", "small", "query", "//a")).expect(200);
     assertThat(longer.findPath("rows")).hasSize(2);
+    assertThat(second.put(path, Map.of("document", "small", "query", "//b")).refusal(409))
+        .isEqualTo("QUERY_ID_CONFLICT");
+  }
+
+  @Test
+  void orForAShorterOneThoughItsVersionIsGone() {
+    first.ingest("shortened", SMALL);
+    String path = "/v1/queries/shortened?wait=60000";
+    JsonNode all = first.put(path, Map.of("document", "shortened", "query", "//a")).expect(200);
+    first.delete("/v1/documents/shortened").expect(200);
+    JsonNode one =
+        second.put(path, Map.of("document", "shortened", "query", "//a", "limit", 1)).expect(200);
+    assertThat(one.at("/answer/rows")).containsExactly(all.at("/answer/rows/0"));
+    assertThat(one.at("/answer/total").asInt()).isEqualTo(2);
   }
 
   @Test

@@ -542,6 +542,20 @@ class SchedulerTest {
   }
 
   @Test
+  void rowsThatTooFewWorkersTakeAreNotBlamedOnTheChunk() {
+    List<Call> calls = new ArrayList<>();
+    Scheduler scheduler = new Scheduler(() -> 0, recordingTo(calls), HedgePolicy.DEFAULT);
+    var superstep = new Superstep(1, new byte[0], List.of(new Superstep.Task(0, new byte[0])));
+    SuperstepRun run = scheduler.start(scheduler.assign(new Job("q", document, 0), superstep));
+    var error = SpinecutException.unavailable("RESULT_UNAVAILABLE", "too few took the rows");
+    while (!calls.isEmpty()) {
+      scheduler.received(
+          calls.removeFirst(), new Batch(List.of(new Outcome.Failed(0, error)), false, 0, false));
+    }
+    assertThat(run.result().exceptionNow()).isSameAs(error);
+  }
+
+  @Test
   void theFirstTasksErrorIsReportedWhicheverArrivesFirst() {
     List<Call> calls = new ArrayList<>();
     Scheduler scheduler = new Scheduler(() -> 0, recordingTo(calls), HedgePolicy.DEFAULT);
