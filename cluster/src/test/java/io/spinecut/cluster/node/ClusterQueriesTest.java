@@ -295,7 +295,7 @@ class ClusterQueriesTest {
     holdTasks(TestCluster.WORKERS);
     Map<String, ?> request =
         Map.of("document", "small", "query", "count(//a)", "timeoutMillis", 50);
-    assertThat(first.put("/v1/queries/late?wait=60000", request).refusal(503))
+    assertThat(first.put("/v1/queries/late?wait=60000&reuse=false", request).refusal(503))
         .isEqualTo("DEADLINE_EXCEEDED");
     await(() -> heldTasks.get() == 0);
     released.set(true);
