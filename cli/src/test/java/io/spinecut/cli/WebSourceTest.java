@@ -82,6 +82,17 @@ final class WebSourceTest {
         exchange.sendResponseHeaders(302, -1);
         return;
       }
+      if (path.contains("weak")) {
+        byte[] body =
+            ("<r>%1$03d<n>%1$03d</n>".formatted(asked.size())
+                    + "<p>some words</p>".repeat(170_000)
+                    + "</r>")
+                .getBytes(UTF_8);
+        exchange.getResponseHeaders().add("ETag", "W/\"1\"");
+        exchange.sendResponseHeaders(200, body.length);
+        exchange.getResponseBody().write(body);
+        return;
+      }
       if (!path.contains("untagged")) {
         exchange.getResponseHeaders().add("ETag", "\"1\"");
       }
@@ -114,6 +125,18 @@ final class WebSourceTest {
       }
     }
     assertThat(ranges).hasValueGreaterThan(4);
+  }
+
+  @Test
+  void eachFileWithAWeakTagComesFromOneBody() throws IOException {
+    // By their names, each seems large enough for a worker of its own.
+    assertThat(rig.shell().run("ingest", "d", url + "weak1.xml.gz", url + "weak2.xml.gz").status())
+        .isZero();
+
+    try (InputStream text = rig.client(StorageRig.TOKEN).export("d", null)) {
+      assertThat(new String(text.readAllBytes(), UTF_8).replace("<p>some words</p>", ""))
+          .containsPattern("<r>(...)<n>\\1</n>(...)<n>\\2</n></r>");
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.spinecut.cluster.ingest.proto.FetchRequest;
 import io.spinecut.cluster.ingest.proto.RemoteFile;
 import io.spinecut.cluster.ingest.proto.RunTask;
 import io.spinecut.cluster.ingest.proto.SavedSlice;
+import io.spinecut.formats.Format;
 import io.spinecut.formats.SliceReport;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.formats.input.TextRun;
@@ -106,6 +107,10 @@ final class FetchedRuns {
       done.put(
           new Span(first.start, first.from, to, checkpoint.getRun().getEnding()),
           Run.of(checkpoint));
+    }
+    if (upload.format() == Format.XML && files.stream().anyMatch(RemoteFile::getWeak)) {
+      // A run takes a DTD and some text from its neighbours, whose own runs may get other bytes.
+      spans = List.of(new Span(0, 0, files.size(), ByteString.EMPTY));
     }
     for (List<Span> tried = List.of(); !tried.equals(spans); spans = mended(tried)) {
       tried = spans;
@@ -219,10 +224,18 @@ final class FetchedRuns {
     if (checkpoint.getSlicesCount() > 0) {
       var place = new UploadStatus.Check(span.start, span.start, 0);
       upload.saveProgress(
-          Conventions.SEGMENT_PREFIX + span.from,
-          Checkpointer.store(services, upload, checkpoint.build(), place).build());
+          part(span.from), Checkpointer.store(services, upload, checkpoint.build(), place).build());
     }
     return Run.of(checkpoint.build());
+  }
+
+  private static String part(int firstFile) {
+    return Conventions.SEGMENT_PREFIX + firstFile;
+  }
+
+  /** Whether an earlier request has saved the first run, which ranges can't go on from. */
+  boolean haveBegun() {
+    return services.peers().catalog().progress(upload.id()).containsKey(part(0));
   }
 
   SkippedLines skipped() {

@@ -397,7 +397,7 @@ public final class Fetches {
     try {
       SavedWork work =
           watch.during(() ->
-              isOwnText && listing.hasRanges
+              isOwnText && listing.hasRanges && !runs.haveBegun()
                   ? new FetchedRanges(
                           services, checkpoints, upload, tasks, files.getFirst(), uploads::newPart)
                       .fetch()

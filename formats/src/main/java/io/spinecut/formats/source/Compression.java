@@ -1,6 +1,5 @@
 package io.spinecut.formats.source;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdInputStream;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.BufferedInputStream;
@@ -26,10 +25,6 @@ public final class Compression {
 
   /** A dictionary of 128 MiB, and the rest of its decoder. */
   private static final int XZ_MEMORY_KIB = 129 << 10;
-
-  private static final int ZSTD_HEADER_BYTES = 18;
-  private static final int ZSTD_USUAL_WINDOW_LOG = 27;
-  private static final int ZSTD_LARGEST_WINDOW_LOG = 31;
 
   /** Hears of the memory that a source's bytes ask for before it is used, and may throw. */
   public interface Budget {
@@ -58,7 +53,7 @@ public final class Compression {
     return unpack(source, null);
   }
 
-  /** The same. Under a budget, only a zstd source's first frame can ask for an unusual window. */
+  /** The same, under a budget. */
   public static InputStream unpack(InputStream source, @Nullable Budget budget) {
     return new Unpacked(source, budget);
   }
@@ -76,20 +71,19 @@ public final class Compression {
           packed, XZ_MEMORY_KIB, budget == null ? new ArrayCache() : new CountedArrays(budget));
     }
     return budget == null
-        ? new ZstdInputStream(packed).setLongMax(ZSTD_LARGEST_WINDOW_LOG)
-        : countedZstd(packed, windowLog(head), budget);
+        ? new ZstdInputStream(packed).setLongMax(ZstdWindows.LARGEST_LOG)
+        : countedZstd(new ZstdWindows(packed), budget);
   }
 
   /** A window is allocated whole, but takes memory only as it is filled. */
-  private static InputStream countedZstd(InputStream packed, int windowLog, Budget budget)
-      throws IOException {
-    InputStream decoder = new ZstdInputStream(packed).setLongMax(windowLog);
+  private static InputStream countedZstd(ZstdWindows packed, Budget budget) throws IOException {
+    InputStream decoder = new ZstdInputStream(packed).setLongMax(ZstdWindows.LARGEST_LOG);
     return new BulkInputStream() {
       private long unpacked;
 
       @Override
       public int read(byte[] into, int at, int length) throws IOException {
-        budget.outsideHeap(Math.min(unpacked + length, 1L << windowLog));
+        budget.outsideHeap(Math.min(unpacked + length, packed.largest()));
         int count = decoder.read(into, at, length);
         unpacked += Math.max(0, count);
         return count;
@@ -100,19 +94,6 @@ public final class Compression {
         decoder.close();
       }
     };
-  }
-
-  /** Enough for the window of the first frame (RFC 8878, 3.1.1.1), and for any usual one. */
-  private static int windowLog(byte[] head) {
-    if (head.length < ZSTD_HEADER_BYTES || head[0] != 0x28) {
-      return ZSTD_USUAL_WINDOW_LOG;
-    }
-    boolean singleSegment = (head[4] & 0x20) != 0;
-    int log =
-        singleSegment
-            ? Long.SIZE - Long.numberOfLeadingZeros(Zstd.getFrameContentSize(head))
-            : 10 + Math.ceilDiv(head[5] & 0xff, 8);
-    return Math.clamp(log, ZSTD_USUAL_WINDOW_LOG, ZSTD_LARGEST_WINDOW_LOG);
   }
 
   /** An xz decoder gets its dictionary here. */
@@ -147,7 +128,7 @@ public final class Compression {
     private @Nullable IOException failure;
 
     Unpacked(InputStream source, @Nullable Budget budget) {
-      this.source = new PushbackInputStream(new Watched(source), ZSTD_HEADER_BYTES);
+      this.source = new PushbackInputStream(new Watched(source), SIGNATURE_BYTES);
       this.budget = budget;
     }
 
@@ -159,7 +140,7 @@ public final class Compression {
       }
       try {
         if (decoder == null) {
-          byte[] head = source.readNBytes(ZSTD_HEADER_BYTES);
+          byte[] head = source.readNBytes(SIGNATURE_BYTES);
           source.unread(head);
           decoder =
               isCompressed(head)
