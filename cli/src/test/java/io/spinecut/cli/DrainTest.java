@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -25,10 +26,10 @@ final class DrainTest {
 
   DrainTest() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/", this::serve);
+    server.createContext("/", it -> serve(it, statuses::remove));
     server.start();
-    String url = "http://127.0.0.1:" + server.getAddress().getPort();
-    shell = new Shell(Map.of("SPINECUT_URL", url, "SPINECUT_TOKEN", "token"), "");
+
+    shell = new Shell(Map.of("SPINECUT_URL", url(server), "SPINECUT_TOKEN", "token"), "");
   }
 
   @AfterEach
@@ -49,6 +50,25 @@ final class DrainTest {
   }
 
   @Test
+  void itDoesNotStayWithSuchACoordinator() throws IOException {
+    statuses.add(status("'leader':'c1','inTouch':true", DRAINED.replace("drained", "draining")));
+    statuses.add(status("'leader':'c1','inTouch':true", DRAINED));
+    HttpServer cutOff =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    cutOff.createContext("/", it -> serve(it, () -> status("'leader':'c1','inTouch':false", "")));
+    cutOff.start();
+    try {
+      var both =
+          new Shell(
+              Map.of("SPINECUT_URL", url(cutOff) + "," + url(server), "SPINECUT_TOKEN", "token"),
+              "");
+      assertThat(both.output("drain", "w", "--wait")).isEqualTo("drained\n");
+    } finally {
+      cutOff.stop(0);
+    }
+  }
+
+  @Test
   void itEndsIfTheWorkerHasLeft() {
     statuses.add(status("'leader':'c1','inTouch':true", ""));
     assertThat(shell.error(1, "drain", "w", "--wait")).contains("w has left");
@@ -58,10 +78,14 @@ final class DrainTest {
     return "{'catalog':{" + catalog + "},'nodes':[" + node + "]}";
   }
 
-  private void serve(HttpExchange exchange) throws IOException {
+  private static String url(HttpServer coordinator) {
+    return "http://127.0.0.1:" + coordinator.getAddress().getPort();
+  }
+
+  private static void serve(HttpExchange exchange, Supplier<String> status) throws IOException {
     String body =
         exchange.getRequestURI().getPath().equals("/v1/status")
-            ? statuses.remove()
+            ? status.get()
             : "{'ticket':'t','state':'draining'}";
     try (exchange) {
       exchange.sendResponseHeaders(200, 0);

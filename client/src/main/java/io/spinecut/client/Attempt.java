@@ -6,7 +6,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
-import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -79,7 +79,7 @@ final class Attempt {
       if (!aborted) {
         endpoint.markSuspect();
       }
-      if (e instanceof SSLHandshakeException && e.getCause() instanceof GeneralSecurityException) {
+      if (e instanceof SSLHandshakeException && e.getCause() instanceof CertificateException) {
         String message = endpoint + " has a certificate that isn't trusted: " + e.getMessage();
         throw new ApiException(0, "UNTRUSTED_CERTIFICATE", message, false, e);
       }

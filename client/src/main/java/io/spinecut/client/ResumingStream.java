@@ -21,7 +21,7 @@ final class ResumingStream extends InputStream {
   record Reply(InputStream body, Origin origin) {}
 
   private final Function<Origin, Reply> request;
-  private CheckedInputStream reply;
+  private volatile CheckedInputStream reply;
   private Origin replyOrigin = Origin.UNKNOWN;
 
   /** Of the bytes read. Only a byte of the body shows that a header is whole. */
@@ -32,6 +32,8 @@ final class ResumingStream extends InputStream {
 
   /** Whether {@link #reply} is known to go on where the caller has got to. */
   private boolean inStep = true;
+
+  private volatile boolean closed;
 
   /** {@code request} is given what to go on with, which at first is unknown. */
   ResumingStream(Function<Origin, Reply> request) {
@@ -54,6 +56,7 @@ final class ResumingStream extends InputStream {
   @Override
   public int read(byte[] into, int offset, int length) throws IOException {
     for (int breaks = 0; ; breaks++) {
+      requireOpen();
       try {
         if (!inStep && !reopen()) {
           break;
@@ -80,6 +83,7 @@ final class ResumingStream extends InputStream {
   private boolean reopen() throws IOException {
     reply.close();
     reply = open();
+    requireOpen();
     byte[] skipped = new byte[1 << 16];
     for (long left = position; left > 0; ) {
       int count = reply.read(skipped, 0, (int) Math.min(left, skipped.length));
@@ -91,8 +95,17 @@ final class ResumingStream extends InputStream {
     return reply.getChecksum().getValue() == checksum;
   }
 
+  /** Another thread may have closed the reply before this one. */
+  private void requireOpen() throws IOException {
+    if (closed) {
+      reply.close();
+      throw new IOException("the stream is closed");
+    }
+  }
+
   @Override
   public void close() throws IOException {
+    closed = true;
     reply.close();
   }
 }

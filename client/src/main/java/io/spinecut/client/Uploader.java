@@ -54,6 +54,9 @@ final class Uploader {
   private static final long SMALL_GAP_BYTES = 8 << 20;
   private static final Duration STALL = Duration.ofSeconds(20);
 
+  /** A whole body can take longer than the patience, and saves nothing to show progress by. */
+  private static final int LEAST_RESENDS = 4;
+
   private final Transport transport;
   private final Duration patience;
   private final Upload upload;
@@ -266,6 +269,7 @@ final class Uploader {
       request.header("Content-Type", form.contentType());
     }
     Retries retries = retries();
+    int failures = 0;
     for (SavedRanges saved = begun; ; saved = status(saved)) {
       // A source that already has its version is only compared with that.
       request.worksUnseen = saved.committed();
@@ -280,7 +284,7 @@ final class Uploader {
         if (!(e instanceof ApiException failure)) {
           throw e;
         }
-        retries.allow(failure, 0);
+        retries.allow(failure, Math.min(++failures, LEAST_RESENDS));
       }
     }
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -234,6 +235,20 @@ class BrokenRepliesTest {
   private static String ofVersion(int number, String reply) {
     String headers = "\r\nSpinecut-Version: " + number + "\r\nSpinecut-Resume: files" + number;
     return reply.replace("\r\n\r\n", headers + "\r\n\r\n");
+  }
+
+  @Test
+  void aClosedExportIsNotAskedForAgain() throws IOException {
+    var requests = new AtomicInteger();
+    InputStream export =
+        resuming(() -> {
+          requests.incrementAndGet();
+          return new BufferedInputStream(bytes("text"));
+        });
+    export.close();
+
+    assertThatThrownBy(export::read).isInstanceOf(IOException.class);
+    assertThat(requests).hasValue(1);
   }
 
   private static InputStream resuming(Supplier<InputStream> request) {

@@ -59,6 +59,28 @@ class UploaderTest {
   }
 
   @Test
+  void aBodyThatOutlastsThePatienceSurvivesASecondBreak() throws IOException {
+    Duration patience = Duration.ofSeconds(1);
+    var sends = new AtomicInteger();
+    FakeCoordinator.Script script =
+        (_, request) -> {
+          if (!request.target().startsWith("/v1/documents")) {
+            return OPEN;
+          }
+          if (sends.incrementAndGet() == 2) {
+            Thread.sleep(patience);
+          }
+          return sends.get() <= 2 ? BUSY : new Reply(201, "{\"version\":1}");
+        };
+    try (var server = new FakeCoordinator(script)) {
+      var client =
+          new SpinecutClient(
+              ClientSettings.of(List.of(server.url()), "token").withPatience(patience));
+      assertThat(client.ingest(Upload.of("d", "csv", Source.of(file))).version()).isOne();
+    }
+  }
+
+  @Test
   void aFileThatIsRewrittenInPlaceIsRefused() throws IOException {
     try (var server = failingOnce(() -> Files.writeString(file, "\"tue\"\n", WRITE))) {
       assertThatThrownBy(() -> ingest(server, Source.of(file)))
