@@ -250,6 +250,10 @@ public final class Derivations implements AutoCloseable {
     QueryVersions versions =
         NamedDocuments.hold(
             catalog, NamedDocuments.addTo(asked.build(), request.derivation().query()));
+    return job.assembly.reading(versions.all(), () -> make(request, job, versions));
+  }
+
+  private List<String> make(Request request, Job job, QueryVersions versions) {
     StoredSource.Runner runner =
         (read, query, page) ->
             queries.answerUnrecorded(request.user(), read, query, page, job.assembly::isStopped);

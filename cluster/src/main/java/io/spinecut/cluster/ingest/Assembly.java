@@ -18,11 +18,12 @@ import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -97,18 +98,21 @@ public final class Assembly {
     List<List<Long>> teams = teams();
     return each(
         count,
-        at ->
+        (at, going) ->
             services
                 .newFiles()
                 .computeOnce(
                     teams.get(Math.floorMod(first + at, teams.size())),
-                    worker -> task.apply(at, worker)));
+                    worker -> {
+                      going.accept(worker);
+                      return task.apply(at, worker);
+                    }));
   }
 
   /** Has all of the document's slices drafted, on three machines each. */
   public void draft(Format format, int count, Drafter drafter) {
     List<List<Long>> teams = teams();
-    slices = each(count, at -> save(at, at % teams.size(), teams, drafter));
+    slices = each(count, (at, going) -> save(at, teams, drafter, going));
     chain = new SliceChain(format);
     for (int at = 0; !chain.isComplete(); at++) {
       SliceReport report = SliceReport.fromBytes(slices.get(at).getReport().toByteArray());
@@ -121,14 +125,19 @@ public final class Assembly {
     }
   }
 
-  private SavedSlice save(int slice, int turn, List<List<Long>> teams, Drafter drafter) {
+  private SavedSlice save(
+      int slice, List<List<Long>> teams, Drafter drafter, Consumer<Member> going) {
+    int turn = slice % teams.size();
     NewFiles.Stored draft =
         services
             .newFiles()
             .store(
                 teams.get(turn),
                 upload.drafts(),
-                (worker, target) -> drafter.draft(slice, worker, target));
+                (worker, target) -> {
+                  going.accept(worker);
+                  return drafter.draft(slice, worker, target);
+                });
     return SavedSlice.newBuilder()
         .setDraft(
             SavedFile.newBuilder().setFile(draft.product().getFile()).addAllDisks(draft.disks()))
@@ -158,17 +167,48 @@ public final class Assembly {
         .toList();
   }
 
-  private <T> List<T> each(int count, Function<Integer, T> work) {
+  private <T> List<T> each(int count, BiFunction<Integer, Consumer<Member>, T> work) {
+    int width = TASKS_PER_CORE * cores();
+    var round =
+        new HedgedRound(services.peers().concurrency(), services.roster().suspects(), width);
     return services
         .peers()
         .concurrency()
         .map(
             IntStream.range(0, count).boxed().toList(),
-            TASKS_PER_CORE * cores(),
+            width,
             at -> {
               requireWanted();
-              return work.apply(at);
+              return round.run(going -> work.apply(at, going));
             });
+  }
+
+  /**
+   * Does work on versions that were held for it. A hold lapses while its coordinator is paused or
+   * cut off. That must not end the upload, since another run finds its versions anew.
+   */
+  public <T> T reading(List<Version> sources, Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (SpinecutException e) {
+      if (e.retryable() || areStored(sources)) {
+        throw e;
+      }
+      throw SpinecutException.unavailable(
+          "BASE_CHANGED", "a version that it read was removed during a fault; send this again");
+    }
+  }
+
+  private boolean areStored(List<Version> sources) {
+    try {
+      var _ = services.peers().catalog().holdAll(sources, Duration.ofSeconds(1));
+      return true;
+    } catch (SpinecutException e) {
+      if (e.kind() != SpinecutException.Kind.NOT_FOUND) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /** What some versions know of their columns of CSV. */

@@ -367,6 +367,10 @@ public final class Uploads {
       }
       services.peers().view().refresh();
       delivery.requireAwaited(catalog, record);
+      if (delivery.upload().isPresent()) {
+        // It may be refused a place for longer than its lease.
+        new OpenUpload(catalog, record).renew();
+      }
     }
     return new Assembly(services, manifests, record);
   }

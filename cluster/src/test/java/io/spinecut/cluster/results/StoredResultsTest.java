@@ -5,6 +5,7 @@ import static io.spinecut.cluster.catalog.Samples.assertRefused;
 import static io.spinecut.cluster.catalog.Samples.worker;
 import static io.spinecut.cluster.catalog.state.Conventions.FILES_PART;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
@@ -293,6 +294,20 @@ class StoredResultsTest {
   void oneCopyOfItIsNotEnough(String failure, String refusal) {
     keeper.failure = failure;
     assertRefused(refusal, this::storeRun);
+  }
+
+  @Test
+  void theLossOfARoundsOnlyCopyCostsARetryAndNoRows() {
+    try (StoredResults.Temporary round = results.temporary(USER)) {
+      keeper.failure = "DISK_FULL";
+      keeper.written.clear();
+      Run only = Run.holding(ROWS, round.shelf());
+      assertThat(keeper.written).hasSize(1);
+
+      keeper.failure = "NO_COPY";
+      assertThatThrownBy(() -> only.content(round.shelf()))
+          .isInstanceOfSatisfying(SpinecutException.class, e -> assertThat(e.retryable()).isTrue());
+    }
   }
 
   @Test
