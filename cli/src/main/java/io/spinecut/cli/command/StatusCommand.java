@@ -120,10 +120,12 @@ final class StatusCommand extends ClientCommand {
   }
 
   private static String conversion(JsonObject left) {
-    if (left.count("versionsLeft") == 0) {
-      return "";
-    }
     List<String> older = left.texts("olderNodes");
+    if (left.count("versionsLeft") == 0) {
+      return older.isEmpty()
+          ? ""
+          : "\non an earlier release: upgrade or forget " + String.join(", ", older);
+    }
     return "\nto be converted to the new format: %s of %s%s"
         .formatted(
             Counts.of(left.count("chunksLeft"), "chunk"),

@@ -43,6 +43,14 @@ public final class Conversions implements AutoCloseable {
   /** The longest rest, in healing intervals. It doubles after each pass that only fails. */
   private static final int LONGEST_REST = 8;
 
+  /** After so many passes that find a newer version, a document's appends are made to pause. */
+  private static final int BUSY_PASSES = 6;
+
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(10);
+
+  /** How much source each worker writes again in such a pause. */
+  private static final long PAUSE_BYTES = 16 << 20;
+
   private final String node;
   private final Services services;
   private final Peers peers;
@@ -71,6 +79,9 @@ public final class Conversions implements AutoCloseable {
 
   /** The latest versions that are known not to be worth compacting to some aim. */
   private final Map<String, Aim> compact = new ConcurrentHashMap<>();
+
+  /** By document, the passes that have found a newer version since one was compact. */
+  private final Map<String, Integer> busyPasses = new ConcurrentHashMap<>();
 
   Conversions(String node, Services services, Manifests manifests) {
     this.node = node;
@@ -161,16 +172,24 @@ public final class Conversions implements AutoCloseable {
               Backlog.versions(peers.view()).stream()
                   .filter(it -> it.getAppended() && !laterUploads(it).isEmpty()));
       adopt(Stream.concat(old.stream(), appended.stream()));
-      if (peers.settings().converts() && backlog.olderNodes().isEmpty()) {
+      if (peers.settings().converts()
+          && peers.view().members().stream().noneMatch(Backlog::lacksChunkFormat)) {
         old.forEach(this::convert);
         Set<String> namingOld = namingReplacedChunks();
         for (Placement placement : appended) {
           boolean isDue = isBegun(placement) || namingOld.contains(placement.getUploadId());
           compact(placement, isDue);
         }
+        documents.values().stream()
+            .sorted(Comparator.comparing(Document::getName))
+            .forEachOrdered(this::compactIfNeverIdle);
       }
       wereLatest = documents.keySet();
       compact.keySet().retainAll(wereLatest);
+      busyPasses
+          .keySet()
+          .retainAll(
+              documents.values().stream().map(Document::getName).collect(Collectors.toSet()));
     }
 
     /** Most queries read the latest version. */
@@ -265,15 +284,32 @@ public final class Conversions implements AutoCloseable {
       attempt(
           placement,
           () -> {
-            Optional<RepackedChunks> plan =
-                stored(placement)
-                    .flatMap(old -> successors(old).map(it -> new RepackedChunks(old, it, aim)));
+            Optional<RepackedChunks> plan = plan(placement, aim, Long.MAX_VALUE);
             if (plan.isPresent() && !isDue && !plan.get().changesAnything()) {
               compact.put(upload, aim);
               return false;
             }
             return plan.filter(chunks -> write(placement, chunks)).isPresent();
           });
+    }
+
+    /** Takes a turn among a busy document's appends, if its last version was worth one. */
+    private void compactIfNeverIdle(Document document) {
+      String name = document.getName();
+      String upload = document.getLatest().getUploadId();
+      if (compact.containsKey(upload) || awaitsOperator(document)) {
+        busyPasses.remove(name);
+      } else if (!wereLatest.contains(upload)
+          && busyPasses.merge(name, 1, Integer::sum) >= BUSY_PASSES) {
+        busyPasses.remove(name);
+        compactable(upload)
+            .ifPresent(it ->
+                attempt(
+                    it,
+                    () ->
+                        shortPlan(it, aim(document)).isPresent()
+                            && compactInTurn(name, aim(document))));
+      }
     }
 
     /** Newer versions may share a restored one's files, from workers that the backup lacks. */
@@ -303,6 +339,48 @@ public final class Conversions implements AutoCloseable {
         LOG.warn("Upload {} is not converted yet, and stays in use: {}", upload, e.getMessage());
       }
     }
+  }
+
+  private boolean compactInTurn(String document, Aim aim) {
+    Pending<Boolean> work;
+    try (var _ = new Turns(peers).take(document, LEASE + " " + node, () -> {})) {
+      work = peers.concurrency().fork(() -> compactLatest(document, aim));
+      peers.concurrency().awaitAny(List.of(work), LONGEST_PAUSE);
+    }
+    return work.join();
+  }
+
+  private boolean compactLatest(String document, Aim aim) {
+    Version latest = peers.catalog().resolve(document, Conventions.LATEST, Duration.ZERO);
+    return !Restores.isRestored(peers.view(), latest)
+        && compactable(latest.getUploadId())
+            .flatMap(it -> shortPlan(it, aim).filter(chunks -> write(it, chunks)))
+            .isPresent();
+  }
+
+  private Optional<Placement> compactable(String upload) {
+    return peers
+        .catalog()
+        .placement(upload)
+        .filter(it -> it.getAppended() && !laterUploads(it).isEmpty());
+  }
+
+  private Optional<RepackedChunks> shortPlan(Placement placement, Aim aim) {
+    return plan(placement, aim, PAUSE_BYTES * services.roster().workers().size())
+        .filter(RepackedChunks::changesAnything);
+  }
+
+  /** A node of release 0.4.0 knows of no second compaction, so that waits for it. */
+  private Optional<RepackedChunks> plan(Placement placement, Aim aim, long mostBytes) {
+    return stored(placement)
+        .filter(_ ->
+            isFirstCompaction(placement)
+                || peers.view().members().stream().noneMatch(Backlog::isOlder))
+        .flatMap(old -> successors(old).map(it -> new RepackedChunks(old, it, aim, mostBytes)));
+  }
+
+  private static boolean isFirstCompaction(Placement placement) {
+    return !placement.getUploadId().endsWith(Conventions.CONVERTED);
   }
 
   /** Those that the catalog can switch to. Before format 6 a version is compacted only once. */

@@ -25,12 +25,19 @@ final class RepackedChunks implements NewChunks {
   /** A segment is left once a version uses less of it than this. */
   private static final double LEAST_USED = 0.75;
 
+  /**
+   * The switch is one command, with room for some 30,000 groups. A plan can have four times this
+   * many, and leaves the rest to the next.
+   */
+  private static final int MOST_CHUNKS = 7_000;
+
   private final StoredChunks old;
   private final Map<String, Repacking.Successor> successors;
   private final Repacking repacking;
   private final List<Rewrite> rewrites;
 
-  RepackedChunks(StoredChunks old, Map<String, Repacking.Successor> successors, Aim aim) {
+  RepackedChunks(
+      StoredChunks old, Map<String, Repacking.Successor> successors, Aim aim, long mostBytes) {
     this.old = old;
     this.successors = successors;
     Manifest manifest = old.manifest();
@@ -41,21 +48,26 @@ final class RepackedChunks implements NewChunks {
                 services.roster().workers(),
                 services.peers().settings().maxSliceBytes())
             .merged();
+    long most = Math.min(mostBytes, (long) MOST_CHUNKS * chunkBytes);
     repacking =
         aim == Aim.SPEED_AND_SPACE
-            ? freeingSpace(chunkBytes)
+            ? freeingSpace(chunkBytes, most)
             : new Repacking(manifest, aim == Aim.FORMAT ? 0 : chunkBytes, _ -> false);
     rewrites = repacking.rewrites();
   }
 
   /** Closing gaps replaces chunks too, which may leave further segments partly dead. */
-  private Repacking freeingSpace(int chunkBytes) {
+  private Repacking freeingSpace(int chunkBytes, long mostBytes) {
     Manifest manifest = old.manifest();
     Set<String> leaving = partlyDead(List.of());
     Repacking plan;
     do {
       plan =
-          new Repacking(manifest, chunkBytes, chunk -> leaving.contains(manifest.segmentOf(chunk)));
+          new Repacking(
+              manifest,
+              chunkBytes,
+              chunk -> leaving.contains(manifest.segmentOf(chunk)),
+              mostBytes);
     } while (leaving.addAll(partlyDead(plan.rewrites())));
     return plan;
   }

@@ -236,6 +236,11 @@ class AppendTest {
     assertThat(grown.manifest().skeleton().size())
         .isLessThan(16 * ingested.manifest().chunkCount());
 
+    var whole = new Repacking(grown.manifest(), options.chunkBytes(), _ -> true);
+    var step = new Repacking(grown.manifest(), options.chunkBytes(), _ -> true, 1);
+    assertThat(step.rewrites()).isNotEmpty().hasSizeLessThan(whole.rewrites().size());
+    assertSame(grown.repack(options.tiles(), step), ingested, where);
+
     Grown compacted = grown.repack(options.tiles(), options.chunkBytes(), _ -> false);
     assertSame(compacted, ingested, where);
     assertThat(compacted.manifest().skeleton().size())

@@ -63,7 +63,10 @@ record Grown(Manifest manifest, List<Chunk> chunks) {
 
   /** Compacts it, and checks each new chunk. */
   Grown repack(TileLimits tiles, long chunkBytes, IntPredicate leaving) {
-    var repacking = new Repacking(manifest, chunkBytes, leaving);
+    return repack(tiles, new Repacking(manifest, chunkBytes, leaving));
+  }
+
+  Grown repack(TileLimits tiles, Repacking repacking) {
     List<Rewrite> rewrites = repacking.rewrites();
     List<Chunk> own = new ArrayList<>();
     List<Rewrite.Result> results = run(rewrites, chunks, tiles, own);

@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Plans the same version in better files, with no append waiting for it. The pieces of some chunks
@@ -37,7 +38,11 @@ public final class Repacking {
   public record Successor(String segment, Manifest manifest) {}
 
   /** A few whole pieces of other chunks, between two stretches of the host. */
-  private record Gap(int host, List<Stretch> filling) {}
+  private record Gap(int host, List<Stretch> filling) {
+    List<Integer> chunks() {
+      return Stream.concat(Stream.of(host), filling.stream().map(Stretch::chunk)).toList();
+    }
+  }
 
   private final Manifest base;
   private final Tour tour;
@@ -53,6 +58,11 @@ public final class Repacking {
    * @param leaving more chunks to write again
    */
   public Repacking(Manifest base, long chunkBytes, IntPredicate leaving) {
+    this(base, chunkBytes, leaving, Long.MAX_VALUE);
+  }
+
+  /** The same for about {@code mostBytes} of source that is leaving, and as much around gaps. */
+  public Repacking(Manifest base, long chunkBytes, IntPredicate leaving, long mostBytes) {
     this.base = base;
     tour = new Tour(base, 0);
     long cost = IntStream.range(0, base.chunkCount()).mapToLong(base::chunkCost).sum();
@@ -60,14 +70,15 @@ public final class Repacking {
     stepsOfChunk = new long[base.chunkCount()];
     tour.stretches.forEach(stretch -> stepsOfChunk[stretch.chunk()] += steps(stretch));
     BitSet chosen = new BitSet();
-    IntStream.range(0, base.chunkCount()).filter(leaving).forEach(chosen::set);
+    double mostCost = (double) mostBytes * cost / Math.max(1, base.sourceBytes());
+    choose(
+        IntStream.range(0, base.chunkCount()).filter(leaving).mapToObj(List::of).toList(),
+        mostCost,
+        chosen);
     List<Gap> gaps = costlyGaps();
     if (!chosen.isEmpty()
         || (gaps.size() >= FEW_GAPS && gaps.size() * GAP_COST >= cost / PARTS_OF_DOCUMENT)) {
-      for (Gap gap : gaps) {
-        chosen.set(gap.host);
-        gap.filling.forEach(stretch -> chosen.set(stretch.chunk()));
-      }
+      choose(gaps.stream().map(Gap::chunks).toList(), mostCost, chosen);
     }
     Map<Long, Integer> destinations = deal(chosen);
     assembly =
@@ -75,6 +86,16 @@ public final class Repacking {
             tour.stretches,
             _ -> tour,
             it -> destinations.getOrDefault(it.piece(), Compaction.KEPT));
+  }
+
+  private void choose(List<List<Integer>> sets, double mostCost, BitSet chosen) {
+    long cost = 0;
+    for (int i = 0; i < sets.size() && cost <= mostCost; i++) {
+      for (int chunk : sets.get(i)) {
+        cost += chosen.get(chunk) ? 0 : base.chunkCost(chunk);
+        chosen.set(chunk);
+      }
+    }
   }
 
   private List<Gap> costlyGaps() {

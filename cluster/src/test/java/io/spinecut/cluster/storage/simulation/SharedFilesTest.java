@@ -4,8 +4,10 @@ import static io.spinecut.cluster.storage.simulation.GrowingDocument.NAME;
 import static io.spinecut.cluster.storage.simulation.GrowingDocument.RECORDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.VersionFiles;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
@@ -18,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The copies, the health and the compaction of versions that share files. */
 final class SharedFilesTest {
@@ -126,7 +127,6 @@ final class SharedFilesTest {
   }
 
   @Test
-  @ExpectedToFail("appends that never pause are never compacted")
   void aDocumentIsCompactedThoughItsAppendsNeverPause() {
     Version first = document.growWasteful();
     document.catalog.setRetention(NAME, 1);
@@ -154,5 +154,24 @@ final class SharedFilesTest {
     assertThat(document.holders(first, "")).isEmpty();
     document.invariants.healed(document.cluster.workers);
     document.assertExact(document.latest());
+  }
+
+  @Test
+  void aWorkerThatDiedBeforeTheUpgradeStopsNoCompaction() {
+    Member older =
+        document.catalog.members().getFirst().toBuilder()
+            .setId("older")
+            .setDiskId(99)
+            .clearCatalogFormat()
+            .build();
+    document.cluster.state.apply(
+        Command.newBuilder().setRegister(older).setSenderFormat(CatalogState.FORMAT).build());
+    document.catalog.setMemberState("older", 99, Member.State.DEAD);
+    Version first = document.growWasteful();
+    document.catalog.setRetention(NAME, 1);
+
+    document.settle();
+
+    assertThat(document.holders(first, "")).isEmpty();
   }
 }
