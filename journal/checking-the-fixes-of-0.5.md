@@ -58,7 +58,6 @@ None has a script. *Seen* means once; the others were only read.
 - *Seen:* Parquet of 200 integer columns from DuckDB reserves 425 MiB, more than a worker of 512 MiB spares.
 - *Seen:* Python's `frame` raises a bare `ValueError` for a number of over 4,300 digits. A grouped result's Arrow bytes differ each time that it is computed.
 - *Seen:* a voter on a full disk logged one failed snapshot 337 times.
-- Python's `frame`, `arrow` and `download` never renew their hold of 30 s.
 - A compaction of some 30,000 chunks is too large for its one command.
 - Nothing renews a derivation's lease between `/begin` and its work.
 - After a restore, one machine with several workers down counts as several.

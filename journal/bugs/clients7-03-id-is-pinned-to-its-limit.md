@@ -1,4 +1,4 @@
-# clients7/03: the same query under its ID was refused if its `limit` differed (open)
+# clients7/03: the same query under its ID was refused if its `limit` differed
 
 **Found by** a model testing the clients.
 
@@ -7,8 +7,10 @@
 **Cause.** The first page's size is among the options that the ledger's fingerprint covers.
 
 **A fix that was undone.** After a conflict, the coordinator asked again with the ID's own limit, and gave that page. A model testing it saw `query --id X --json --limit 5` print 2 rows of 30 and exit 0,
-and Python give 1,000 rows for a limit of 3 (mixed8/06). A refusal is better than that. A right fix would serve the repeat as a later page, at each poll too. The fingerprint can't drop the limit, since old logs must replay as they did.
+and Python give 1,000 rows for a limit of 3 (mixed8/06). A refusal is better than that.
 
-**Cost.** None. The API's page now says what an ID is pinned to.
+**Fix.** After a conflict, the coordinator repeats the query with the ID's own limit, and then serves the rows asked for as a page: from the recorded ones if they suffice. The fingerprint can't drop the limit, since old logs must replay as they did.
 
-**Test.** `ClusterQueriesTest.aRepeatMayAskForALongerFirstPage` is expected to fail.
+**Cost.** Such a repeat takes two more calls to the catalog. One for more rows needs the version, as any later page does.
+
+**Test.** `ClusterQueriesTest.aRepeatMayAskForALongerFirstPage` and `orForAShorterOneThoughItsVersionIsGone`.

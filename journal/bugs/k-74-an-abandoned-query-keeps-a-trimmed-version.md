@@ -6,6 +6,8 @@
 
 **Cause.** An ID has one version, and stays answerable for a week. So the ledger renews its hold against retention, though not against `rm`.
 
-**Why it stays.** A shorter hold would turn a long fault into the final `QUERY_EXPIRED`. No fix was tried, nor for a storing that keeps failing, or for polling that delays `rm`.
+**Why it stays.** A shorter hold would turn a long fault into the final `QUERY_EXPIRED`. The ledger can't tell a client that is cut off from one that has left, and `DEADLINE_EXCEEDED` promises that a retry can succeed.
+
+**Fixed where the client knows.** Python cancels a query that timed out under an ID of its own making (`test_holds.py`). It is the only bundled client with a timeout. Nothing was tried for a storing that keeps failing, or for polling that delays `rm`.
 
 **Test.** `ReadersTest.anAbandonedQueryLetsGoOfATrimmedVersionWithinADay`, which is expected to fail.

@@ -1,0 +1,17 @@
+# strain/06: two coordinators ran one query to its end
+
+**Found by** runs on 500 machines, and then by a model that paused a coordinator for 3 s.
+
+**Cause.** A client that finds its coordinator slow asks a second. Only a recorded answer ended the other attempt.
+
+**Fix.** An attempt that has run for 250 ms claims its ID at a home of recent answers, with the number of its renewals. The one with fewer drops its work and stands by (`Rivals`).
+It starts over if the other's claim ends with no answer, and after three such waits it runs to its end.
+
+**Rejected.** Naming the coordinator in the claim of `Reuse`. The paused one's claim lapses, so both would still run. It would also miss `reuse=false`, `store=true` and `GET`.
+First come, first served would drop the work of a long query after a short pause.
+
+**Cost.** Four small calls a second for each long query. If the one ahead fails, the other has lost that time.
+
+**Left.** A later page, or a storing after the answer, still runs on each coordinator that is asked for it.
+
+**Test.** `RivalsTest`. On five cores the script's query is too short for it to tell.
