@@ -6,8 +6,8 @@
 
 **Cause.** A fold read each operand that doesn't recurse by itself, and required at most one item of it.
 
-**Fix.** The check now holds only where the other operand is present (`Terms.knownBeside`), which is known by the time that errors are looked for.
+**Fix.** The check now holds only where the other operand is present, which is known by the time that errors are looked for.
 
-**Not checked:** the mirror case, where the operand that recurses has several items and the other has none. By reading, it still raises the error, as XPath allows.
+**The mirror case (k/17),** where the operand that recurses has several items and the other has none, was fixed later. Each operand now hands its checks to the sum, which makes them once both are known (`Terms.operands`). `OpenRefusalsTest` shows it.
 
 **Test.** `FoldErrorsTest.severalItemsBesideAnEmptyResultAreNoError`, which failed before the fix.

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -230,7 +231,8 @@ final class Cycle {
       Expr source,
       Gathering<T> gathering,
       Function<Site, T> body,
-      Function<T, Mask> present) {
+      Function<T, Mask> present,
+      Consumer<Value> requireOne) {
     Value value = translate(site, source);
     Nodes nodes = NodeSets.nodes(site.context, value);
     return over(
@@ -241,8 +243,7 @@ final class Cycle {
           T result = body.apply(inner);
           if (!Singles.isAtMostOne(value)) {
             Mask giving = present.apply(result);
-            Singles.requireAtMostOne(
-                site.context, Mapping.map(site.context, value, (_, node, _) -> node.where(giving)));
+            requireOne.accept(Mapping.map(site.context, value, (_, node, _) -> node.where(giving)));
           }
           return result;
         });

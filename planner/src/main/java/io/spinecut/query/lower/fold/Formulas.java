@@ -8,6 +8,7 @@ import io.spinecut.query.lower.fold.Cycle.Site;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Value.Nodes;
 import java.util.List;
 import java.util.function.Function;
@@ -134,7 +135,15 @@ final class Formulas {
           when arguments.size() == 1 && name.matches("exists|empty") ->
           flip(name.equals("empty"), exists(site, arguments.getFirst()));
       case Expr.Path(_, Expr left, Expr right) when !exact && !(right instanceof Expr.Step) ->
-          cycle.only(site, left, Verdict.ANY, inner -> result(inner, right), this::present).holds();
+          cycle
+              .only(
+                  site,
+                  left,
+                  Verdict.ANY,
+                  inner -> result(inner, right),
+                  this::present,
+                  results -> Singles.requireAtMostOne(site.context(), results))
+              .holds();
       default -> exact ? refuse() : exists(site, expr);
     };
   }

@@ -14,11 +14,12 @@ import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Nodes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Reads the bodies of recursive functions that give numbers. */
 final class Terms {
@@ -34,6 +35,8 @@ final class Terms {
           return new Term.Only(new Term.Over(Kind.SUM, children, value));
         }
       };
+
+  private static final NeedForOne ALWAYS = check -> check.accept(Mask.ALL);
 
   private final Cycle cycle;
 
@@ -53,44 +56,59 @@ final class Terms {
     return cycle.ofNoNode(rows, function, this::number, Term.Known.ABSENT);
   }
 
+  /**
+   * Is given each check that an expression has only one item, and tells it on which rows that is
+   * needed.
+   */
+  private interface NeedForOne {
+    void tell(Consumer<Mask> check);
+  }
+
   /** An expression that stands where at most one number may. */
   private Term number(Site site, Expr expr) {
+    return number(site, expr, ALWAYS);
+  }
+
+  private Term number(Site site, Expr expr, NeedForOne need) {
     return cycle.at(
         site,
         expr,
-        () ->
-            cycle.recurses(site, expr) ? recursive(site, expr) : known(site, expr, () -> Mask.ALL));
+        () -> cycle.recurses(site, expr) ? recursive(site, expr, need) : known(site, expr, need));
   }
 
   /** Several items are an error only beside an operand that isn't empty. */
   private List<Term> operands(Site site, Expr left, Expr right) {
-    if (!cycle.recurses(site, left)) {
-      Term second = number(site, right);
-      return List.of(knownBeside(site, left, second), second);
+    List<Consumer<Mask>> ofLeft = new ArrayList<>();
+    Term first = number(site, left, ofLeft::add);
+    Term second = number(site, right, check -> check.accept(present.apply(first)));
+    return cycle.at(
+        site,
+        left,
+        () -> {
+          ofLeft.forEach(check -> check.accept(present.apply(second)));
+          return List.of(first, second);
+        });
+  }
+
+  private static void requireOne(Context context, Value items, NeedForOne need) {
+    if (!Singles.isAtMostOne(items)) {
+      need.tell(rows -> Singles.requireAtMostOne(context.liveOnly(rows), items));
     }
-    Term first = number(site, left);
-    return List.of(
-        first, cycle.recurses(site, right) ? number(site, right) : knownBeside(site, right, first));
   }
 
-  private Term knownBeside(Site site, Expr expr, Term other) {
-    return cycle.at(site, expr, () -> known(site, expr, () -> present.apply(other)));
-  }
-
-  private Term known(Site site, Expr expr, Supplier<Mask> needingOne) {
+  private Term known(Site site, Expr expr, NeedForOne need) {
     Context context = site.context();
     Value atoms = Sequences.atomize(context, cycle.translate(site, expr));
-    if (!Singles.isAtMostOne(atoms)) {
-      Singles.requireAtMostOne(context.liveOnly(needingOne.get()), atoms);
-    }
+    requireOne(context, atoms, need);
     Atom atom = Atoms.apply(context, NumberFunctions.operand(context, atoms), Atoms::operand);
     Atom.Numeric number = (Atom.Numeric) atom.here();
     return new Term.Known(number.amounts().orElse(Amounts.ZERO.where(number.nan())), number.nan());
   }
 
-  private Term recursive(Site site, Expr expr) {
+  private Term recursive(Site site, Expr expr, NeedForOne need) {
+    BiFunction<Site, Expr, Term> whole = (inner, part) -> number(inner, part, need);
     return switch (expr) {
-      case Expr.Variable(_, String name) -> cycle.recall(site, name, this::number);
+      case Expr.Variable(_, String name) -> cycle.recall(site, name, whole);
       case Expr.Negation(_, Expr operand) -> new Term.Negated(number(site, operand));
       case Expr.Arithmetic(_, Expr.Operator operator, Expr left, Expr right) ->
           switch (operator) {
@@ -108,16 +126,16 @@ final class Terms {
                         + " deep document its digits would grow with the depth. Do that to the"
                         + " function's result, outside it");
           };
-      case Expr.If choice -> choose(site, choice, this::number);
+      case Expr.If choice -> choose(site, choice, whole);
       case Expr.Call call when cycle.indexOf(call) >= 0 -> call(site, call);
       case Expr.Call(_, String name, List<Expr> arguments)
           when arguments.size() == 1 && name.matches("sum|max|min") ->
           items(site, arguments.getFirst(), Kind.valueOf(name.toUpperCase(Locale.ROOT)));
-      case Expr.Path(_, Expr left, Expr right) -> only(site, left, right);
-      case Expr.SimpleMap(_, Expr left, Expr right) -> only(site, left, right);
+      case Expr.Path(_, Expr left, Expr right) -> only(site, left, right, need);
+      case Expr.SimpleMap(_, Expr left, Expr right) -> only(site, left, right, need);
       case Expr.Flwor(_, List<Clause> clauses, Expr result)
           when clauses.stream().noneMatch(Clause.For.class::isInstance) ->
-          cycle.flwor(site, clauses, total(Kind.MAX), inner -> number(inner, result));
+          cycle.flwor(site, clauses, total(Kind.MAX), inner -> number(inner, result, need));
       default ->
           throw Cycle.refusal(
               "inside its own recursion a recursive number can only go through +, -, sum, max, min,"
@@ -150,8 +168,20 @@ final class Terms {
         ofNoNode(site.context().where(exists.not()), function));
   }
 
-  private Term only(Site site, Expr source, Expr body) {
-    return cycle.only(site, source, ONLY, inner -> number(inner, body), present);
+  private Term only(Site site, Expr source, Expr body, NeedForOne need) {
+    return cycle.only(
+        site,
+        source,
+        ONLY,
+        inner ->
+            number(inner, body, check -> need.tell(rows -> check.accept(below(site, rows, inner)))),
+        present,
+        results -> requireOne(site.context(), results, need));
+  }
+
+  private static Mask below(Site site, Mask rows, Site inner) {
+    return ((Atom.Truth) inner.context().adopt(Atom.Truth.of(rows), site.context().focus()))
+        .value();
   }
 
   /** The sum, maximum or minimum of a sequence. */
@@ -178,7 +208,7 @@ final class Terms {
               case Expr.SimpleMap(_, Expr left, Expr right) -> each(site, left, right, kind);
               case Expr.Flwor(_, List<Clause> clauses, Expr result) ->
                   cycle.flwor(site, clauses, total(kind), inner -> items(inner, result, kind));
-              default -> new Term.Combined(kind, recursive(site, expr), kind.nothing());
+              default -> new Term.Combined(kind, recursive(site, expr, ALWAYS), kind.nothing());
             });
   }
 
