@@ -1,8 +1,11 @@
 package io.spinecut.query.operator.order;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.column.Texts;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.CodedCells;
 import io.spinecut.query.operator.item.Combiner;
@@ -188,6 +191,28 @@ public record ItemSet(
     StringBuilder text = new StringBuilder();
     items.forEach(item -> text.append(item.getLast().text()));
     return text.toString();
+  }
+
+  /** The same for each row's set, with a constant between them. */
+  public static Operator<Texts> separated(
+      Operator<Cells<ItemSet>> sets, Operator<Texts> separator) {
+    return Operator.local(
+        "separated",
+        List.of(),
+        List.of(sets, separator),
+        frame -> {
+          Cells<ItemSet> cells = frame.get(sets);
+          Texts gaps = frame.get(separator);
+          return Texts.computed(
+              frame.scratch(),
+              row ->
+                  cells.get(row) instanceof ItemSet set
+                      ? String.join(
+                              set.items.size() > 1 ? gaps.get(row) : "",
+                              set.items.stream().map(it -> it.getLast().text()).toList())
+                          .getBytes(UTF_8)
+                      : new byte[0]);
+        });
   }
 
   /** The rows on which two sets have an item in common. */

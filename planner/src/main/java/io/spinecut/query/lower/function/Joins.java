@@ -48,6 +48,12 @@ import org.jspecify.annotations.Nullable;
  * a set of strings with their places, so that any path will do.
  */
 final class Joins {
+  private static final String ADVICE =
+      "take fewer, with [position() <= 10], or give each item a row";
+
+  /** Each item of a set starts with the separator, unless that is written longer than this. */
+  private static final int LONGEST_COPIED = 256;
+
   private final Text separator;
 
   /** The most items of each set. */
@@ -132,6 +138,9 @@ final class Joins {
           case Parted parted -> ofParts(context, parted, backward);
           default -> throw new IllegalArgumentException("not a row's own sequence");
         };
+    if (writtenLength() > LONGEST_COPIED) {
+      return new Textual(separatedAtTheEnd(context, sets), sets.present(), false);
+    }
     Mask done = Mask.NONE;
     Operator<Texts> known = Strings.EMPTY;
     if (!backward
@@ -144,13 +153,35 @@ final class Joins {
     }
     ItemSets rest =
         new ItemSets(sets.union(), Carrying.where(done.not().operator(), sets.cells()))
-            .checked(
-                context,
-                "string-join",
-                "take fewer, with [position() <= 10], or give each item a row");
+            .checked(context, "string-join", ADVICE);
     var joined = Strings.choose(done.operator(), known, rest.concatenated().whole(context));
     return new Textual(
         Text.of(Strings.withoutStart(joined, separator.whole(context))), sets.present(), false);
+  }
+
+  private Text separatedAtTheEnd(Context context, ItemSets sets) {
+    long gap = writtenLength();
+    var fits =
+        Carrying.test(
+            "fits with gaps of " + gap,
+            sets.cells(),
+            set ->
+                !set.tooLarge()
+                    && set.characters() + gap * (set.items().size() - 1) <= ItemSet.MAX_CHARACTERS);
+    ItemSets.refuse(
+        context,
+        sets.present().and(Mask.of(fits).not()).operator(),
+        sets.union().most(),
+        "string-join",
+        ADVICE);
+    return Text.of(ItemSet.separated(Carrying.where(fits, sets.cells()), separator.whole(context)));
+  }
+
+  /** The separator's characters if it stands in the query, and otherwise 0. */
+  private int writtenLength() {
+    return separator.constant() instanceof Constant<String> known
+        ? known.map("characters", it -> it.codePointCount(0, it.length())).decide()
+        : 0;
   }
 
   /** Null unless the items come from within their node, in an order that a tile can give them. */
@@ -174,7 +205,8 @@ final class Joins {
   }
 
   private ItemSets inOrder(Context context, Each each, List<SortKey> order, boolean backward) {
-    if (!(OwnGroups.of(context, each) instanceof OwnGroups groups)) {
+    if (writtenLength() > LONGEST_COPIED
+        || !(OwnGroups.of(context, each) instanceof OwnGroups groups)) {
       return alongPath(context, each, order, backward);
     }
     Atom string = join(groups.rows(), each.body(), backward);
@@ -254,17 +286,15 @@ final class Joins {
   private ItemSets placed(Context context, List<SortKey> order, Atom string, boolean backward) {
     Context present = context.where(string.present());
     List<Atom> values = new ArrayList<>(order.stream().map(SortKey::value).toList());
-    List<Atom> parts = List.of(Textual.of(separator), string);
+    List<Atom> parts =
+        List.of(Textual.of(writtenLength() > LONGEST_COPIED ? Text.of("") : separator), string);
     values.add(Textual.of(DerivedTexts.join(present, parts, Text.of(""))));
     return ItemSets.singletons(present, union(order, backward), values);
   }
 
   private ItemSet.Union union(List<SortKey> order, boolean backward) {
     // Every item starts with the separator, and the first one's is no part of the result.
-    int spare =
-        separator.constant() instanceof Constant<String> known
-            ? known.map("characters", it -> it.codePointCount(0, it.length())).decide()
-            : 0;
+    int spare = writtenLength();
     return new ItemSet.Union(
         SortKey.ordering(backward ? SortKey.reversed(order) : order),
         order.size() + 1,

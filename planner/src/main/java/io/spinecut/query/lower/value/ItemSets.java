@@ -104,7 +104,7 @@ public record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
     return this;
   }
 
-  static void refuse(
+  public static void refuse(
       Context context, Operator<long[]> tooLarge, int most, String use, String advice) {
     context.check(
         Mask.of(tooLarge),
