@@ -46,9 +46,8 @@ None has a script. *Seen* means once; the others were only read.
 
 - *Seen:* a CSV column of only `3.1` and `3.10` is one group, and so are the folders `v=3.1/` and `v=3.10/`.
 - *Seen:* only the first file's heading is compared with the others. The row `A1,10,20` above numbers passes for a heading.
-- *Seen:* after a join, the inner sum of `sum($o/p * $u/r div sum($u/r))` takes each user once, and the outer each pair.
 - *Seen:* among codes, `a < '5'` holds for 100. A JSON row appended under codes retypes the older rows.
-- *Seen:* 11 random joins on nulls differ from Saxon. They look like the new rule that nulls don't pair, but weren't checked one by one.
+- *No bug:* 11 random joins on nulls differed from Saxon. Those weren't kept, so 782 new ones were run with Saxon told that nulls don't pair. All agreed, and 30 of them would have differed without that rule.
 - After a restore, `--as-of` a time after the backup answers from the backup's version.
 
 **Could fail or hang**

@@ -6,7 +6,10 @@
 
 **Fix:** a partition that passes 24 MB and four times its share of the rows stops. The query then runs again with `SetPlan.withCarefulPairs`, which counts every key in an exchange of its own (`CountedKeys`).
 It does so too after any `QUERY_OUT_OF_MEMORY` in a plan that lists pairs, since a holder's reply could be the first to overflow. No test makes that happen.
-Slices of 16,000 such rows still overflowed, so that plan's have 4,000. Slices still go by rows and not by bytes.
+Slices of 16,000 such rows still overflowed, so that plan's have 4,000.
+
+**Second fix (k/25).** 7,000 rows of one key with 40 KB each still overflowed that heap, while as many of different keys didn't. The count now also weighs a row once more for each KiB that it carries, which reads those strings a second time.
+`JoinsTest.wideRowsOfOneKeyAreCutByTheirBytes` shows it.
 
 **Not chosen:** to stream the larger side through the partition needs no second run, but pairs then have no fixed order, which pages and positions need. To count always costs every join an exchange.
 

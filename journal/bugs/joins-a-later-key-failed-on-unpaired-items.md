@@ -7,7 +7,10 @@
 **Fix:** those conditions keep their place, and the key is still one. A query whose first plan fails a check runs again, as before. There, if a later step fails on any row, the steps are checked once more: each on the rows that those
 before it pair, and against only their partners' types (`Partners`). That takes look-ups and lists no pairs. Joining by the first key alone would have been simpler, but is quadratic where that key has few values.
 
-**Left:** a condition on both sides is evaluated on the pairs of all keys, so it guards none. One that precedes a `let` or `for` between two equalities, or that is about a side of several loops, still goes before the first.
+**Second fix.** A condition on both sides is evaluated on the pairs of all keys, and one before a `let` or `for` goes before the first. If anything fails in such a join, its checks are made again as written:
+on the pairs of the equalities before that clause (`JoinClauses.asWritten`). That lists those pairs, so a real error behind a first key with few values now takes long, or comes as `TOO_MANY_PAIRS`.
+
+**Left:** a side of several unrelated loops, as in `for $a, $b, $c` where only `$c` has an equality with `$a`, is filtered before it is joined. The manual says so.
 
 **The judge** skipped the node at fault whenever a query had several documents, because an error gave only a position. It now names the document too. The examples of `MISLEADING_STRING` still don't.
 

@@ -276,6 +276,10 @@ public final class Query {
     if (driver.hasFailed(SetPlan.REPEATED_KEY::equals)) {
       return attempt.with(SetPlan.IN_PLACE_WITH_PAIRS);
     }
+    if (driver.hasFailed(SetPlan.MIXED_KEY::equals)
+        && with(sets.withCarefulPairs(), layout, page, attempt.general) instanceof Query other) {
+      return attempt.with(other.sets);
+    }
     if ((plan.isHopeful() || driver.hasFailed(ItemSets.OVERFLOW::equals))
         && gatheringByKey() instanceof Query other) {
       return attempt.with(other.sets);

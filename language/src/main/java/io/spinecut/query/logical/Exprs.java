@@ -219,4 +219,13 @@ public final class Exprs {
       default -> false;
     };
   }
+
+  /** Whether it is written so that, as a predicate, it can be no position. */
+  public static boolean isCondition(Expr test) {
+    return test instanceof Expr.Comparison
+        || test instanceof Expr.And
+        || test instanceof Expr.Or
+        || test instanceof Expr.Step
+        || (test instanceof Expr.Call call && call.name().matches("not|exists|empty"));
+  }
 }

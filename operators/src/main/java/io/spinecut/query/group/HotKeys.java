@@ -46,9 +46,9 @@ public final class HotKeys {
     }
   }
 
-  /** Adds the keys of a table whose only total counts their rows, if they have so many. */
-  public void add(GroupTable counted, long fewest) {
-    GroupTotals rows = counted.totals(0);
+  /** Adds the keys of a table in which a total counts their rows, if they have so many. */
+  public void add(GroupTable counted, int total, long fewest) {
+    GroupTotals rows = counted.totals(total);
     int[] common =
         IntStream.range(0, counted.size()).filter(it -> rows.narrow(it) >= fewest).toArray();
     long[] hashes = hashes(counted.keyCount(), common.length, counted.keysOf(common));

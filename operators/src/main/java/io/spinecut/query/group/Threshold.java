@@ -33,7 +33,15 @@ public enum Threshold {
   /** A worker that has kept so many groups makes larger runs, since each is read in parts. */
   KEPT_GROUPS(40_000_000),
   /** With so many pieces, writing the tasks' inputs takes long enough to share among threads. */
-  PARALLEL_PIECES(20_000);
+  PARALLEL_PIECES(20_000),
+  /** Each of a row's keys carries all of them along, if it has no more than this. */
+  CARRIED_KEYS(32),
+  /**
+   * Combining several equalities' values may give a row so many keys for each of its most values.
+   */
+  KEYS_FOR_A_VALUE(32),
+  /** A text of so many bytes is searched again for each value that is compared with its words. */
+  SEARCHED_BYTES(4_096);
 
   private static final ScopedValue<Map<Threshold, Integer>> LOWERED = ScopedValue.newInstance();
 

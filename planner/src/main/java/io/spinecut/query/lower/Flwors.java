@@ -10,6 +10,7 @@ import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.Equijoin;
 import io.spinecut.query.lower.value.Groups;
 import io.spinecut.query.lower.value.InstantKeys;
 import io.spinecut.query.lower.value.KeyLookup;
@@ -310,9 +311,13 @@ final class Flwors {
       Context context, Clause.For each, List<Clause> rest, Function<Context, Value> result) {
     Mapping.Mapper body =
         (inner, item, place) -> nest(bind(inner, each, item, place), rest, result);
-    if (outerSequence(context, each, rest) instanceof OuterSequence outer
-        && outer.map(context, body) instanceof Value pairs) {
-      return pairs;
+    if (outerSequence(context, each, rest) instanceof OuterSequence outer) {
+      if (joinInside(context, outer, each, rest, result) instanceof Value matched) {
+        return matched;
+      }
+      if (outer.map(context, body) instanceof Value pairs) {
+        return pairs;
+      }
     }
     int checks = context.compilation().checkCount();
     Value source = source(context, each);
@@ -321,11 +326,38 @@ final class Flwors {
             instanceof JoinClauses join
         && Collections.disjoint(JoinClauses.uses(each), context.variablesOfRows())) {
       var _ = context.compilation().withdrawChecks(checks);
-      return nest(context, join.left(), left -> join(left, join, result));
+      return join(context, join, result);
     }
     return collecting
         ? PairedNodes.bind(context, source, LoopOrder.placing(each, source, body))
         : each(context, source, usedAfter(rest), body);
+  }
+
+  /** Null unless equalities narrow the pairs of the rows in hand and an owner's items. */
+  private @Nullable Value joinInside(
+      Context context,
+      OuterSequence outer,
+      Clause.For each,
+      List<Clause> rest,
+      Function<Context, Value> result) {
+    // No variable that a query can write has a space in its name.
+    var items = new Expr.Variable(each.position(), "items at " + each.position());
+    var loop = new Clause.For(each.position(), each.variable(), each.counter(), items);
+    Context owner = outer.owner().with(items.name(), outer.items());
+    if (!(JoinClauses.within(owner, loop, rest, context.variablesInside(owner))
+        instanceof JoinClauses join)) {
+      return null;
+    }
+    // The result may be translated only once, so the join alone is tried first.
+    int checks = context.compilation().checkCount();
+    try {
+      var _ = new Flwors(translator, flwor).join(context, join.alone(), _ -> TUPLE);
+    } catch (Refusal | SpinecutException _) {
+      return null;
+    } finally {
+      var _ = context.compilation().withdrawChecks(checks);
+    }
+    return join(context, join, result);
   }
 
   /** Null unless a loop pairs the rows in hand with the items of the node or group around them. */
@@ -368,9 +400,12 @@ final class Flwors {
         inHand.addAll(clause.binds());
       }
     }
-    if (!Collections.disjoint(JoinClauses.uses(last), inHand)
-        || !(JoinClauses.of(last, flwor.clauses().subList(at + 1, flwor.clauses().size()), inHand)
-            instanceof JoinClauses join)) {
+    if (!(FlatLoops.withoutUseOf(inHand, last) instanceof List<Clause> loop)) {
+      return null;
+    }
+    List<Clause> rest =
+        Stream.concat(loop.stream().skip(1), flwor.clauses().stream().skip(at + 1L)).toList();
+    if (!(JoinClauses.of((Clause.For) loop.getFirst(), rest, inHand) instanceof JoinClauses join)) {
       return null;
     }
     before.addAll(join.left());
@@ -411,14 +446,47 @@ final class Flwors {
     return names;
   }
 
-  private Value join(Context left, JoinClauses clauses, Function<Context, Value> result) {
+  private Value join(Context context, JoinClauses clauses, Function<Context, Value> result) {
+    int checks = context.compilation().checkCount();
+    return nest(
+        context,
+        clauses.left(),
+        left -> pair(left, clauses, () -> checkAsWritten(context, clauses, checks), result));
+  }
+
+  /**
+   * Lets the clauses that have left their place fail only where they stand. That lists the pairs of
+   * the equalities before them, so it waits for a constant that says that one fails at all.
+   */
+  private void checkAsWritten(Context context, JoinClauses clauses, int checks) {
+    if (!context.compilation().hopes()
+        && clauses.asWritten() instanceof JoinClauses written
+        && loops(clauses.left()).isEmpty()) {
+      context
+          .compilation()
+          .recheck(
+              checks,
+              fails -> {
+                var _ =
+                    new Flwors(translator, flwor).join(context.where(fails), written, _ -> TUPLE);
+              });
+    }
+  }
+
+  private Value pair(
+      Context left, JoinClauses clauses, Runnable afterSteps, Function<Context, Value> result) {
     Flwors side = new Flwors(translator, flwor);
-    Context right = side.tuples(left.detach(), clauses.right()).onRows();
+    Context owner = clauses.owner();
+    Context right =
+        side.tuples(owner == null ? left.detach() : left.outTo(owner), clauses.right()).onRows();
     bound.addAll(side.bound);
     Joiner joiner = new Joiner(translator, left, right, clauses);
-    Joiner.Matched matched = joiner.match(side.order);
+    Equijoin equalities = joiner.equalities();
+    afterSteps.run();
+    Joiner.Matched matched = joiner.match(equalities, side.order);
     List<Clause> rest = matched.rest();
     if (!collecting
+        && owner == null
         && right.isInDocument()
         && side.order.isEmpty()
         && !joiner.usesLeft(usedAfter(rest))) {
@@ -427,14 +495,16 @@ final class Flwors {
           ? own.via(matched.matches().route())
           : new Value.Each(matched.matches(), body);
     }
-    if (side.order.isEmpty()
+    if (owner == null
+        && side.order.isEmpty()
         && KeyLookup.hopedOne(matched.matches()) instanceof Nodes(Route toMatch, _)) {
       Mask found = toMatch.exists();
       return nest(joiner.bind(left.where(found), toMatch), rest, result).where(found);
     }
     PairedNodes pairs = Objects.requireNonNull(PairedNodes.of(left, matched.matches()));
     Value body = nest(joiner.bind(pairs.enter(left), pairs.node().route()), rest, result);
-    return right.isInDocument()
+    return owner == null
+            && right.isInDocument()
             && side.order.isEmpty()
             && body instanceof Nodes own
             && own.route().moves().equals(pairs.node().route().moves())

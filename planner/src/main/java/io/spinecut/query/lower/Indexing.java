@@ -33,6 +33,14 @@ final class Indexing {
     counted.put(count, new Context.Binding(items, context.focus(), false));
   }
 
+  /** Returns the copy, which counts whatever the value does. */
+  Value noteCopy(Value value, Value copy) {
+    if (counted.get(value) instanceof Context.Binding items) {
+      counted.put(copy, items);
+    }
+    return copy;
+  }
+
   /** The positions of a sequence that lie in a range, or null unless its count bounds the range. */
   @Nullable Value range(Context context, Expr.Range range) {
     int first = NumberFunctions.wholeLiteral(translator.translate(context, range.from()), "'to'");

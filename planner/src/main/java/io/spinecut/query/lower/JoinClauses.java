@@ -24,13 +24,17 @@ import org.jspecify.annotations.Nullable;
  * @param variables those that the other side binds
  * @param steps the equalities, and any conditions between them that have not gone to their side
  * @param after are left for the pairs
+ * @param asWritten null unless a clause has left its place after the first step. It is then the
+ *     join by the steps before that clause, with the others up to the last equality left for its
+ *     pairs
  */
 record JoinClauses(
     List<Clause> left,
     List<Clause> right,
     Set<String> variables,
     List<Step> steps,
-    List<Clause> after) {
+    List<Clause> after,
+    @Nullable JoinClauses asWritten) {
   static final String ITEM = Context.ITEM;
 
   sealed interface Step {}
@@ -39,6 +43,9 @@ record JoinClauses(
   record Key(Expr.Comparison equality) implements Step {}
 
   record Condition(Expr test, boolean ofLeft) implements Step {}
+
+  /** Both sides are inside one row of this context. */
+  record Owner(Context rows) implements Step {}
 
   /**
    * Null unless an equality links the sides.
@@ -57,19 +64,66 @@ record JoinClauses(
    */
   static @Nullable JoinClauses of(
       Clause.@Nullable For first, List<Clause> rest, Set<String> inHand, boolean inAnyOrder) {
+    return of(List.of(), first, rest, inHand, inAnyOrder);
+  }
+
+  private static @Nullable JoinClauses of(
+      List<Step> start,
+      Clause.@Nullable For first,
+      List<Clause> rest,
+      Set<String> inHand,
+      boolean inAnyOrder) {
     List<Clause> clauses = rest.stream().flatMap(JoinClauses::conjuncts).toList();
     // In 'for $a, $b, $c' only $c may be linked to $a, and then $b and $c together are a side.
     for (boolean takesLoops : List.of(false, true)) {
-      long keys = split(first, clauses, clauses.size(), inHand, takesLoops, inAnyOrder).keyCount();
+      long keys =
+          split(start, first, clauses, clauses.size(), inHand, takesLoops, inAnyOrder).keyCount();
       for (int end = 1; keys > 0 && end <= clauses.size(); end++) {
-        JoinClauses join = split(first, clauses, end, inHand, takesLoops, inAnyOrder);
+        JoinClauses join = split(start, first, clauses, end, inHand, takesLoops, inAnyOrder);
         if (join.keyCount() == keys
             && !(takesLoops && end < clauses.size() && isEquality(clauses.get(end)))) {
-          return join;
+          return takesLoops && start.isEmpty()
+              ? join
+              : new JoinClauses(
+                  join.left,
+                  join.right,
+                  join.variables,
+                  join.steps,
+                  join.after,
+                  asWritten(start, first, clauses.subList(0, end), inHand));
         }
       }
     }
     return null;
+  }
+
+  /** The same for two sides inside each row of a context. */
+  static @Nullable JoinClauses within(
+      Context owner, Clause.For first, List<Clause> rest, Set<String> inHand) {
+    return of(List.of(new Owner(owner)), first, rest, inHand, false);
+  }
+
+  private static @Nullable JoinClauses asWritten(
+      List<Step> start, Clause.@Nullable For first, List<Clause> clauses, Set<String> inHand) {
+    JoinClauses join = split(start, first, clauses, 0, inHand, false, false);
+    for (int end = 1; end <= clauses.size(); end++) {
+      JoinClauses longer = split(start, first, clauses, end, inHand, false, false);
+      if (!join.steps.isEmpty() && longer.steps.size() <= join.steps.size()) {
+        return join;
+      }
+      join = longer;
+    }
+    return null;
+  }
+
+  /** Without what is left for the pairs. */
+  JoinClauses alone() {
+    return new JoinClauses(left, right, variables, steps, List.of(), null);
+  }
+
+  /** Null unless it joins inside each row of a context. */
+  @Nullable Context owner() {
+    return steps.getFirst() instanceof Owner(Context rows) ? rows : null;
   }
 
   private long keyCount() {
@@ -83,6 +137,7 @@ record JoinClauses(
   }
 
   private static JoinClauses split(
+      List<Step> start,
       Clause.@Nullable For first,
       List<Clause> clauses,
       int end,
@@ -94,8 +149,9 @@ record JoinClauses(
             new ArrayList<>(),
             new ArrayList<>(first == null ? List.of() : List.of(first)),
             new LinkedHashSet<>(first == null ? List.of(ITEM) : first.binds()),
+            new ArrayList<>(start),
             new ArrayList<>(),
-            new ArrayList<>());
+            null);
     Set<String> inHand = new HashSet<>(given);
     inHand.removeAll(join.variables);
     Set<String> late = new HashSet<>();

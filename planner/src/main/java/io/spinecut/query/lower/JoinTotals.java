@@ -4,7 +4,10 @@ import static io.spinecut.query.logical.Expr.Operator.ADD;
 import static io.spinecut.query.logical.Expr.Operator.MULTIPLY;
 import static io.spinecut.query.logical.Expr.Operator.SUBTRACT;
 
+import io.spinecut.query.logical.Clause;
+import io.spinecut.query.logical.Effort;
 import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.lower.function.Library;
 import io.spinecut.query.lower.function.NumberFunctions;
 import io.spinecut.query.lower.path.Amounts;
@@ -47,9 +50,10 @@ final class JoinTotals {
         || call.arguments().size() != 1
         || !context.focus().isSingle()
         || !context.compilation().hopes()
-        || !(call.arguments().getFirst() instanceof Expr.Flwor flwor)) {
+        || !(call.arguments().getFirst() instanceof Expr.Flwor written)) {
       return null;
     }
+    Expr.Flwor flwor = FlatLoops.unnested(written);
     int checks = context.compilation().checkCount();
     Value total =
         new Flwors(translator, flwor).lastJoin(context) instanceof Joiner join
@@ -61,13 +65,23 @@ final class JoinTotals {
     return total;
   }
 
-  private @Nullable Value total(String function, Expr result) {
+  private @Nullable Value total(String function, Expr written) {
     boolean counts = function.equals("count");
+    List<Clause> lets =
+        join.clauses().after().reversed().stream().takeWhile(Clause.Let.class::isInstance).toList();
+    Expr result = written;
+    for (Clause clause : lets) {
+      var let = (Clause.Let) clause;
+      if (lets.size() > MAX_OPERANDS || !(withValue(let, result) instanceof Expr longer)) {
+        return null;
+      }
+      result = longer;
+    }
     if (operands(result) > MAX_OPERANDS) {
       return null;
     }
     Joiner.Matched matched = join.match(List.of());
-    if (!matched.rest().isEmpty()) {
+    if (matched.rest().size() > lets.size()) {
       return null;
     }
     join = new Joiner(translator, matched.left(), matched.right(), join.clauses());
@@ -88,6 +102,21 @@ final class JoinTotals {
     return Numeric.of(
         Amounts.of(
             Arithmetic.divide(sum(totals, values).operator(), sum(totals, items).operator())));
+  }
+
+  /** With a variable's value in its place. Null unless it is used only as a whole operand. */
+  private static @Nullable Expr withValue(Clause.Let let, Expr expr) {
+    Effort.spend(1);
+    if (expr instanceof Expr.Arithmetic(int at, var operator, Expr left, Expr right)) {
+      return withValue(let, left) instanceof Expr first
+              && withValue(let, right) instanceof Expr second
+          ? new Expr.Arithmetic(at, operator, first, second)
+          : null;
+    }
+    if (!Exprs.variables(expr).contains(let.variable())) {
+      return expr;
+    }
+    return expr instanceof Expr.Variable ? let.value() : null;
   }
 
   /** The items that a sum adds up, which leaves out null and blank values. */

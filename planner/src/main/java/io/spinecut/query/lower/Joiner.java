@@ -58,13 +58,10 @@ record Joiner(Translator translator, Context left, Context right, JoinClauses cl
 
   /** Some keys may come before the other side's natural order. */
   Matched match(List<SortKey> order) {
-    Equijoin join = new Equijoin(left, right);
-    take(join, clauses.steps().getFirst());
-    int checks = left.compilation().checkCount();
-    clauses.steps().stream().skip(1).forEach(step -> take(join, step));
-    if (!left.compilation().hopes()) {
-      checkOnlyPaired(left.compilation().withdrawChecks(checks));
-    }
+    return match(equalities(), order);
+  }
+
+  Matched match(Equijoin join, List<SortKey> order) {
     Nodes matches = join.matches(order);
     List<Clause> rest = clauses.after();
     for (;
@@ -82,6 +79,18 @@ record Joiner(Translator translator, Context left, Context right, JoinClauses cl
       }
     }
     return new Matched(matches, rest, join.left(), join.right());
+  }
+
+  /** Takes every step, and makes all the checks that those ask for. */
+  Equijoin equalities() {
+    Equijoin join = new Equijoin(left, right);
+    take(join, clauses.steps().getFirst());
+    int checks = left.compilation().checkCount();
+    clauses.steps().stream().skip(1).forEach(step -> take(join, step));
+    if (!left.compilation().hopes()) {
+      checkOnlyPaired(left.compilation().withdrawChecks(checks));
+    }
+    return join;
   }
 
   /**
@@ -104,6 +113,7 @@ record Joiner(Translator translator, Context left, Context right, JoinClauses cl
 
   private void take(Equijoin join, JoinClauses.Step step) {
     switch (step) {
+      case JoinClauses.Owner(Context owner) -> join.within(owner);
       case JoinClauses.Condition(Expr test, boolean ofLeft) ->
           join.keep(
               ofLeft ? translator.test(join.left(), test) : Mask.ALL,

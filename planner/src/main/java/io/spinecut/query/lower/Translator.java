@@ -14,6 +14,7 @@ import io.spinecut.query.lower.function.Library;
 import io.spinecut.query.lower.function.NumberFunctions;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.lower.value.Atom.Truth;
@@ -31,6 +32,7 @@ import io.spinecut.query.lower.value.Translation;
 import io.spinecut.query.lower.value.Truths;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Items;
+import io.spinecut.query.lower.value.Words;
 import io.spinecut.query.physical.Constant;
 import io.spinecut.query.rewrite.ArithmeticOnPairs;
 import java.math.BigDecimal;
@@ -331,6 +333,14 @@ final class Translator implements Translation {
   private Value call(Context context, Expr.Call call) {
     if (context.groupOf(call) instanceof Context groups) {
       return context.adopt(call(groups, call), groups.focus());
+    }
+    if (OuterWords.ownerOf(context, call) instanceof Context owner) {
+      int checks = context.compilation().checkCount();
+      Value once = call(owner, call);
+      if (once instanceof Atom || once instanceof Words) {
+        return indexing.noteCopy(once, context.adopt(once, owner.focus()));
+      }
+      var _ = context.compilation().withdrawChecks(checks);
     }
     if (call.name().equals(ArithmeticOnPairs.FUNCTION)) {
       return EachPair.of(this, context, call);

@@ -165,7 +165,7 @@ public final class ArithmeticOnPairs {
       case Expr.SimpleMap(_, Expr left, Expr right) when isOfOneItem(right, sides) ->
           member(left, sides);
       case Expr.Filter(_, Expr base, Expr test)
-          when isCondition(test) && isOfOneItem(test, sides) ->
+          when Exprs.isCondition(test) && isOfOneItem(test, sides) ->
           member(base, sides);
       default -> null;
     };
@@ -174,13 +174,5 @@ public final class ArithmeticOnPairs {
   private static boolean isOfOneItem(Expr expr, Sides sides) {
     return !Exprs.usesPosition(expr)
         && Exprs.variables(expr).stream().allMatch(name -> sides.grouping(name) == null);
-  }
-
-  private static boolean isCondition(Expr test) {
-    return test instanceof Expr.Comparison
-        || test instanceof Expr.And
-        || test instanceof Expr.Or
-        || test instanceof Expr.Step
-        || (test instanceof Expr.Call call && call.name().matches("not|exists|empty"));
   }
 }

@@ -20,9 +20,10 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Queries whose work should be linear, and is not yet. It is counted, and never timed. */
+/** Queries that a plain plan would take quadratic work for. Work is counted, and never timed. */
 class QuadraticWorkTest {
   private static final int AUTHORS = 10_000;
   private static final int WORDS = 5_000;
@@ -30,7 +31,6 @@ class QuadraticWorkTest {
   @TempDir Path dir;
 
   @Test
-  @ExpectedToFail("joins/07: each value of a key carries all the others along")
   void aKeyWithManyValuesSendsEachOnce() {
     assertThat(bytesToJoinPapersOf(500)).isLessThan(3 * bytesToJoinPapersOf(10));
   }
@@ -55,7 +55,6 @@ class QuadraticWorkTest {
   }
 
   @Test
-  @ExpectedToFail("joins/07: the values of two keys are multiplied")
   void twoKeysWithManyValuesCostOnlyTheirSum() {
     var _ = allocatedToJoinTwoKeysOf(10); // It loads the classes.
     assertThat(allocatedToJoinTwoKeysOf(50)).isLessThan(10 * allocatedToJoinTwoKeysOf(10));
@@ -78,14 +77,70 @@ class QuadraticWorkTest {
   }
 
   @Test
-  @ExpectedToFail("review2/01: inside a loop, a text is split again for each item")
   void soAreWordsThatAreCountedInsideIt() {
     assertThat(readingsOfTheText("for $x at $i in $w where $i < count($w)")).isLessThan(WORDS / 10);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "$x = $w",
+        "$x = tokenize($p/t, ' ')",
+        "$x[. = tokenize(../../t)]",
+        "string($x) <= $w",
+        "$x = tokenize((//t)[1], ' ')",
+        "not($w = 'w')",
+        "$w[last()] != 'w'",
+        "count(tokenize(concat($p/t, $p/t))) > 0",
+        "count(distinct-values($w ! substring(., 1, 2))) = 1"
+      })
+  void soAreWordsBesideTheItemsOfAnArray(String test) {
+    assertThat(readingsOfTheText("for $x in $p/others/_ where " + test)).isLessThan(WORDS / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "$p/a/_ = $q/a/_",
+        "$p/a/_ = $q/a/_ and $p/r/_ = $q/r/_",
+        "$p/a/_ = $q/a/_[1] and $p/k = $q/k and $p/r/_ = $q/r/_[2]"
+      })
+  void tenTimesTheValuesOfKeysTakeAboutTenTimesTheMemory(String equalities) {
+    var _ = allocatedToJoin(equalities, 50);
+    assertThat(allocatedToJoin(equalities, 500)).isLessThan(15 * allocatedToJoin(equalities, 50));
+  }
+
+  /**
+   * Four records, of which each shares its {@code a} with one other, and its {@code r} with
+   * another.
+   */
+  private static long allocatedToJoin(String equalities, int values) {
+    IntFunction<String> some = kind -> list(values, ",", it -> "'v%d-%d'".formatted(kind, it));
+    LocalDocument document =
+        json(
+            "["
+                + list(
+                    4,
+                    ",",
+                    at ->
+                        "{'k':1,'a':[%s],'r':[%s]}"
+                            .formatted(some.apply(at / 2), some.apply(at % 2)))
+                + "]");
+    String query = "count(for $p in /json/_, $q in /json/_ where " + equalities + " return 1)";
+    long before = Heap.allocatedByThisThread();
+    assertThat(answer(query, document, new SerialExecutor(document.chunks())))
+        .isEqualTo(equalities.contains("/r/") ? 4 : 8);
+    return Heap.allocatedByThisThread() - before;
+  }
+
   /** A task asks whether it is cancelled each time that it reads a long value. */
   private static int readingsOfTheText(String clauses) {
-    LocalDocument document = json("[{'t':'" + list(WORDS, " ", "w%05d"::formatted) + "'}]");
+    LocalDocument document =
+        json(
+            "[{'t':'%s','others':[%s]}]"
+                .formatted(
+                    list(WORDS, " ", "w%05d"::formatted),
+                    list(WORDS - 1, ",", "'w%05d'"::formatted)));
     int[] polls = {0};
     BooleanSupplier cancelled =
         () -> {
@@ -104,6 +159,23 @@ class QuadraticWorkTest {
         "count(for $p in /json/_ let $w := tokenize($p/t, ' ') " + clauses + " return $x)";
     assertThat(answer(query, document, counting)).isEqualTo(WORDS - 1);
     return polls[0];
+  }
+
+  @Test
+  void aLongSeparatorIsNotCopiedForEachItem() {
+    int rows = 2_000;
+    int gap = 15_000;
+    LocalDocument document = json("[0," + list(rows, ",", Integer::toString) + "]");
+    String query =
+        "sum(for $x in /json/_ group by $k := $x return string-length(string-join($x, '"
+            + "-".repeat(gap)
+            + "')))";
+    var executor = new SerialExecutor(document.chunks());
+    assertThat(answer(query, document, executor))
+        .isEqualTo(1 + gap + list(rows, "", Integer::toString).length());
+    long before = Heap.allocatedByThisThread();
+    var _ = answer(query, document, executor);
+    assertThat(Heap.allocatedByThisThread() - before).isLessThan((long) rows * gap);
   }
 
   private static int answer(String query, LocalDocument document, SuperstepExecutor executor) {

@@ -157,6 +157,25 @@ class JoinsTest {
     }
   }
 
+  @Test
+  void wideRowsOfOneKeyAreCutByTheirBytes() {
+    int count = 3_000;
+    LocalDocument rows =
+        LocalIngest.inMemory(
+            ids()
+                .limit(count)
+                .mapToObj(("<x k='0' t='%d" + "-".repeat(10_000) + "'/>")::formatted)
+                .collect(Collectors.joining("", "<r><y k='0' s='77'/>", "</r>")),
+            IngestOptions.of(Format.XML).withChunkBytes(1 << 21));
+    Query query =
+        Query.parse(
+            "count(for $a in /r/x, $b in /r/y where $a/@k = $b/@k and starts-with($a/@t, $b/@s) return $a)");
+    var executor = new Partitions(new LocalExecutor(rows.chunks()));
+    assertThat(query.withCarefulPairs().run(rows.manifest(), Page.FIRST, executor).answer())
+        .isEqualTo(new Answer.Scalar(new Answer.Atom(Answer.Type.NUMBER, "11")));
+    assertThat(executor.mostRows).isBetween(1L, count - 1L);
+  }
+
   /** Notes the largest table that a partition of a join has had. */
   private static final class Partitions implements ExchangeExecutor {
     private final LocalExecutor workers;

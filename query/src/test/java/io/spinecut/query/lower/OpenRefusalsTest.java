@@ -8,6 +8,8 @@ import io.spinecut.formats.IngestOptions;
 import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries that get an error in place of their answer. Each kind follows a form that works. */
@@ -36,29 +38,53 @@ class OpenRefusalsTest {
   }
 
   @Test
-  @ExpectedToFail("joins/08: with the equality in a predicate, a count lists the pairs")
   void soAreThoseOfAPredicate() {
     String query = "count(for $a in /json/_, $b in /json/_[k = $a/k] return $a)";
     assertThat(Answers.of(query, ONE_KEY)).isEqualTo(ALL_PAIRS);
   }
 
   @Test
-  @ExpectedToFail("joins/08: with one quoted number among the keys, a count lists the pairs")
   void soAreThoseOfAKeyThatIsOnceQuoted() {
     assertThat(pairs("$a/mixed = $b/k", ONE_KEY)).isEqualTo(ALL_PAIRS);
   }
 
   @Test
-  @ExpectedToFail("joins/08: with one quoted number among the keys, a count lists the matches")
   void soAreEachItemsMatchesOfSuchAKey() {
     String query = "sum(for $a in /json/_ return count(/json/_[k = $a/mixed]))";
     assertThat(Answers.of(query, ONE_KEY)).isEqualTo(ALL_PAIRS);
   }
 
   @Test
-  @ExpectedToFail("joins/08: an array's first item is taken for a key with several values")
   void soAreThePairsOfAnArraysFirstItem() {
     assertThat(pairs("$a/ks/_[1] = $b/k", ONE_KEY)).isEqualTo(ALL_PAIRS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "return for $b in /json/_ where $a/k = $b/k return $b/k",
+        "for $b in /json/_[k = $a/k][$a/k > 0] let $x := $a/k * $b/k, $y := $x + 1 return $y - $x",
+        "for $b in /json/_ where $a/mixed = $b/mixed and $a/ks/_[1] = $b/mixed return 1"
+      })
+  void soAreThoseOfOtherSpellings(String rest) {
+    assertThat(Answers.of("sum(for $a in /json/_ " + rest + ")", ONE_KEY)).isEqualTo(ALL_PAIRS);
+  }
+
+  @Test
+  void anEqualityNarrowsAJoinInAGroup() {
+    String query =
+        "for $p in /shop/* group by $all := 1 return count(for $o in $p, $u in $p where $o/@user = $u/@id return 1)";
+    assertThat(Answers.of(query, SHOP)).isEqualTo("" + ROWS);
+  }
+
+  @Test
+  void aJoinInsideANodeFailsOnlyBesideThatNodesItems() {
+    LocalDocument shops = json("[{'o':[1],'u':[1]},{'o':['x'],'u':['x']},{'o':[[]],'u':[]}]");
+    assertThat(
+            Answers.of(
+                "for $s in /json/_ return count(for $o in $s/o/_, $u in $s/u/_ where $o = $u return 1)",
+                shops))
+        .isEqualTo("1; 1; 0");
   }
 
   @Test
@@ -67,7 +93,6 @@ class OpenRefusalsTest {
   }
 
   @Test
-  @ExpectedToFail("joins/09: a join inside a node pairs all its items before it tests them")
   void anEqualityNarrowsAJoinBelowAFor() {
     assertThat(Answers.of("for $shop in /shop " + ORDERS, SHOP)).isEqualTo("" + ROWS);
   }
@@ -79,14 +104,12 @@ class OpenRefusalsTest {
   }
 
   @Test
-  @ExpectedToFail("a join's conditions: one on both sides guards no later equality")
   void aConditionOnBothSidesGuardsALaterEquality() {
     assertThat(pairs("$a/one = $b/one and $a/k + $b/k = 2 and $a/v + 0 = $b/v + 0", ONE_WORD))
         .isEqualTo("1");
   }
 
   @Test
-  @ExpectedToFail("a join's conditions: one before a let is tested on items that have no pair")
   void anEqualityGuardsAConditionBeforeALet() {
     assertThat(pairs("$a/one = $b/k and $b/v > 1 let $n := $b/k where $a/k = $n", ONE_WORD))
         .isEqualTo("1");
@@ -136,7 +159,6 @@ class OpenRefusalsTest {
   }
 
   @Test
-  @ExpectedToFail("k/17: a fold refuses several results though the other operand is empty")
   void severalResultsOfAFoldPlusNothingAreNothing() {
     String query =
         "declare function local:f($n) { max(($n/@w, $n/c/local:f(.) + $n/@v)) }; local:f(/r)";

@@ -3,6 +3,7 @@ package io.spinecut.query.operator.sink;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.group.HotKeys;
 import io.spinecut.query.group.Threshold;
+import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Sink;
@@ -27,7 +28,10 @@ import java.util.Set;
  * <p>A slice's number is 0 for a key that isn't cut. Otherwise it is odd if the left side is cut.
  */
 public final class KeySlices extends Sink<KeySlices.Cuts> {
-  /** The code of the error by which a task says that the sample has missed a hot key. */
+  /**
+   * The code of the error by which a task says that the sample has missed a hot key, or that a row
+   * has many keys.
+   */
   public static final String MISSED = "MISSED_HOT_KEY";
 
   /** A partition is crowded if it takes much heap, and has so many times its share of the rows. */
@@ -35,6 +39,8 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
 
   private final Finder left;
   private final Finder right;
+  private final Finder leftWeights;
+  private final Finder rightWeights;
 
   /** How one key's rows are cut. */
   record Cut(boolean ofLeft, int slices) {
@@ -67,9 +73,25 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
   }
 
   private KeySlices(Finder left, Finder right) {
-    super("slices of hot keys", List.of(), List.of(left, right));
+    this(left, right, left.byWeight(), right.byWeight());
+  }
+
+  private KeySlices(Finder left, Finder right, Finder leftWeights, Finder rightWeights) {
+    super("slices of hot keys", List.of(), List.of(left, right, leftWeights, rightWeights));
+    this.leftWeights = leftWeights;
+    this.rightWeights = rightWeights;
     this.left = left;
     this.right = right;
+  }
+
+  /**
+   * Where keys are counted, a side that carries a long string gets more slices. It doesn't depend
+   * on these.
+   */
+  public void weigh(boolean isLeft, Field.StringCase text) {
+    if ((isLeft ? left : right) instanceof CountedKeys counted) {
+      counted.weigh(text);
+    }
   }
 
   /** Stops a side's partition that was to have about so many rows, before it fills the heap. */
@@ -78,8 +100,13 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
         && partition.size()
             > Math.max(2L * Threshold.COUNTED_SLICE_ROWS.get(), CROWDED_SHARES * expected)
         && partition.footprint() > Threshold.CROWDED_BYTES.get()) {
-      throw SpinecutException.invalid(MISSED, "too many of a join's rows share a key");
+      throw needForCare("too many of a join's rows share a key");
     }
+  }
+
+  /** The error that has the query run again with careful pairs. */
+  public static SpinecutException needForCare(String reason) {
+    return SpinecutException.invalid(MISSED, reason);
   }
 
   /** Whether a row of one side that is in this slice is in others too. */
@@ -94,8 +121,8 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
 
   @Override
   public Cuts collect(Cuts none, Frame frame) {
-    Map<Long, Long> lefts = frame.get(left).counts();
-    Map<Long, Long> rights = frame.get(right).counts();
+    Map<Long, Long> lefts = frame.get(leftWeights).counts();
+    Map<Long, Long> rights = frame.get(rightWeights).counts();
     Set<Long> keys = new HashSet<>(lefts.keySet());
     keys.addAll(rights.keySet());
     Map<Long, Cut> cuts = new HashMap<>();
@@ -105,7 +132,7 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
     for (long key : keys) {
       long own = lefts.getOrDefault(key, 0L);
       long others = rights.getOrDefault(key, 0L);
-      pairs += (double) own * (double) others;
+      pairs += rows(frame, left, key) * rows(frame, right, key);
       long most = Math.max(left.spacing * own, right.spacing * others);
       if (most >= 2L * rows) {
         cuts.put(
@@ -113,6 +140,10 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
       }
     }
     return new Cuts(cuts, (long) pairs);
+  }
+
+  private static double rows(Frame frame, Finder side, long key) {
+    return frame.get(side).counts().getOrDefault(key, 0L).doubleValue();
   }
 
   @Override
@@ -144,6 +175,11 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
     Finder(String name, List<?> parameters, List<? extends Operator<?>> inputs, int spacing) {
       super(name, parameters, inputs);
       this.spacing = spacing;
+    }
+
+    /** The same with a wide row as several, if it can tell. */
+    Finder byWeight() {
+      return this;
     }
 
     @Override

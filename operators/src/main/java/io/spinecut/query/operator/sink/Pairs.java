@@ -9,13 +9,11 @@ import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.group.Matches;
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.operator.item.Datum;
-import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Operator.Scope;
 import io.spinecut.query.physical.Sink;
 import io.spinecut.query.wire.Wire;
-import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -204,38 +202,17 @@ public final class Pairs extends Operator<Pairs.Block> implements ByPartition, R
         });
   }
 
-  /**
-   * For {@linkplain JoinKey.Several keys with several values}: the pairs that met by the least
-   * value that their rows share. A list may be missing if it has only one.
-   */
-  public Operator<long[]> firstMeetings(
-      Operator<Cells<List<String>>> lefts, Operator<Cells<List<String>>> rights) {
-    return Filter.of(
-        "first meeting",
+  /** For {@linkplain JoinKey.Several keys with several values}: the one by which each pair met. */
+  public Operator<Cells<String>> keys() {
+    return perPair(
+        "key",
         List.of(),
-        List.of(this, lefts, rights),
-        (frame, rows) -> {
-          GroupTable.Found side = frame.get(this).left;
-          Cells<List<String>> own = frame.get(lefts);
-          Cells<List<String>> others = frame.get(rights);
-          frame
-              .scratch()
-              .retain(
-                  rows,
-                  row ->
-                      !(Bits.get(own.valid(), row) && Bits.get(others.valid(), row))
-                          || leastShared(own.values().apply(row), others.values().apply(row))
-                              .equals(
-                                  RowSource.key(side.table(), left.width() - 1, side.groups()[row])
-                                      .text()));
-        });
-  }
-
-  private static String leastShared(List<String> one, List<String> other) {
-    return one.stream()
-        .filter(it -> Collections.binarySearch(other, it) >= 0)
-        .findFirst()
-        .orElseThrow();
+        (frame, block) ->
+            new Cells<>(
+                frame.scratch().all(),
+                row ->
+                    RowSource.key(block.left.table(), left.width() - 1, block.left.groups()[row])
+                        .text()));
   }
 
   private <C> Operator<C> perPair(

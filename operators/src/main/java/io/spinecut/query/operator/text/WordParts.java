@@ -250,4 +250,23 @@ public final class WordParts implements Parts.Values<Datum> {
       }
     }
   }
+
+  /** A test of a part, given how many come before it. */
+  public interface PartTest {
+    boolean passes(int index, Slice part);
+  }
+
+  /** Points {@code part} at the first one that passes, if any does. */
+  public static boolean find(Regex separator, Slice text, Slice part, PartTest test) {
+    Searcher searcher = separator.searcher();
+    boolean more = text.length() > 0;
+    for (int index = 0, start = text.start(); more; index++, start = searcher.matchEnd()) {
+      more = searcher.find(text, start);
+      if (test.passes(
+          index, part.set(text.bytes(), start, more ? searcher.matchStart() : text.end()))) {
+        return true;
+      }
+    }
+    return false;
+  }
 }

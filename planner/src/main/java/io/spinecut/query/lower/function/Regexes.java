@@ -1,6 +1,7 @@
 package io.spinecut.query.lower.function;
 
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.lower.value.Atoms;
 import io.spinecut.query.lower.value.Context;
@@ -78,12 +79,19 @@ final class Regexes {
   }
 
   static Value tokenize(Context context, List<Value> arguments) {
-    List<Text> texts =
-        arguments.stream().map(value -> Atoms.text(Singles.single(context, value))).toList();
-    return texts.size() == 1
-        ? new Words(Textual.of(DerivedTexts.normalized(context, texts.getFirst())), SPACE)
-        : new Words(
-            Textual.of(texts.getFirst()), nonEmpty("tokenize", texts.subList(1, texts.size())));
+    Atom string = Singles.single(context, arguments.getFirst());
+    List<Text> pattern =
+        arguments.stream()
+            .skip(1)
+            .map(value -> Atoms.text(Singles.single(context, value)))
+            .toList();
+    return Words.of(
+        context,
+        string,
+        (rows, own) ->
+            pattern.isEmpty()
+                ? new Words(Textual.of(DerivedTexts.normalized(rows, Atoms.text(own))), SPACE)
+                : new Words(Textual.of(Atoms.text(own)), nonEmpty("tokenize", pattern)));
   }
 
   /** The values of the matches or groups that {@code analyze-string} finds. */

@@ -35,6 +35,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -443,6 +444,23 @@ public final class Compilation {
         later.stream().map(check -> Mask.of(check.failing()).any()).reduce(Mask.NONE, Mask::or);
     later.clear();
     return failing;
+  }
+
+  /**
+   * Has others made in place of the checks after the first so many, given the constant that says if
+   * any of those fails. They stay if that is refused.
+   */
+  public void recheck(int kept, Consumer<Mask> closer) {
+    List<Output.Check> before = checks();
+    Mask failing = withdrawChecks(kept);
+    try {
+      if (!failing.isNone()) {
+        closer.accept(failing);
+      }
+    } catch (Refusal | SpinecutException _) {
+      checks.clear();
+      checks.addAll(before);
+    }
   }
 
   public List<Output.Check> checks() {

@@ -246,6 +246,33 @@ public record Context(
     return names;
   }
 
+  /** Those of them that a context around this one doesn't have. */
+  public Set<String> variablesInside(Context owner) {
+    Set<String> names = variablesOfRows();
+    names.removeIf(name ->
+        name.equals(ITEM) ? item == owner.item : variables.get(name) == owner.variables.get(name));
+    return names;
+  }
+
+  /**
+   * A context around this one, with the constants that have been bound since, and nothing hidden
+   * since.
+   */
+  public Context outTo(Context owner) {
+    Set<String> inside = variablesInside(owner);
+    Map<String, Binding> seen = new HashMap<>(owner.variables);
+    seen.putAll(variables);
+    seen.keySet().removeAll(inside);
+    return new Context(
+        compilation,
+        owner.focus,
+        owner.live,
+        owner.wanted,
+        owner.grouping,
+        inside.contains(ITEM) ? null : item,
+        seen);
+  }
+
   private Context with(String name, Binding binding) {
     Map<String, Binding> more = new HashMap<>(variables);
     more.put(name, binding);

@@ -5,6 +5,7 @@ import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Carried;
+import io.spinecut.query.lower.path.Link;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.operator.item.Ordering;
@@ -17,6 +18,8 @@ import io.spinecut.query.physical.Operator;
 import io.spinecut.tree.NodeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,13 +31,21 @@ public final class Equijoin {
   private static final ItemSet.Union CASES = new ItemSet.Union(Ordering.ASCENDING, 2, 0);
   private static final Labels ITEMS = Labels.named(NodeKind.ELEMENT, "_");
 
+  /** Enough for two equalities between JSON values of any types. */
+  private static final int MOST_LOOKUPS = 16;
+
   /** The values of one side of an equality in each case, on that side's rows. */
-  private record Cases(List<Value> values) {}
+  private record Cases(Value atoms, List<Value> values) {}
 
   private final List<Cases> lefts = new ArrayList<>();
   private final List<Cases> rights = new ArrayList<>();
   private Context left;
   private Context right;
+
+  /** What tells apart the nodes or groups inside which it pairs, on each side's rows. */
+  private List<Atom> leftOwner = List.of();
+
+  private List<Atom> rightOwner = List.of();
 
   /** By the equalities so far, if a value is to be checked against only these. */
   private @Nullable Partners partners;
@@ -52,6 +63,12 @@ public final class Equijoin {
     return right;
   }
 
+  /** Pairs only rows that are inside the same row of a context. */
+  public void within(Context owner) {
+    leftOwner = OuterSequence.keys(owner, left);
+    rightOwner = OuterSequence.keys(owner, right);
+  }
+
   /** Leaves each side only some of its rows. */
   public void keep(Mask ofLeft, Mask ofRight) {
     left = left.where(ofLeft);
@@ -60,17 +77,20 @@ public final class Equijoin {
 
   /** From now on a row can fail only beside those with which the equalities so far pair it. */
   public void spareUnpaired() {
-    partners = new Partners(listed(left, List.of(), lefts), listed(right, List.of(), rights));
+    partners =
+        new Partners(
+            listed(left, List.of(), KeyLists.of(sets(left, lefts, leftOwner)), 0),
+            listed(right, List.of(), KeyLists.of(sets(right, rights, rightOwner)), 0));
     right = right.liveOnly(partners.route().forward(left.live()));
     left = left.liveOnly(partners.route().exists());
   }
 
   /** Adds {@code own = other}, or unless it is {@code general}, {@code own eq other}. */
   public void on(Value own, Value other, boolean general) {
-    Cases first = new Cases(new ArrayList<>());
-    Cases second = new Cases(new ArrayList<>());
     Value ofLeft = atoms(left, own, general);
     Value ofRight = atoms(right, other, general);
+    Cases first = new Cases(ofLeft, new ArrayList<>());
+    Cases second = new Cases(ofRight, new ArrayList<>());
     int checks = left.compilation().checkCount();
     var _ =
         ValueComparison.of(
@@ -117,9 +137,14 @@ public final class Equijoin {
     boolean hopes = left.compilation().choosesToHope();
     if (!lefts.stream().allMatch(it -> isSingle(left, it, hopes))
         || !rights.stream().allMatch(it -> isSingle(right, it, hopes))) {
+      return new Value.Nodes(throughPairs(order).route(), null);
+    }
+    double ways = lefts.stream().mapToDouble(it -> it.values.size()).reduce(1, (a, b) -> a * b);
+    if (ways > 1 && ways <= MOST_LOOKUPS && left.compilation().hasCarefulPairs()) {
+      lefts.forEach(it -> requireOne(left, it.atoms));
+      rights.forEach(it -> requireOne(right, it.atoms));
       return new Value.Nodes(
-          ThroughPairs.of(listed(left, List.of(), lefts), listed(right, order, rights)).route(),
-          null);
+          new CaseLookups(lookups(List.of(), List.of()), throughPairs(order)).route(), null);
     }
     List<KeyParts> ofLeft = new ArrayList<>();
     List<KeyParts> ofRight = new ArrayList<>();
@@ -129,8 +154,8 @@ public final class Equijoin {
       ofLeft.add(new KeyParts(left, lefts.get(at).values, live));
       ofRight.add(new KeyParts(right, rights.get(at).values, live));
     }
-    KeyedRows own = KeyParts.keyed(left, List.of(), ofLeft);
-    KeyedRows others = KeyParts.keyed(right, order, ofRight);
+    KeyedRows own = KeyParts.keyed(left, List.of(), ofLeft, leftOwner);
+    KeyedRows others = KeyParts.keyed(right, order, ofRight, rightOwner);
     if (!hopes || !left.isInDocument() || !right.isInDocument()) {
       return new Value.Nodes(new KeyLookup(own, others).route(), null);
     }
@@ -141,6 +166,31 @@ public final class Equijoin {
                 narrowed(others, ofRight.getFirst(), own, ofLeft.getFirst()).with(slices))
             .route(),
         null);
+  }
+
+  /** One for each way to take a case of each equality, after those that have been taken. */
+  private List<KeyLookup> lookups(List<KeyParts> ofLeft, List<KeyParts> ofRight) {
+    int next = ofLeft.size();
+    if (next == lefts.size()) {
+      return List.of(
+          new KeyLookup(
+              KeyParts.keyed(left, List.of(), ofLeft, leftOwner),
+              KeyParts.keyed(right, List.of(), ofRight, rightOwner)));
+    }
+    return IntStream.range(0, lefts.get(next).values.size())
+        .boxed()
+        .flatMap(at ->
+            lookups(
+                with(ofLeft, left, lefts.get(next).values.get(at)),
+                with(ofRight, right, rights.get(next).values.get(at)))
+                .stream())
+        .toList();
+  }
+
+  private static List<KeyParts> with(List<KeyParts> parts, Context rows, Value next) {
+    return Stream.concat(
+            parts.stream(), Stream.of(new KeyParts(rows, List.of(next), List.of(Mask.ALL))))
+        .toList();
   }
 
   /**
@@ -182,15 +232,21 @@ public final class Equijoin {
   /** Whether it is a value of a named child or member, of which there are seldom two. */
   private static boolean isLikelyOne(Context rows, Value value) {
     return value instanceof Value.Each(Value.Nodes over, Value body)
-        && (over.attribute() != null || !rows.labelsOf(over).meets(ITEMS))
+        && (over.attribute() != null
+            || over.route().isDownByLevels()
+            || !rows.labelsOf(over).meets(ITEMS))
         && areNamed(over.route())
         && (Singles.isAtMostOne(body) || isLikelyOne(rows.enter(over), body));
   }
 
   /** Whether no step that may lead to several nodes takes an array's items. */
   static boolean areNamed(Route route) {
-    return route.from(route.functionalPrefix()).labelsByLevel().stream()
-        .noneMatch(level -> level.labels().meets(ITEMS));
+    List<Link> moves = route.moves();
+    List<Mask> levels = route.labelsByLevel();
+    return IntStream.range(0, moves.size())
+        .allMatch(at ->
+            new Route(List.of(moves.get(at))).isFunctional()
+                || !levels.get(at).labels().meets(ITEMS));
   }
 
   /** Has the query run again, without hoping, if a wanted row has several items. */
@@ -202,9 +258,59 @@ public final class Equijoin {
             "this join takes one item here: take it with [1]");
   }
 
-  private static KeyedRows listed(Context rows, List<SortKey> order, List<Cases> keys) {
-    var lists = KeyLists.of(keys.stream().map(it -> set(rows, it)).toList());
-    return new KeyedRows(rows.where(Mask.of(Carrying.valid(lists))), order, List.of(), lists);
+  private ThroughPairs throughPairs(List<SortKey> order) {
+    var own = sets(left, lefts, leftOwner);
+    var others = sets(right, rights, rightOwner);
+    if (lefts.size() < 2 || !left.compilation().hasCarefulPairs()) {
+      return ThroughPairs.of(
+          listed(left, List.of(), KeyLists.ofNarrowRows(own), 0),
+          listed(right, order, KeyLists.ofNarrowRows(others), 0));
+    }
+    var several =
+        IntStream.range(0, own.size())
+            .mapToObj(at ->
+                hasSeveral(left, own.get(at)).or(hasSeveral(right, others.get(at))).operator())
+            .toList();
+    return ThroughPairs.of(
+        listed(
+            left,
+            List.of(),
+            KeyLists.withPartial(own, several, has(right, KeyLists.wide(others)).operator(), true),
+            own.size()),
+        listed(
+            right,
+            order,
+            KeyLists.withPartial(others, several, has(left, KeyLists.wide(own)).operator(), false),
+            own.size()));
+  }
+
+  private static Mask hasSeveral(Context rows, Operator<Cells<ItemSet>> sets) {
+    return has(rows, Carrying.test("several items", sets, it -> it.items().size() > 1));
+  }
+
+  private static Mask has(Context rows, Operator<long[]> some) {
+    return rows.wanted().and(Mask.of(some)).any();
+  }
+
+  private static KeyedRows listed(
+      Context rows, List<SortKey> order, Operator<Cells<List<String>>> lists, int parts) {
+    return new KeyedRows(
+        rows.where(Mask.of(Carrying.valid(lists))),
+        order,
+        List.of(),
+        new KeyedRows.Several(lists, parts));
+  }
+
+  /** A side's values for each equality, and then any owner. */
+  private static List<Operator<Cells<ItemSet>>> sets(
+      Context rows, List<Cases> keys, List<Atom> owner) {
+    var sets = new ArrayList<>(keys.stream().map(it -> set(rows, it)).toList());
+    if (!owner.isEmpty()) {
+      sets.add(
+          new ItemSet.Union(Ordering.ASCENDING, owner.size(), 0)
+              .singletons(rows.wanted().operator(), GroupMembers.fields(rows, owner)));
+    }
+    return sets;
   }
 
   private static Operator<Cells<ItemSet>> set(Context rows, Cases cases) {

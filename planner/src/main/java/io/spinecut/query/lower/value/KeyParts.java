@@ -41,6 +41,8 @@ final class KeyParts {
               rows.wanted().and(clash),
               ItemSets.OVERFLOW,
               "this key has values of several types: use number() or string()");
+      rows.compilation()
+          .check(rows.wanted().and(clash), SetPlan.MIXED_KEY, "a key has several types");
       liveByType.merge(typeOf(at), live.get(at), Mask::or);
       byType.merge(typeOf(at), cases.size() == 1 ? atom : atom.where(own), Atoms::orElse);
       present = present.or(own);
@@ -65,13 +67,15 @@ final class KeyParts {
   }
 
   /** Those of some rows that have a value for each equality. */
-  static KeyedRows keyed(Context rows, List<SortKey> order, List<KeyParts> equalities) {
+  static KeyedRows keyed(
+      Context rows, List<SortKey> order, List<KeyParts> equalities, List<Atom> owner) {
     List<Atom> atoms = new ArrayList<>();
     Mask present = Mask.ALL;
     for (KeyParts parts : equalities) {
       atoms.addAll(parts.byType.isEmpty() ? List.of(Atoms.ABSENT) : parts.byType.values());
       present = present.and(parts.present);
     }
+    atoms.addAll(owner);
     return new KeyedRows(rows.where(present), order, List.copyOf(atoms), null);
   }
 

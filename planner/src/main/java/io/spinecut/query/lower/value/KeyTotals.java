@@ -4,10 +4,13 @@ import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Link;
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Matching;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.operator.item.NumberCombiner;
 import io.spinecut.query.operator.sink.JoinTable;
 import io.spinecut.query.operator.sink.Pairs;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,43 +19,42 @@ import org.jspecify.annotations.Nullable;
  * key are multiplied where they meet.
  */
 public final class KeyTotals {
-  private final JoinTable left;
-  private final JoinTable right;
-  private final Pairs keys;
-
-  private KeyTotals(KeyedRows lefts, KeyedRows rights) {
-    left = lefts.totalled();
-    right = rights.totalled();
-    keys = new Pairs(left, right);
+  /** The pairs that meet in one of the {@linkplain CaseLookups cases}. */
+  private record Case(JoinTable left, JoinTable right, Pairs keys) {
+    Amounts total(boolean isLeft, Amounts values) {
+      return Objects.requireNonNull(
+          KeyedRows.total(isLeft ? left : right, keys.side(isLeft), NumberCombiner.SUM, values));
+    }
   }
+
+  private final List<Case> cases = new ArrayList<>();
+
+  private KeyTotals() {}
 
   /** For the pairs of some rows and some of their matches. Null if a key has several values. */
   public static @Nullable KeyTotals of(Value.Nodes matches, Mask starts, Mask targets) {
     Route route = matches.route();
     int at = route.functionalPrefix();
-    return route.links().get(at) instanceof Link.Joined(KeyLookup join)
-        ? new KeyTotals(
-            join.from().where(route.upTo(at).exists().and(starts)),
-            join.to().where(route.from(at + 1).exists().and(targets)))
-        : null;
+    if (!(route.links().get(at) instanceof Link.Joined(Matching matching))) {
+      return null;
+    }
+    KeyTotals totals = new KeyTotals();
+    for (Matching each : matching instanceof CaseLookups all ? all.cases() : List.of(matching)) {
+      if (!(each instanceof KeyLookup join)) {
+        return null;
+      }
+      JoinTable left = join.from().where(route.upTo(at).exists().and(starts)).totalled();
+      JoinTable right = join.to().where(route.from(at + 1).exists().and(targets)).totalled();
+      totals.cases.add(new Case(left, right, new Pairs(left, right)));
+    }
+    return totals;
   }
 
   /** The sum of a number of the left row times one of the right. */
   public Amounts sum(Amounts own, Amounts other) {
-    return whole(total(left, true, own).times(total(right, false, other)));
-  }
-
-  /** How many left rows have a match. */
-  public Amounts matched() {
-    return whole(total(left, true, Amounts.ONE));
-  }
-
-  private Amounts total(JoinTable side, boolean isLeft, Amounts values) {
-    return Objects.requireNonNull(
-        KeyedRows.total(side, keys.side(isLeft), NumberCombiner.SUM, values));
-  }
-
-  private static Amounts whole(Amounts byKey) {
-    return Gathers.SUM.whole(byKey).orZero();
+    return cases.stream()
+        .map(it -> Gathers.SUM.whole(it.total(true, own).times(it.total(false, other))).orZero())
+        .reduce(Amounts::plus)
+        .orElseThrow();
   }
 }

@@ -9,6 +9,7 @@ import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Operators;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.operator.order.KeyLists;
 import io.spinecut.query.operator.scan.AsBytes;
 import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.operator.sink.JoinKey;
@@ -32,18 +33,21 @@ record KeyedRows(
     Context rows,
     List<SortKey> order,
     List<Atom> atoms,
-    @Nullable Operator<Cells<List<String>>> lists,
+    @Nullable Several lists,
     @Nullable Sampled sampled) {
   /**
    * A join's hot keys, and those of the side's rows that they were sought in and that may match.
    */
   record Sampled(KeySlices slices, Mask rows) {}
 
-  KeyedRows(
-      Context rows,
-      List<SortKey> order,
-      List<Atom> atoms,
-      @Nullable Operator<Cells<List<String>>> lists) {
+  /**
+   * Each row's {@link KeyLists keys}.
+   *
+   * @param parts how many equalities they are made of if some may be partial, and otherwise 0
+   */
+  record Several(Operator<Cells<List<String>>> keys, int parts) {}
+
+  KeyedRows(Context rows, List<SortKey> order, List<Atom> atoms, @Nullable Several lists) {
     this(rows, order, atoms, lists, null);
   }
 
@@ -75,7 +79,9 @@ record KeyedRows(
         others.where(route.backward(Gathers.ANY, rows.wanted())),
         List.of(),
         atoms.stream().map(atom -> atom.via(route)).toList(),
-        lists == null ? null : route.backward(new Carried<>(AsBytes.STRINGS), lists),
+        lists == null
+            ? null
+            : new Several(route.backward(new Carried<>(AsBytes.STRINGS), lists.keys), lists.parts),
         route.moves().isEmpty() ? sampled : null);
   }
 
@@ -109,7 +115,7 @@ record KeyedRows(
   }
 
   private JoinKey key() {
-    return lists == null ? new JoinKey.Single(fields()) : new JoinKey.Several(lists);
+    return lists == null ? new JoinKey.Single(fields()) : new JoinKey.Several(lists.keys);
   }
 
   /** For listing the pairs of these rows and some on the right. */

@@ -9,10 +9,12 @@ import io.spinecut.query.lower.path.Matching;
 import io.spinecut.query.lower.path.Operators;
 import io.spinecut.query.operator.item.Combiner;
 import io.spinecut.query.operator.item.NumberCombiner;
+import io.spinecut.query.operator.order.KeyLists;
 import io.spinecut.query.operator.scan.AsBytes;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.sink.JoinTable;
 import io.spinecut.query.operator.sink.KeySlices;
+import io.spinecut.query.operator.sink.Meetings;
 import io.spinecut.query.operator.sink.Pairs;
 import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Field;
@@ -20,6 +22,7 @@ import io.spinecut.query.physical.Operator;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,21 +30,43 @@ import org.jspecify.annotations.Nullable;
 final class PairRows {
   final Side left;
   final Side right;
+  private final KeySlices slices;
   private final Pairs pairs;
   private final Mask all;
 
   PairRows(KeyedRows lefts, KeyedRows rights) {
-    KeySlices slices = lefts.slices(rights);
+    slices = lefts.slices(rights);
     JoinTable leftTable = lefts.listed(true, slices);
     JoinTable rightTable = rights.listed(false, slices);
     pairs = new Pairs(leftTable, rightTable);
     left = new Side(lefts, leftTable, true);
     right = new Side(rights, rightTable, false);
     all =
-        Mask.of(
-            lefts.lists() == null
-                ? pairs.all()
-                : pairs.firstMeetings(left.longLists(), right.longLists()));
+        lefts.lists() instanceof KeyedRows.Several keys
+            ? oneMeetingEach(keys.parts())
+            : Mask.of(pairs.all());
+  }
+
+  /** Where two rows' keys are too many to carry along, their meetings are grouped. */
+  private Mask oneMeetingEach(int parts) {
+    Context rows = left.rows.rows();
+    var lefts = left.carriedKeys();
+    var rights = right.carriedKeys();
+    boolean isCareful = rows.compilation().hasCarefulPairs();
+    Mask first = Mask.of(Meetings.first(pairs, lefts, rights, isCareful));
+    if (!isCareful) {
+      return first;
+    }
+    Mask unclear = Mask.of(Meetings.unclear(pairs, lefts, rights));
+    Context meetings = rows.enter(this, unclear);
+    Groups same = new Groups(meetings, KeyedRows.byIdentity(meetings).atoms());
+    Mask kept = unclear.and(same.onMembers(NumberCombiner.MIN, numbers()).equalTo(numbers()));
+    for (int part : IntStream.range(0, parts).toArray()) {
+      Mask covers =
+          Mask.of(Carrying.test("covers " + part, pairs.keys(), key -> KeyLists.covers(key, part)));
+      kept = kept.and(same.onMembers(NumberCombiner.MAX, covers.indicator()).valid());
+    }
+    return first.or(kept);
   }
 
   /**
@@ -92,11 +117,8 @@ final class PairRows {
       return rows.wholeOrder().stream().map(key -> key.via(route())).toList();
     }
 
-    private Operator<Cells<List<String>>> longLists() {
-      var lists = Objects.requireNonNull(rows.lists());
-      return carry(
-          AsBytes.STRINGS,
-          Carrying.where(Carrying.test("several", lists, it -> it.size() > 1), lists));
+    private Operator<Cells<List<String>>> carriedKeys() {
+      return carry(AsBytes.STRINGS, Meetings.carried(Objects.requireNonNull(rows.lists()).keys()));
     }
 
     /** Pairs whose row on this side is in no other. It may leave some out. */
@@ -152,6 +174,10 @@ final class PairRows {
                   Operators.alike(it.cases().getFirst().column(), text, Groups.LIKENESS_DEPTH))
               .findFirst()
               .orElse(Field.of(new Field.StringCase(when, text)));
+      if (rows.rows().compilation().hasCarefulPairs()
+          && own.operators().stream().noneMatch(it -> Operators.needs(it, slices))) {
+        slices.weigh(isLeft, (Field.StringCase) own.cases().getFirst());
+      }
       return table.text(own, found);
     }
 

@@ -54,7 +54,7 @@ public final class PairedNodes {
     if (first instanceof KeyLookup lookup) {
       return ThroughPairs.of(lookup.from().from(context, start), lookup.to().below(rest));
     }
-    ThroughPairs known = (ThroughPairs) first;
+    ThroughPairs known = first instanceof CaseLookups cases ? cases.listed() : (ThroughPairs) first;
     ThroughPairs join =
         start.moves().isEmpty()
             ? known

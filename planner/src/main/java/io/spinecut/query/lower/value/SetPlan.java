@@ -24,14 +24,19 @@ public enum SetPlan {
   /** The code of the check that fails then. */
   public static final String REPEATED_KEY = "REPEATED_KEY";
 
+  /**
+   * The code of the check that fails where a key's types meet in several ways, which takes care.
+   */
+  public static final String MIXED_KEY = "MIXED_KEY";
+
   public boolean isInPlace() {
     return this == IN_PLACE || this == IN_PLACE_WITH_PAIRS || this == IN_PLACE_WITH_CAREFUL_PAIRS;
   }
 
   /**
-   * The same, but a join counts every key before it lists pairs, and always has them in order. A
-   * query comes to it if a sample has missed a hot key, or if it hopes, fails and has no other
-   * plan.
+   * The same, but a join counts every key before it lists pairs, and always has them in order. It
+   * takes rows with many keys, and totals keys of mixed types by cases. A query comes to it if it
+   * meets either, if a sample has missed a hot key, or if it hopes, fails and has no other plan.
    */
   public SetPlan withCarefulPairs() {
     return isInPlace()

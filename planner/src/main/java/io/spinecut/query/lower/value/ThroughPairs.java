@@ -62,13 +62,15 @@ record ThroughPairs(Context starts, Route toPairs, Route toRows, Context ends, b
 
   @Override
   public Amounts total(NumberCombiner kind, Amounts values) {
-    return gather(
-        switch (kind) {
-          case SUM -> Gathers.SUM;
-          case MIN -> Gathers.MINIMUM;
-          case MAX -> Gathers.MAXIMUM;
-        },
-        values);
+    return gather(gatherOf(kind), values);
+  }
+
+  static Gather<Amounts> gatherOf(NumberCombiner kind) {
+    return switch (kind) {
+      case SUM -> Gathers.SUM;
+      case MIN -> Gathers.MINIMUM;
+      case MAX -> Gathers.MAXIMUM;
+    };
   }
 
   @Override

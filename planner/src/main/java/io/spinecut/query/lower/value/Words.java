@@ -4,31 +4,68 @@ import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Carried;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.PositionRange;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.scan.AsBytes;
 import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.operator.text.SortedWords;
 import io.spinecut.query.operator.text.WordParts;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.regex.Regex;
-import io.spinecut.query.regex.Searcher;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.WordTest;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
 /**
  * What {@code tokenize} gives: the parts of each row's string. They get no rows just to be counted,
  * compared or taken by position.
+ *
+ * @param toText leads to the row that has the string, if rows may share it. The work is then done
+ *     there, and only its result is carried
  */
-public record Words(Textual source, Regex separator) implements Value {
+public record Words(Route toText, Textual string, Regex separator) implements Value {
   /** The longest list that is searched for item by item. Parts are looked up in a longer one. */
   private static final int MAX_SEARCHES = 100;
+
+  public Words(Textual string, Regex separator) {
+    this(Route.SELF, string, separator);
+  }
+
+  /**
+   * What a function makes of an argument, on the row that has it if other rows may lead there too.
+   */
+  public static Value of(
+      Context context, Atom argument, BiFunction<Context, Atom, Words> splitter) {
+    return argument instanceof Atom.Remote(Nodes node, Atom there, Atom otherwise)
+            && !node.isConstant()
+            && !context.focus().leadsBack(node.route())
+            && Atoms.text(otherwise).isEmptyLiteral()
+        ? of(context.enter(node), there, splitter).via(node.route())
+        : splitter.apply(context, argument);
+  }
+
+  /** The string, on the rows in hand. */
+  Textual source() {
+    return isShared() ? string.via(toText) : string;
+  }
+
+  public boolean isShared() {
+    return !toText.links().isEmpty();
+  }
+
+  private Atom atText(Context context, BiFunction<Words, Context, Atom> use) {
+    return use.apply(new Words(string, separator), context.enter(new Nodes(toText, null)))
+        .via(toText);
+  }
 
   /** The same parts on rows of their own, for what has to go through them. */
   public Value onRows(Context context) {
@@ -36,31 +73,39 @@ public record Words(Textual source, Regex separator) implements Value {
       Nodes root = new Nodes(context.compilation().root(), null);
       return new Each(root, onRows(context.enter(root)));
     }
-    var text = Atoms.text(source).whole(context);
+    var text = Atoms.text(source()).whole(context);
     PartRows rows =
         PartRows.ofParts(context, WordParts.of(context.wanted().operator(), text, separator));
-    Text word = source.text().derived(WordParts.texts(rows.parts()));
+    Text word = string.text().derived(WordParts.texts(rows.parts()));
     return new Parted(
         rows, Mask.ALL, new Textual(word, Mask.of(Carrying.valid(rows.values())), false));
   }
 
   @Override
   public Value where(Mask rows) {
-    return new Words(source.where(rows), separator);
+    return isShared() ? via(Route.SELF.keep(rows)) : new Words(string.where(rows), separator);
   }
 
   @Override
   public boolean isConstant() {
-    return source.isConstant();
+    return !isShared() && string.isConstant();
   }
 
   @Override
   public Value via(Route route) {
-    return new Words(source.via(route), separator);
+    Route whole = route.then(toText);
+    return whole.moves().isEmpty() || whole.absolute() != null || string.isConstant()
+        ? new Words(string.via(whole), separator)
+        : new Words(whole, string, separator);
   }
 
   Amounts count(Context context) {
-    Text text = Atoms.text(source);
+    if (isShared()) {
+      return ((Atom.Numeric) atText(context, (words, rows) -> Atom.Numeric.of(words.count(rows))))
+          .amounts()
+          .orZero();
+    }
+    Text text = Atoms.text(source());
     return Amounts.everywhere(
         Strings.count(
             name("count"),
@@ -71,7 +116,10 @@ public record Words(Textual source, Regex separator) implements Value {
 
   /** The part at a range's one position. */
   Atom at(Context context, PositionRange position) {
-    Text text = Atoms.text(source);
+    if (isShared()) {
+      return atText(context, (words, rows) -> words.at(rows, position));
+    }
+    Text text = Atoms.text(source());
     var part =
         Strings.map(
             name((position.fromEnd() ? "last " : "first ") + position.low()),
@@ -89,7 +137,7 @@ public record Words(Textual source, Regex separator) implements Value {
 
   /** On the parts of the rows that have these words, the word at a position that each gives. */
   Atom at(Context owners, Context parts, Amounts position) {
-    Text text = Atoms.text(source);
+    Text text = Atoms.text(source());
     var found =
         WordParts.at(
             Objects.requireNonNull(parts.focus().parts()).parts(),
@@ -118,8 +166,37 @@ public record Words(Textual source, Regex separator) implements Value {
       return Comparisons.general(context, relation, onRows(context), others);
     }
     Atom other = Singles.anyOne(context, others).here();
-    Comparisons.requireSameType(source, other);
-    Operator<Texts> text = Atoms.text(source).whole(context);
+    Comparisons.requireSameType(string, other);
+    if (isShared() && other.isConstant()) {
+      return ((Atom.Truth)
+              atText(context, (words, rows) -> Atom.Truth.of(words.search(rows, relation, other))))
+          .value();
+    }
+    if (isShared() && !toText.hasJoin()) {
+      return compareShared(context, relation, other);
+    }
+    if (isConstant() && string.text().constant() == null && !other.isConstant()) {
+      return Comparisons.general(context, relation, onRows(context.detach()), other);
+    }
+    return search(context, relation, other);
+  }
+
+  /** A long string's parts are sorted once, and each row that shares it looks its value up. */
+  private Mask compareShared(Context context, Relation relation, Atom other) {
+    Context there = context.enter(new Nodes(toText, null));
+    Operator<Texts> text = Atoms.text(string).whole(there);
+    Mask isLong = there.candidates(false).and(Mask.of(SortedWords.isWorthSorting(text)));
+    var sorted =
+        toText.backward(
+            new Carried<>(AsBytes.STRINGS), SortedWords.of(isLong.operator(), text, separator));
+    var values = AsBytes.bytes(other.present().operator(), Atoms.text(other).whole(context));
+    return new Words(toText, string.where(isLong.not()), separator)
+        .search(context, relation, other)
+        .or(Mask.of(SortedWords.compare(sorted, relation, values)));
+  }
+
+  private Mask search(Context context, Relation relation, Atom other) {
+    Operator<Texts> text = Atoms.text(source()).whole(context);
     String literal = Atoms.text(other).literal();
     Operator<long[]> holds =
         literal != null
@@ -141,8 +218,11 @@ public record Words(Textual source, Regex separator) implements Value {
         words,
         text ->
             (words.isEmpty() || words.getFirst().test(text))
-                && findPart(
-                    text, new Slice(), (_, part) -> relation.holds(Utf8.compare(part, value))));
+                && WordParts.find(
+                    separator,
+                    text,
+                    new Slice(),
+                    (_, part) -> relation.holds(Utf8.compare(part, value))));
   }
 
   private String name(String use) {
@@ -156,28 +236,9 @@ public record Words(Textual source, Regex separator) implements Value {
   /** Narrows the text to the part with an index, or to nothing. */
   private void select(Slice text, int wanted) {
     Slice part = new Slice();
-    if (!findPart(text, part, (index, _) -> index == wanted)) {
+    if (!WordParts.find(separator, text, part, (index, _) -> index == wanted)) {
       part.clear();
     }
     text.set(part.bytes(), part.start(), part.end());
-  }
-
-  /** A test of a part, given how many come before it. */
-  private interface PartTest {
-    boolean passes(int index, Slice part);
-  }
-
-  /** Points {@code part} at the first one that passes, if any does. */
-  private boolean findPart(Slice text, Slice part, PartTest test) {
-    Searcher searcher = separator.searcher();
-    boolean more = text.length() > 0;
-    for (int index = 0, start = text.start(); more; index++, start = searcher.matchEnd()) {
-      more = searcher.find(text, start);
-      if (test.passes(
-          index, part.set(text.bytes(), start, more ? searcher.matchStart() : text.end()))) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -1,0 +1,14 @@
+# review2/01: a text was split again for each item of a loop
+
+**Found by** a model reviewing the design.
+
+**How it showed.** `for $x at $i in $w where $i < count($w)` on a million words looked like a hang. So did `$w[last()]`, and `$x = tokenize($p/t)` in a loop over an array.
+
+**Cause.** The text was carried to the inner rows, and split on each.
+
+**Fix.** `Words` keeps the route to its text, works there and carries the result. A call on words that needs nothing of the loop is made outside it (`OuterWords`).
+For a comparison with each item, a text of over 4 KiB has its words sorted once (`SortedWords`). A look-up by owner and word was considered, but costs short texts an exchange.
+
+**Cost.** None expected.
+
+**Tests.** `QuadraticWorkTest` counts how often the text is read. `of-words` in `loops.grammar`.
