@@ -52,14 +52,19 @@ public final class Inspector {
     }
   }
 
+  /** No heartbeat shows that a file was deleted, so all workers get a look after so many rests. */
+  private static final int RESTS_PER_ROUND = 120;
+
   private final Peers peers;
   private final Function<Member, Optional<Heartbeat>> heartbeats;
   private volatile Findings latest = Findings.NONE;
   private long lookedNanos;
+  private long roundNanos;
 
   public Inspector(Peers peers, Function<Member, Optional<Heartbeat>> heartbeats) {
     this.peers = peers;
     this.heartbeats = heartbeats;
+    roundNanos = peers.concurrency().nanoTime();
     lookedNanos = peers.concurrency().nanoTime() - Census.LEAST_REST_NANOS;
   }
 
@@ -72,12 +77,15 @@ public final class Inspector {
   public void tick() {
     List<Member> members = peers.view().members();
     forgetTheDead(members);
-    Map<Long, Stamp> due = due(members);
+
     long rest = Math.max(Census.LEAST_REST_NANOS, Survey.REST_NANOS_PER_MEMBER * members.size());
+    boolean isRound = peers.concurrency().nanoTime() - roundNanos >= RESTS_PER_ROUND * rest;
+    Map<Long, Stamp> due = due(members, isRound);
     if (due.isEmpty() || peers.concurrency().nanoTime() - lookedNanos < rest) {
       return;
     }
     lookedNanos = peers.concurrency().nanoTime();
+    roundNanos = isRound ? lookedNanos : roundNanos;
     Map<String, Assignment> assignments = new HashMap<>();
     peers.view().placements().forEach(it -> assignments.put(it.getUploadId(), Assignment.of(it)));
     List<Member> workers = members.stream().filter(it -> due.containsKey(it.getDiskId())).toList();
@@ -109,7 +117,7 @@ public final class Inspector {
   }
 
   /** A disk that lacked files is looked at until the catalog says so too, or they are back. */
-  private Map<Long, Stamp> due(List<Member> members) {
+  private Map<Long, Stamp> due(List<Member> members, boolean all) {
     Set<Long> lacking = new HashSet<>();
     latest.lacking.forEach(target -> lacking.add(target.getDisk()));
     Map<Long, Stamp> due = new HashMap<>();
@@ -117,7 +125,7 @@ public final class Inspector {
       if (member.getRole() == Member.Role.WORKER && !MemberStates.isDead(member)) {
         heartbeats
             .apply(member)
-            .filter(it -> !latest.cover(member, it) || lacking.contains(member.getDiskId()))
+            .filter(it -> all || !latest.cover(member, it) || lacking.contains(member.getDiskId()))
             .ifPresent(it -> due.put(member.getDiskId(), new Stamp(it)));
       }
     }

@@ -68,6 +68,16 @@ public final class LocalDisk implements Disk {
     Path path = root.resolve(folder);
     try {
       Files.createDirectory(path);
+    } catch (NoSuchFileException lacksParent) {
+      Path parent = Path.of(folder).getParent();
+      if (parent == null) {
+        throw lacksParent;
+      }
+      // It was deleted under the worker. The root is never made again, as its disk may be
+      // unmounted.
+      createFolder(parent.toString());
+      syncFolder("");
+      createFolder(folder);
     } catch (FileAlreadyExistsException exists) {
       if (!Files.isDirectory(path)) {
         throw exists;

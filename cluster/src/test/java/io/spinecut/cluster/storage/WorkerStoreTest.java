@@ -70,6 +70,16 @@ final class WorkerStoreTest {
   }
 
   @Test
+  void aWorkerWhoseHoldingsAreDeletedTakesCopiesAgain() throws IOException {
+    Files.move(dir.resolve(WorkerStore.HOLDINGS), dir.resolve("gone"));
+    assertThat(store.missing(target, List.of(name))).containsExactly(name);
+
+    store.write(target, name, out -> out.write(content));
+
+    assertThat(store.missing(target, List.of(name))).isEmpty();
+  }
+
+  @Test
   void aChunkStaysMappedUntilItsLastReaderLetsGo() {
     OpenChunk reader = store.open("ab", 0, name.checksum());
     Chunk chunk = reader.chunk();

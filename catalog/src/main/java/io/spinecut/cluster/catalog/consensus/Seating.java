@@ -8,7 +8,6 @@ import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.LeaderReply;
 import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.Replacement;
-import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.tree.error.SpinecutException;
@@ -55,7 +54,22 @@ final class Seating {
 
   /** On any other voter: whether a leader says that it has no seat. Silence says nothing. */
   boolean isLost(Peer self) {
-    return askLeader(voter -> voter.confirmSeat(self)).getRefusal().getCode().equals(SEAT_LOST);
+    return askLeader(voter -> voter.confirmSeat(self))
+        .getResult()
+        .getRefusal()
+        .getCode()
+        .equals(SEAT_LOST);
+  }
+
+  /** Whether there are enough voters for one to be replaced. */
+  boolean canReplace() {
+    return config.addresses().size() >= FEWEST_VOTERS;
+  }
+
+  /** On a voter that isn't running: whether the others commit without it, and miss no entry. */
+  boolean othersGoOn() {
+    LeaderReply reply = askLeader(voter -> voter.submit(Replica.TICK));
+    return reply.hasResult() && !reply.getResult().hasRefusal();
   }
 
   /** On the leader. Returns false if the caller should ask again. */
@@ -125,15 +139,15 @@ final class Seating {
     return changed;
   }
 
-  /** The leader's result, or an empty one if none answers. */
-  private Result askLeader(
+  /** The leader's reply, or an empty one if none answers. */
+  private LeaderReply askLeader(
       Function<CatalogVoterGrpc.CatalogVoterBlockingStub, LeaderReply> question) {
     List<String> addresses = new ArrayList<>(config.addresses().values());
     for (int next = 0; next < addresses.size(); next++) {
       try {
         LeaderReply reply = question.apply(voter(addresses.get(next)));
         if (reply.hasResult()) {
-          return reply.getResult();
+          return reply;
         }
         for (Peer peer : reply.getVotersList()) {
           if (!addresses.contains(peer.getAddress())) {
@@ -144,7 +158,7 @@ final class Seating {
         LOG.debug("No word on a seat from {}", addresses.get(next), e);
       }
     }
-    return Result.getDefaultInstance();
+    return LeaderReply.getDefaultInstance();
   }
 
   private VoterStatus statusAt(String address) {

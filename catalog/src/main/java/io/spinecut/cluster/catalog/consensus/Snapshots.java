@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * shares its older tables with the next, so damage lasts, and is looked for before every use.
  */
 final class Snapshots implements StateMachineStorage {
+  private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-\\d+)?");
+
   private final Path dir;
   private volatile @Nullable SnapshotInfo latest;
   private volatile @Nullable String damage;
@@ -110,6 +114,28 @@ final class Snapshots implements StateMachineStorage {
         verify(snapshot);
       }
     }
+  }
+
+  /**
+   * Says which entries neither the latest snapshot nor the log has, if any. Ratis would wait for
+   * them for ever.
+   */
+  Optional<String> gapBefore(Path log) throws IOException {
+    long covered =
+        Files.exists(dir)
+            ? newestFirst().stream().mapToLong(it -> position(it).getIndex()).max().orElse(-1)
+            : -1;
+    long first =
+        (Files.exists(log) ? list(log) : List.<Path>of())
+            .stream()
+                .map(it -> SEGMENT.matcher(it.getFileName().toString()))
+                .filter(Matcher::matches)
+                .mapToLong(it -> Long.parseLong(it.group(1)))
+                .min()
+                .orElse(0);
+    return first > covered + 1
+        ? Optional.of(dir + " has no snapshot of the entries before " + first)
+        : Optional.empty();
   }
 
   /** Checks what Ratis has received: a folder for the transfer, with the snapshot's in it. */

@@ -1,9 +1,11 @@
 package io.spinecut.cluster.catalog.consensus;
 
+import com.google.common.base.Throwables;
 import io.grpc.Channel;
 import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
 import io.spinecut.cluster.catalog.proto.Peer;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.catalog.state.RocksStore;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
@@ -75,12 +77,16 @@ public final class Voter implements AutoCloseable {
   private long tickedNanos = System.nanoTime();
   private long complainedNanos = tickedNanos;
 
-  /** Null until the disk has had room for a first one. */
+  /** Null until the disk has had room for a first one, and while it is {@link #unsound}. */
   private @Nullable Replica replica;
 
   private long retriedNanos = System.nanoTime() - RETRY_NANOS;
   private long rereadNanos = System.nanoTime() - REREAD_NANOS;
   private boolean outOfRoom;
+
+  /** What is wrong with its snapshot, while it waits to be given the others'. */
+  private @Nullable String unsound;
+
   private boolean closed;
 
   private Voter(
@@ -94,9 +100,10 @@ public final class Voter implements AutoCloseable {
     this.onStop = onStop;
     this.folder = folder;
     spare = folder.spareMetadata();
+    seating = new Seating(config, channels);
     open(false);
     spare.refresh();
-    seating = new Seating(config, channels);
+
     service = new VoterService(this::replica, seating, folder.scratch());
   }
 
@@ -160,6 +167,10 @@ public final class Voter implements AutoCloseable {
   }
 
   synchronized Replica replica() {
+    if (unsound != null) {
+      throw SpinecutException.unavailable(
+          "VOTER_NOT_READY", "Voter " + config.name() + " waits for the others, as " + unsound);
+    }
     if (outOfRoom || replica == null) {
       throw SpinecutException.unavailable(
           "VOTER_NOT_READY", "The disk of voter " + config.name() + " is full.");
@@ -225,7 +236,7 @@ public final class Voter implements AutoCloseable {
 
   /** Starts the replica again if that could help, and returns it if it works. */
   private synchronized Optional<Replica> mend() {
-    if (closed) {
+    if (closed || unsound != null) {
       return Optional.empty();
     }
     if (outOfRoom) {
@@ -262,7 +273,7 @@ public final class Voter implements AutoCloseable {
   }
 
   private synchronized Optional<Replica> working() {
-    return closed || outOfRoom ? Optional.empty() : Optional.of(replica());
+    return closed || outOfRoom || unsound != null ? Optional.empty() : Optional.of(replica());
   }
 
   private void keepSeat() {
@@ -270,6 +281,9 @@ public final class Voter implements AutoCloseable {
       while (true) {
         Thread.sleep(SEAT_MILLIS);
         working().ifPresent(this::checkSeat);
+        if (isUnsound() && seating.othersGoOn()) {
+          retireUnsound();
+        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -350,12 +364,25 @@ public final class Voter implements AutoCloseable {
     }
   }
 
+  private synchronized boolean isUnsound() {
+    return unsound != null;
+  }
+
+  private synchronized void retireUnsound() {
+    if (!closed && folder.hasRoom()) {
+      LOG.warn(
+          "Voter {} sets its log aside in {}, and starts afresh", config.name(), folder.retired());
+      reopen(Reopening.AFRESH);
+    }
+  }
+
   private void reopen(Reopening how) {
     boolean trusted = how == Reopening.INTACT && replica().gate().isAdmitted();
     try {
-      if (!outOfRoom) {
+      if (!outOfRoom && unsound == null) {
         replica().close();
       }
+      unsound = null;
       if (Files.notExists(config.dir())) {
         stop("its folder " + config.dir() + " is gone");
         return;
@@ -376,19 +403,46 @@ public final class Voter implements AutoCloseable {
 
   /** Starting takes room too, most of it for RocksDB's library. */
   private void open(boolean trusted) throws IOException {
+    Optional<String> gap = Optional.empty();
     try {
       folder.loadLibrary();
       spare.repair();
       folder.undoBrokenInstall();
       boolean blank = folder.undoFailedFormat();
+      gap = new Snapshots(folder.snapshots()).gapBefore(folder.log());
+      if (gap.isPresent()) {
+        throw new IOException(gap.get());
+      }
       replica = new Replica(config, folder, channels, trusted && !blank);
       outOfRoom = false;
     } catch (IOException | RuntimeException e) {
-      if (!folder.isFull()) {
+      Optional<String> flaw = gap.or(() -> damageIn(e));
+      if (folder.isFull()) {
+        awaitRoom();
+      } else if (flaw.isPresent() && seating.canReplace()) {
+        awaitOthers(flaw.get());
+      } else {
         throw e;
       }
-      awaitRoom();
     }
+  }
+
+  private static Optional<String> damageIn(Exception failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .filter(RocksStore.DamageException.class::isInstance)
+        .map(it -> String.valueOf(it.getMessage()))
+        .findFirst();
+  }
+
+  /** Its folder stays as it is until a majority works, since theirs may be no better. */
+  private void awaitOthers(String flaw) {
+    LOG.error(
+        "Voter {} cannot start, as {}. It rejoins with an empty log once the others have a leader. If they never do, restore a backup",
+        config.name(),
+        flaw);
+    unsound = flaw;
+    replica = null;
+    outOfRoom = false;
   }
 
   private void awaitRoom() {

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.server.storage.FileInfo;
 import org.junit.jupiter.api.AfterEach;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Damage to one voter's snapshot stays on that voter, which says so. */
+/** Damage to one voter's snapshot stays on that voter, which rejoins with a sound one. */
 class DamagedSnapshotTest {
   @TempDir Path dir;
   private Voters voters;
@@ -49,16 +50,16 @@ class DamagedSnapshotTest {
   void aLeaderDoesNotSendIt() throws IOException {
     flipBit(table(leader));
     AtomicBoolean sent = new AtomicBoolean();
+    Snapshots damaged = voters.voter(leader).replica().applier().getStateMachineStorage();
     voters.sift((from, to, call) -> {
-      sent.compareAndSet(false, from == leader && call.hasInstallSnapshot());
-      return !voters.stops().isEmpty() || RaftCalls.onlyCandidate(leader).passes(from, to, call);
+      sent.compareAndSet(false, from == leader && call.hasInstallSnapshot() && !hasRetired(leader));
+      return damaged.damage().isPresent() || RaftCalls.onlyCandidate(leader).passes(from, to, call);
     });
     replaceFollowersDisk();
 
-    Voters.await("the outcome", () -> sent.get() || !voters.stops().isEmpty());
+    Voters.await("the outcome", () -> sent.get() || damaged.damage().isPresent());
     assertThat(sent).isFalse();
-    assertStopped(leader);
-    voters.stop(leader);
+    assertRejoins(leader);
     voters.awaitAdmitted(follower);
     voters.awaitCaughtUp(follower);
     RocksStore.verify(table(follower).resolveSibling(""));
@@ -92,18 +93,31 @@ class DamagedSnapshotTest {
 
     assertThatThrownBy(() -> applier.checkpoint(dir.resolve("copy")))
         .hasMessageContaining("is damaged");
-    assertStopped(follower);
+    assertRejoins(follower);
   }
 
   @Test
-  void aVoterFindsItThoughNothingReadsItAndDoesNotStartOnIt() throws IOException {
+  void aVoterFindsItThoughNothingReadsIt() throws IOException {
     flipBit(table(follower));
 
     voters.voter(follower).scrub();
 
-    assertStopped(follower);
-    voters.stop(follower);
-    assertThatThrownBy(() -> voters.start(follower)).hasMessageContaining("move it aside");
+    assertRejoins(follower);
+  }
+
+  @Test
+  void itsFolderStaysAsItIsUntilTheOthersWork() throws IOException, InterruptedException {
+    Path table = table(follower);
+    voters.stopAll();
+    flipBit(table);
+
+    voters.start(follower, leader);
+    Thread.sleep(2_500);
+
+    assertThatThrownBy(() -> voters.status(follower)).hasMessageContaining("is damaged");
+    assertThat(table).exists();
+    voters.start(IntStream.of(Voters.ALL).filter(it -> it != follower && it != leader).toArray());
+    assertRejoins(follower);
   }
 
   /** Ratis pauses the applier, and then moves all its snapshots aside for the one received. */
@@ -139,9 +153,17 @@ class DamagedSnapshotTest {
     }
   }
 
-  private void assertStopped(int voter) {
-    Voters.await("its end", () -> !voters.stops().isEmpty());
-    assertThat(voters.stops()).singleElement().asString().contains("Voter c" + voter, "is damaged");
+  private boolean hasRetired(int voter) {
+    return Files.exists(new VoterFolder(voters.config(voter)).retired().resolve("raft"));
+  }
+
+  private void assertRejoins(int voter) throws IOException {
+    Voters.await("its new start", () -> hasRetired(voter));
+    voters.awaitAdmitted(voter);
+    voters.awaitCaughtUp(voter);
+    RocksStore.verify(table(voter).resolveSibling(""));
+    assertThat(voters.catalog().members()).hasSize(3);
+    assertThat(voters.stops()).isEmpty();
   }
 
   private Path table(int voter) {

@@ -76,4 +76,33 @@ class OutrunLogTest {
       voters.awaitAdmitted(0);
     }
   }
+
+  @Test
+  void oneWhoseSnapshotsAreGoneGetsTheLeaders(@TempDir Path dir) throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      Catalog catalog = voters.catalog();
+      registerWorkers(catalog, 3);
+      Version version = ingest(catalog, "doc");
+      voters.awaitCaughtUp(Voters.ALL);
+      for (int voter : Voters.ALL) {
+        assertThat(voters.voter(voter).replica().applier().takeSnapshot()).isPositive();
+      }
+      // A newcomer's log begins after the snapshot that it is sent.
+      voters.stop(0);
+      voters.wipe(0);
+      voters.start(0);
+      voters.awaitAdmitted(0);
+      voters.awaitCaughtUp(0);
+      voters.stop(0);
+      var folder = new VoterFolder(voters.config(0));
+      FileUtils.deleteFully(folder.snapshots());
+
+      voters.start(0);
+
+      Voters.await("its new start", () -> Files.exists(folder.retired().resolve("raft")));
+      voters.awaitAdmitted(0);
+      voters.awaitCaughtUp(0);
+      assertThat(VoterTest.localState(voters, 0, version)).isEqualTo(Upload.State.COMMITTED);
+    }
+  }
 }

@@ -10,6 +10,7 @@ import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.synthetic.Shape;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
@@ -54,6 +55,16 @@ final class InspectorTest {
     worker.disk.flipBit(Stage.paths(worker, "/chunk-").getFirst(), stage.cluster.scheduler.random);
     worker.scrub();
     isFoundAndThenMended();
+  }
+
+  @Test
+  void aFileThatIsDeletedUnderItsWorker() throws IOException {
+    worker.disk.delete(Stage.paths(worker, "/chunk-").getFirst());
+
+    stage.cluster.sleep(Duration.ofMinutes(1));
+    inspect();
+
+    assertThat(underReplicated()).isPositive();
   }
 
   @Test
