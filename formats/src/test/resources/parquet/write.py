@@ -48,6 +48,11 @@ period = pa.field("month", pa.int64(), metadata={"ARROW:extension:name": "pandas
 pq.write_table(pa.table([[648]], schema=pa.schema([period])), "periods.parquet")
 pq.write_table(pa.table([[1], [2]], names=["n", "n"]), "repeated.parquet", store_schema=False)
 
+for part, key in (1, "Host"), (2, "host"):
+    headers = pa.array([[(key, "a")]], pa.map_(pa.string(), pa.string()))
+    inner = {"card": pa.array([{"month": part}]), "headers": headers}
+    pq.write_table(pa.table(inner), f"inner-{part}.parquet")
+
 # For ParquetMemoryTest: small files that unpack to much.
 texts = [pa.array([f"{row % 10} " + "x" * 16_500 for row in range(1_000)])] * 20
 blanks = [pa.array([""] * 200_000)]

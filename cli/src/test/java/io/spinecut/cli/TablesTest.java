@@ -81,6 +81,45 @@ class TablesTest {
   }
 
   @Test
+  void anAppendOfJsonLeavesOlderCodesAlone() throws IOException {
+    shell().output("ingest", "coded", file("a.csv", "k\n3.10\nx\n"));
+    shell().output("ingest", "coded", file("b.jsonl", "{\"k\":7}"), "--append");
+    assertThat(shell().output("export", "coded")).startsWith("{\"k\":\"3.10\"}");
+  }
+
+  @Test
+  void aStoredAnswerCanStillGetCodes() throws IOException {
+    shell().output("ingest", "plain", file("a.csv", "k\n1\n"));
+    shell().output("query", "plain", "/json/_", "--into", "kept");
+    shell().output("ingest", "kept", file("b.csv", "k\n3.1\n3.10\nx\n"), "--append");
+    assertThat(shell().output("query", "kept", "count(distinct-values(//k))").strip())
+        .isEqualTo("4");
+  }
+
+  @Test
+  void foldersKeepTheirZerosAndLeaveInnerNumbersAlone() throws IOException {
+    String[] parts = {inner("v=3.1/month=09", 1), inner("v=3.10/month=10", 2)};
+    shell().output("ingest", "folders", parts[0], parts[1]);
+    assertThat(shell().output("export", "folders"))
+        .contains("\"card\":{\"month\":2}", "\"v\":\"3.10\"");
+  }
+
+  @Test
+  void theKeysOfAMapAreNoHeading() throws IOException {
+    shell().output("ingest", "maps", inner("day=1", 1));
+    shell().output("ingest", "maps", inner("day=2", 2), "--append");
+    assertThat(shell().output("query", "maps", "count(//Host | //host)").strip()).isEqualTo("2");
+  }
+
+  @Test
+  void secondsInsideAStructAreNotAppendedToCounters() throws IOException {
+    String waits = "../formats/src/test/resources/parquet/durations.parquet";
+    shell().output("ingest", "laps", file("a.jsonl", "{\"o\":{\"ms\":[250]}}"));
+    assertThat(shell().error(WRONG_INPUT, "ingest", "laps", waits, "--append"))
+        .contains("another unit");
+  }
+
+  @Test
   void anAppendNeedsTheHeadingOfItsTable() throws IOException {
     shell().output("ingest", "people", file("a.csv", "who,town\nida,Bern\n"));
     for (String part : List.of("max,Oslo\neva,Graz\n", "who,Town\nmax,Oslo\n")) {
@@ -125,6 +164,12 @@ class TablesTest {
     shell().output("ingest", "waits", waits);
     shell().output("ingest", "waits", waits, "--append");
     assertThat(shell().output("query", "waits", "sum(//ns)").strip()).isEqualTo("3");
+  }
+
+  private String inner(String folder, int part) throws IOException {
+    Path source = Path.of("../formats/src/test/resources/parquet/inner-" + part + ".parquet");
+    return Files.copy(source, Files.createDirectories(files.resolve(folder)).resolve("0.parquet"))
+        .toString();
   }
 
   private String file(String name, String text) throws IOException {

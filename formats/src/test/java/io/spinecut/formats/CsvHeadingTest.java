@@ -2,7 +2,9 @@ package io.spinecut.formats;
 
 import static io.spinecut.formats.input.InputFormat.CSV;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.spinecut.formats.input.SkippedLines;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +37,18 @@ class CsvHeadingTest {
           n,firm,m/1,A,1/2,B,2/3,Total,3 ~ {'n':1,'firm':'A','m':1}{'n':2,'firm':'B','m':2}{'n':3,'firm':'Total','m':3}
           n,0.5,0.9/1,2,3 ~ {'n':1,'0.5':2,'0.9':3}
           who,1,2,3,4/x,8,8,0,4 ~ {'who':'x','1':8,'2':8,'3':0,'4':4}
+          country,2023/Peru,5/Chad,6 ~ {'country':'Peru','2023':5}{'country':'Chad','2023':6}
+          Country Name,2023/Peru,5 ~ {'Country Name':'Peru','2023':5}
+          river,2023/Aare,5/Inn,6 ~ {'river':'Aare','2023':5}{'river':'Inn','2023':6}
+          Crop,2023/a,1.5/b,2.5/c,0.1 ~ {'Crop':'a','2023':1.5}{'Crop':'b','2023':2.5}{'Crop':'c','2023':0.1}
+          tags/a;b/c;d ~ {'tags':'a;b'}{'tags':'c;d'}
+          city,0/bern,5/oslo,2 ~ {'city':'bern','0':5}{'city':'oslo','0':2}
+          region,1,2,3/n,5,6,7 ~ {'region':'n','1':5,'2':6,'3':7}
+          0,1,2,3/5,6,7,8 ~ {'0':5,'1':6,'2':7,'3':8}
+          cast/a|b/c|d ~ {'cast':'a|b'}{'cast':'c|d'}
+          co2,10,20/1,2,3 ~ {'co2':1,'10':2,'20':3}
+          name,type/type,word ~ {'name':'type','type':'word'}
+          name,sort/name,word ~ {'name':'name','sort':'word'}
           sep=,/land,2020/x,5 ~ {'land':'x','2020':5}
           sep=,/tags/a;b/c;d ~ {'tags':'a;b'}{'tags':'c;d'}
           sep=,/in|out,n/x|y,3 ~ {'in|out':'x|y','n':3}
@@ -55,6 +69,10 @@ class CsvHeadingTest {
           a,1,2/b,3,4 ~ needs a heading
           ida,2000/max,350 ~ needs a heading
           K4,10/1001,20 ~ needs a heading
+          A1,10,20/1001,30,40 ~ needs a heading
+          Ida,2000/Max,350/Eva,20 ~ needs a heading
+          ida,Bern/max,Oslo/eva,Bern ~ needs a heading
+          Products/part;n/a;1 ~ title
           ida,2023-05-01/max,2023-05-02 ~ needs a heading
           ida,ida@example.org/max,max@example.org ~ needs a heading
           ida,00501/max,10001 ~ needs a heading
@@ -89,6 +107,21 @@ class CsvHeadingTest {
   void aLaterFileSpellsItsNamesAsTheFirst() {
     assertThat(Converted.of(CSV, false, "k,n\nx,1\n", "k,N\ny,2\n").outcome())
         .startsWith("!MALFORMED_CSV f2: Line 1: the heading has 'N' for");
+  }
+
+  @Test
+  void andAsAnyOtherBeforeIt() {
+    assertThat(Converted.of(CSV, false, "k\nx\n", "k,n\nx,1\n", "k\nx\n", "k,N\ny,2\n").outcome())
+        .startsWith("!MALFORMED_CSV f4: Line 1: the heading has 'N' for");
+    assertThat(Converted.of(CSV, false, "k\nx\n", "k,n\nx,y\n", "u,v\nw,z\n").outcome())
+        .startsWith("!MALFORMED_CSV f3: Line 1: it has none of");
+  }
+
+  @Test
+  void soDoFilesThatAreReadApart() {
+    SkippedLines earlier = Converted.of(CSV, false, "k,n\nx,1\n").skipped();
+    SkippedLines later = Converted.of(CSV, false, "k,N\nx,1\n").skipped();
+    assertThatThrownBy(() -> earlier.plus(later)).hasMessageContaining("spell them alike");
   }
 
   @ParameterizedTest

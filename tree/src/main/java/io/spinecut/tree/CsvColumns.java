@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The columns whose cells came without a type, and what each holds. A cell is stored as what it
@@ -26,16 +27,27 @@ public record CsvColumns(Map<String, Content> byName) {
    *
    * @param hasText whether one is neither a number, a Boolean nor a word for a missing value
    * @param hasNumbers whether one is stored as a number or a Boolean
-   * @param hasSeconds whether it is a duration from Parquet, which up to 0.4.0 kept its own unit
+   * @param hasSeconds whether it has durations from Parquet, which up to 0.4.0 kept their own unit
+   * @param isTyped whether a format that has types has numbers of its name, so that text makes no
+   *     codes
    */
-  public record Content(boolean hasText, boolean hasNumbers, boolean hasSeconds) {
+  public record Content(boolean hasText, boolean hasNumbers, boolean hasSeconds, boolean isTyped) {
+    public static final Content TYPED = new Content(false, true, false, true);
+
+    public Content {
+      hasText = hasText && !isTyped;
+    }
+
     public Content(boolean hasText, boolean hasNumbers) {
-      this(hasText, hasNumbers, false);
+      this(hasText, hasNumbers, false, false);
     }
 
     public Content or(Content other) {
       return new Content(
-          hasText || other.hasText, hasNumbers || other.hasNumbers, hasSeconds || other.hasSeconds);
+          hasText || other.hasText,
+          hasNumbers || other.hasNumbers,
+          hasSeconds || other.hasSeconds,
+          isTyped || other.isTyped);
     }
   }
 
@@ -94,7 +106,14 @@ public record CsvColumns(Map<String, Content> byName) {
         all.putIfAbsent(name.name(), amounts);
       }
     }
-    return new CsvColumns(all).withoutTypedIn(made, NONE);
+    return new CsvColumns(all).withoutTypedIn(made, only(it -> !it.hasText && !it.hasSeconds));
+  }
+
+  /** Those whose content passes a test. */
+  public CsvColumns only(Predicate<Content> test) {
+    Map<String, Content> kept = new HashMap<>(byName);
+    kept.values().removeIf(test.negate());
+    return new CsvColumns(kept);
   }
 
   /** The names of the columns of codes that have a stored label which passes the test. */
@@ -157,7 +176,8 @@ public record CsvColumns(Map<String, Content> byName) {
     byName.forEach((name, content) -> {
       out.writeString(name);
       out.writeBoolean(content.hasText);
-      out.writeVarint((content.hasNumbers ? 1 : 0) | (content.hasSeconds ? 2 : 0));
+      out.writeVarint(
+          (content.hasNumbers ? 1 : 0) | (content.hasSeconds ? 2 : 0) | (content.isTyped ? 4 : 0));
     });
   }
 
@@ -167,7 +187,8 @@ public record CsvColumns(Map<String, Content> byName) {
       String name = in.readString();
       boolean hasText = in.readBoolean();
       int numbers = in.readCount();
-      columns.put(name, new Content(hasText, (numbers & 1) != 0, (numbers & 2) != 0));
+      columns.put(
+          name, new Content(hasText, (numbers & 1) != 0, (numbers & 2) != 0, (numbers & 4) != 0));
     }
     return new CsvColumns(columns);
   }

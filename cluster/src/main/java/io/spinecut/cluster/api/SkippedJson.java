@@ -35,7 +35,9 @@ public final class SkippedJson {
                       "numbers",
                       it.hasNumbers(),
                       "seconds",
-                      it.hasSeconds())));
+                      it.hasSeconds(),
+                      "typed",
+                      it.isTyped())));
       json.put("columns", columns);
     }
     return json;
@@ -72,7 +74,8 @@ public final class SkippedJson {
           new CsvColumns.Content(
               has.path("text").asBoolean(),
               has.path("numbers").asBoolean(),
-              has.path("seconds").asBoolean()));
+              has.path("seconds").asBoolean(),
+              has.path("typed").asBoolean()));
     }
     return new SkippedLines(count, first, json.path("cause").asText(), new CsvColumns(columns));
   }

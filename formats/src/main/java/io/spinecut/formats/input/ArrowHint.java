@@ -32,6 +32,12 @@ record ArrowHint(int placesOfSeconds, boolean isPeriod, int width, IntFunction<F
     return new ArrowHint(-1, false, schema.fieldsLength(), schema::fields);
   }
 
+  /** Whether it is a duration, or has one at any depth. */
+  boolean hasDurations() {
+    return placesOfSeconds >= 0
+        || IntStream.range(0, width).anyMatch(at -> child(at).hasDurations());
+  }
+
   ArrowHint child(int index) {
     if (index >= width) {
       return NONE;

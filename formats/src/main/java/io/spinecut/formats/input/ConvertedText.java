@@ -33,6 +33,7 @@ public final class ConvertedText extends BulkInputStream {
   private final Joiner joiner;
   private final ValueBuffer text = new ValueBuffer();
   private List<String> firstHeading = List.of();
+  private List<String> lastHeading = List.of();
   private CsvColumns columns = CsvColumns.NONE;
   private long nameChars;
   private long earlierBytes;
@@ -174,7 +175,8 @@ public final class ConvertedText extends BulkInputStream {
 
   private CsvRows csvRows() throws IOException {
     var rows = new CsvRows(source, badLines, heap);
-    rows.requireHeadingLike(firstHeading);
+    rows.requireHeadingLike(firstHeading, lastHeading, columns.byName().keySet());
+    lastHeading = rows.names();
     firstHeading = firstHeading.isEmpty() ? rows.names() : firstHeading;
     return rows;
   }

@@ -6,19 +6,37 @@ import io.spinecut.tree.CsvColumns;
 
 /** Learns from a column's cells whether it holds codes. */
 final class CsvColumn {
+  private final boolean zerosCount;
   private boolean hasText;
   private boolean hasNumbers;
+
+  /**
+   * @param zerosCount whether 3.10 is known not to mean 3.1
+   */
+  CsvColumn(boolean zerosCount) {
+    this.zerosCount = zerosCount;
+  }
 
   /** Takes a cell as JSON. */
   void add(byte[] json, int from, int to) {
     if (isScalar(json[from])) {
       hasNumbers = true;
-      hasText = hasText || hasOddExponent(json, from, to);
+      hasText =
+          hasText || hasOddExponent(json, from, to) || (zerosCount && endsInZero(json, from, to));
     } else if (json[from] == '"' && !hasText) {
       String cell = new String(json, from + 1, to - from - 2, UTF_8).replace("\\\\", "\\");
       CellKind kind = CellKind.of(cell);
       hasText = kind != CellKind.MISSING && !kind.isNumber();
     }
+  }
+
+  /** A lone zero after the point is how programs write any whole float. */
+  private static boolean endsInZero(byte[] number, int from, int to) {
+    int at = to - 1;
+    while (at > from && number[at] >= '0' && number[at] <= '9') {
+      at--;
+    }
+    return number[at] == '.' && to - at > 2 && number[to - 1] == '0';
   }
 
   /** Whether a JSON value that starts so is a number or a Boolean. */

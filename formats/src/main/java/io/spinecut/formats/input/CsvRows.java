@@ -19,8 +19,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** CSV as JSON Lines: an object for each row, with the heading's names as its keys. */
@@ -63,7 +64,7 @@ final class CsvRows implements TableRows {
     written = heading.names().stream().map(ColumnNames::trimmed).toList();
     names = ColumnNames.distinct(written);
     names.forEach(name -> addKey(name, heading.line()));
-    columns = Stream.generate(CsvColumn::new).limit(names.size()).toList();
+    columns = names.stream().map(name -> new CsvColumn(ColumnNames.isOfNumbering(name))).toList();
     totals = new CsvTotals(names.size());
     cells = new Cells(names.size());
     startAt(heading.line());
@@ -97,8 +98,16 @@ final class CsvRows implements TableRows {
   }
 
   /** A file that was split by lines has a row where its heading should be. */
-  void requireHeadingLike(List<String> first) {
+  void requireHeadingLike(List<String> first, List<String> last, Set<String> all) {
+    if (all.containsAll(names)) {
+      return;
+    }
     CsvColumns.misfit(names, first, "the first source's")
+        .or(() -> CsvColumns.respelling(names, all, SkippedLines.EARLIER))
+        .or(() ->
+            Collections.disjoint(names, all)
+                ? CsvColumns.misfit(names, last, SkippedLines.EARLIER)
+                : Optional.empty())
         .ifPresent(cause -> {
           throw BadLines.refusal(1, MALFORMED, cause);
         });

@@ -17,6 +17,7 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
   private static final int SHORTEST_SERIES = 2;
 
   private static final int SHORTEST_COUNT = 4;
+  private static final int SHORTEST_WORD = 3;
 
   /** The rows that have as many cells as the heading. */
   private List<List<String>> fitting() {
@@ -57,6 +58,12 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
 
   /** Whether this separator makes a wider table of the rows than another makes of the heading. */
   boolean showsTableBelow(CsvSample chosen) {
+    if (chosen.names.size() == 1
+        && (ColumnNames.isUsual(chosen.names.getFirst())
+            || isInSmallLetters(chosen.names.getFirst()))
+        && !mayHaveHeadingBelow()) {
+      return false;
+    }
     long alike =
         rows.stream()
             .filter(row -> row.size() > names.size())
@@ -69,6 +76,14 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
         && (chosen.names.size() == 1
             || (separator.charAt(0) != chosen.separator.charAt(0)
                 && alike > chosen.fitting().size()));
+  }
+
+  private boolean mayHaveHeadingBelow() {
+    List<List<String>> wide = rows.stream().filter(row -> row.size() > 1).toList();
+    return !wide.isEmpty()
+        && (wide.getFirst().stream().anyMatch(ColumnNames::isUsual)
+            || new CsvSample(separator, wide.getFirst(), wide.subList(1, wide.size()))
+                .hasWordAboveData());
   }
 
   /** Whether it is a title in the first cell, which a spreadsheet pads with empty ones. */
@@ -98,7 +113,9 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
   boolean mayStartWithRow() {
     List<String> suspects = columns().filter(this::isLikeItsCells).mapToObj(names::get).toList();
     if (suspects.isEmpty()) {
-      return false;
+      return columns().anyMatch(this::recurs)
+          && !hasWordAboveData()
+          && columns().noneMatch(this::isNameOfWords);
     }
     List<BigDecimal> numbers = names.stream().map(Numeral::parse).filter(Objects::nonNull).toList();
     if (!suspects.stream().allMatch(it -> CellKind.of(it).isNumber())) {
@@ -112,10 +129,47 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
     if (hasWordAboveData()) {
       // A word with digits in it may be a code among numbers.
       return !areYears
-          && !isSeries(numbers)
-          && wordsAboveData().allMatch(it -> it.matches("(?s).*\\d.*"));
+          && wordsAboveData().allMatch(it -> it.matches("(?s).*\\d.*"))
+          && (!isSeries(numbers)
+              || (!countsColumns(numbers)
+                  && wordsAboveData().allMatch(it -> it.matches("[A-Z0-9-]+"))));
+    }
+    if (areYears
+        && (columns().anyMatch(this::isNameOfWords)
+            || columns().filter(this::isLikeItsCells).allMatch(this::hasOnlyFractions))) {
+      return false;
     }
     return !(areYears && isSeries(numbers)) && !countsColumns(numbers);
+  }
+
+  /** Whether a word is also a cell of its column, in a row that isn't the first line again. */
+  private boolean recurs(int column) {
+    String name = names.get(column);
+    return name.length() >= SHORTEST_WORD
+        && CellKind.of(name) == CellKind.TEXT
+        && fitting().stream()
+            .anyMatch(row ->
+                row.get(column).equals(name)
+                    && columns()
+                        .anyMatch(at -> !row.get(at).contains(ColumnNames.trimmed(names.get(at)))));
+  }
+
+  /** Whether a word is a usual name, or is in small letters above cells that all have capitals. */
+  private boolean isNameOfWords(int column) {
+    return ColumnNames.isUsual(names.get(column))
+        || (isInSmallLetters(names.get(column))
+            && CellKind.of(names.get(column)) == CellKind.TEXT
+            && fitting().size() > 1
+            && fitting().stream().allMatch(row -> row.get(column).matches("\\p{Lu}.*")));
+  }
+
+  private static boolean isInSmallLetters(String name) {
+    return name.matches("[\\p{Ll}_]+");
+  }
+
+  private boolean hasOnlyFractions(int column) {
+    return fitting().size() > 2
+        && fitting().stream().allMatch(row -> row.get(column).matches(".*\\d[.,]\\d.*"));
   }
 
   private static boolean isSeries(List<BigDecimal> numbers) {
@@ -127,8 +181,10 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
   /** As pandas numbers the columns after its index, and people the days after a name. */
   private boolean countsColumns(List<BigDecimal> numbers) {
     int first = !numbers.isEmpty() && numbers.getFirst().signum() == 0 ? 0 : 1;
-    return numbers.size() < names.size()
-        && (numbers.size() >= SHORTEST_COUNT || (first == 0 && names.getFirst().isBlank()))
+    return (numbers.size() < names.size() || first == 0)
+        && (numbers.size() >= SHORTEST_COUNT
+            || columns().anyMatch(this::isNameOfWords)
+            || (first == 0 && names.getFirst().isBlank()))
         && IntStream.range(0, numbers.size())
             .allMatch(at -> numbers.get(at).compareTo(BigDecimal.valueOf((long) first + at)) == 0);
   }

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class ParquetRows implements TableRows {
   private @Nullable ParquetCursor rows;
   private ArrowHint hint = ArrowHint.of(Map.of());
   private List<String> names = List.of();
+  private Consumer<String> typedMembers = _ -> {};
   private ParquetValues.Writer writer = (_, _) -> {};
 
   /** {@code local} is a file that has the source's bytes, before any unpacking. */
@@ -86,11 +88,16 @@ final class ParquetRows implements TableRows {
   public CsvColumns untypedColumns() {
     Map<String, CsvColumns.Content> durations = new HashMap<>();
     for (int at = 0; at < names.size(); at++) {
-      if (hint.child(at).placesOfSeconds() >= 0) {
-        durations.put(names.get(at), new CsvColumns.Content(false, true, true));
+      if (hint.child(at).hasDurations()) {
+        durations.put(names.get(at), new CsvColumns.Content(false, true, true, false));
       }
     }
     return new CsvColumns(durations);
+  }
+
+  @Override
+  public void onTypedMember(Consumer<String> listener) {
+    typedMembers = listener;
   }
 
   @Override
@@ -104,7 +111,7 @@ final class ParquetRows implements TableRows {
       SchemaNode.GroupNode root = rows.file().schema().getRootNode();
       names = root.children().stream().map(SchemaNode::name).toList();
       hint = ArrowHint.of(rows.file().footer().keyValueMetadata());
-      writer = ParquetValues.writer(root, hint);
+      writer = ParquetValues.writer(root, hint, typedMembers);
     }
     RowReader row = rows.next();
     if (row == null) {

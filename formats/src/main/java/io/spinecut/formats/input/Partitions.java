@@ -8,9 +8,11 @@ import io.spinecut.tree.CsvColumns;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +28,20 @@ final class Partitions implements TableRows {
   private final Map<String, String> values;
   private final Map<String, CsvColumns.Content> contents = new HashMap<>();
 
+  /** The folders' names that the file has for numbers too. Codes go by name, at any depth. */
+  private final Set<String> typed = new HashSet<>();
+
   /** What ends each row, once the table's own names are known. */
   private @Nullable ValueBuffer ending;
 
   private Partitions(TableRows table, Map<String, String> values) {
     this.table = table;
     this.values = values;
+    table.onTypedMember(name -> {
+      if (values.containsKey(name)) {
+        typed.add(name);
+      }
+    });
   }
 
   static TableRows addTo(TableRows table, Inputs.Input source) {
@@ -78,7 +88,7 @@ final class Partitions implements TableRows {
   }
 
   private static CsvColumns.Content write(String value, ValueBuffer text) {
-    var column = new CsvColumn();
+    var column = new CsvColumn(true);
     int start = text.length();
     if (value.isEmpty() || value.equals(NULL)) {
       JsonText.ascii("null", text);
@@ -97,6 +107,7 @@ final class Partitions implements TableRows {
 
   @Override
   public CsvColumns untypedColumns() {
+    typed.forEach(name -> contents.replace(name, CsvColumns.Content.TYPED));
     return table.untypedColumns().plus(new CsvColumns(contents));
   }
 

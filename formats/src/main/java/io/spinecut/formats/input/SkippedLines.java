@@ -2,6 +2,7 @@ package io.spinecut.formats.input;
 
 import io.spinecut.formats.source.Wire;
 import io.spinecut.tree.CsvColumns;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -20,6 +21,7 @@ public record SkippedLines(long count, List<Line> first, String cause, CsvColumn
   public static final int LISTED = 100;
   public static final SkippedLines NONE = new SkippedLines(0, List.of(), "");
 
+  static final String EARLIER = "an earlier source's";
   private static final int NAME_LENGTH = 120;
   private static final int CAUSE_LENGTH = 300;
 
@@ -48,8 +50,12 @@ public record SkippedLines(long count, List<Line> first, String cause, CsvColumn
     return new SkippedLines(count, first, cause, found);
   }
 
-  /** With those of later sources. */
+  /** With those of later sources. It throws if they spell a column's name in another way. */
   public SkippedLines plus(SkippedLines later) {
+    CsvColumns.respelling(later.columns.byName().keySet(), columns.byName().keySet(), EARLIER)
+        .ifPresent(cause -> {
+          throw SpinecutException.invalid(CsvRows.MALFORMED, cause);
+        });
     return new SkippedLines(
         count + later.count,
         Stream.concat(first.stream(), later.first.stream()).toList(),

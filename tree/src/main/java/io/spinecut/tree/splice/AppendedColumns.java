@@ -9,9 +9,12 @@ import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The {@link CsvColumns} of an append. */
 record AppendedColumns(Manifest base, Manifest source) {
@@ -28,7 +31,11 @@ record AppendedColumns(Manifest base, Manifest source) {
     source.csvColumns().byName().forEach(this::requireSameUnit);
     Collection<String> heading = columnsOf(source);
     Collection<String> names = columnsOf(base);
-    Optional<String> cause = CsvColumns.respelling(heading, names, OWNER);
+    // Other names may be the keys of a map, which nobody can spell alike.
+    Set<String> untyped = source.csvColumns().byName().keySet();
+    List<String> rivals =
+        names.stream().filter(it -> untyped.contains(it) || !heading.contains(it)).toList();
+    Optional<String> cause = CsvColumns.respelling(untyped, rivals, OWNER);
     if (cause.isEmpty() && atRoot && Collections.disjoint(names, heading)) {
       // The base's files may have had different columns, so a narrower row is suspect too.
       cause = CsvColumns.misfit(heading, names.stream().limit(heading.size()).toList(), OWNER);
@@ -41,7 +48,9 @@ record AppendedColumns(Manifest base, Manifest source) {
   private void requireSameUnit(String name, CsvColumns.Content content) {
     if (content.hasSeconds()
         && !base.csvColumns().byName().containsKey(name)
-        && base.profile().mayHaveType(LabelTest.named(NodeKind.ELEMENT, name), JsonType.NUMBER)) {
+        && Stream.of(JsonType.NUMBER, JsonType.ARRAY, JsonType.OBJECT)
+            .anyMatch(type ->
+                base.profile().mayHaveType(LabelTest.named(NodeKind.ELEMENT, name), type))) {
       throw SpinecutException.invalid(
           "MALFORMED_PARQUET",
           ("the durations in '%s' become seconds, but the document's may be in another unit, as up to 0.4.0:"
@@ -60,10 +69,12 @@ record AppendedColumns(Manifest base, Manifest source) {
             Collectors.toCollection(() -> new TreeSet<>(table.csvColumns().byName().keySet())));
   }
 
+  /** Codes that the base has stay codes, whatever is appended. */
   CsvColumns merged() {
+    CsvColumns codes = base.csvColumns().only(it -> it.hasText() && it.hasNumbers());
     return base.csvColumns()
         .plus(source.csvColumns())
         .withoutTypedIn(base.profile(), base.csvColumns())
-        .withoutTypedIn(source.profile(), source.csvColumns());
+        .withoutTypedIn(source.profile(), source.csvColumns().plus(codes));
   }
 }
