@@ -74,6 +74,9 @@ public final class StringForms {
 
   /** False if the strings of a kind have one regular form, but for their layouts. */
   public boolean mayMix(StringKind kind) {
+    if (kind == StringKind.LOCAL_DATE) {
+      return mayHave(kind) && forms[kind.ordinal()] != kind.form();
+    }
     return kind == kind.counted() ? forms[kind.ordinal()] == MIXED : mayHave(kind);
   }
 

@@ -139,8 +139,8 @@ public enum StringKind {
 
   /** The form of a kind that has no variants. */
   public int form() {
-    // Up to 0.4.0, the variant 0 of these two took in the kinds that are counted under them.
-    return form(this == OTHER || this == DATE ? 1 : 0);
+    // Up to 0.4.0, the variant 0 of these took in strings that text order misleads on.
+    return form(this == OTHER || this == DATE || this == LOCAL_DATE ? 1 : 0);
   }
 
   @SuppressWarnings("EnumOrdinal") // The order of the kinds is part of the format.
@@ -248,8 +248,9 @@ public enum StringKind {
     }
     int last = third - second - 1;
     if (first - start == 4 && last <= 2) {
-      return LOCAL_DATE.form(
-          third - start == DAY_END && !hasLooseTime(bytes, start, end) ? 0 : IRREGULAR);
+      return third - start == DAY_END && !hasLooseTime(bytes, start, end)
+          ? LOCAL_DATE.form()
+          : LOCAL_DATE.form(IRREGULAR);
     }
     return first - start <= 2 && (last == 4 || (last == 2 && separator == '/'))
         ? LOCAL_DATE.form(IRREGULAR)
@@ -282,7 +283,10 @@ public enum StringKind {
       }
     }
     if (WrittenAmounts.isOne(text)) {
-      return AMOUNT.form(WrittenAmounts.shape(text));
+      // What may be either says nothing of the values beside it.
+      return WrittenAmounts.mayBeAddress(text)
+          ? PLACEHOLDER.form()
+          : AMOUNT.form(WrittenAmounts.shape(text));
     }
     if (NamedDates.isOne(text)) {
       return NAMED_DATE.form(IRREGULAR);

@@ -3,6 +3,7 @@ package io.spinecut.tree;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Recognizes a number with a currency, a percent sign, grouped digits or a decimal comma. */
@@ -16,6 +17,9 @@ final class WrittenAmounts {
   private static final byte[][] UNITS =
       words(
           "$ € £ ¥ ₹ ₩ ₽ ₺ ₪ % R$ US$ A$ C$ kr zł USD EUR GBP CHF JPY CAD AUD CNY INR".split(" "));
+
+  private static final Pattern ADDRESS =
+      Pattern.compile("(1?\\d?\\d|2[0-4]\\d|25[0-5])(\\.(1\\d\\d|2[0-4]\\d|25[0-5])){3}");
 
   /** By a byte, whether one may begin with it. */
   private static final boolean[] BEGINS = new boolean[256];
@@ -52,6 +56,12 @@ final class WrittenAmounts {
     }
     int brackets = bytes[text.start()] == '(' && bytes[text.end() - 1] == ')' ? 1 : 0;
     return new WrittenAmounts(bytes, text.start() + brackets, text.end() - brackets).scan();
+  }
+
+  /** Whether an amount also spells an IP address, as 10.100.200.100 does. */
+  static boolean mayBeAddress(Slice amount) {
+    return amount.length() >= "1.100.100.100".length()
+        && ADDRESS.matcher(amount.toString()).matches();
   }
 
   /** A hash of all but the values of its digits, or -1 if it is negative. */

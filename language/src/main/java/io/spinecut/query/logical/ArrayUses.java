@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -118,7 +119,10 @@ public final class ArrayUses {
   private record Found(
       int position, String name, Set<String> members, Set<String> objects, Origin from) {
     /** Without what another step, which is its other half, takes. */
-    Found beside(Found other) {
+    Found beside(Found other, Map<Integer, Integer> shaped) {
+      if (other.name.equals(name) && Objects.equals(shaped.get(other.from.trail), from.trail)) {
+        return new Found(position, name, members, without(objects, other.from.members), from);
+      }
       return other.name.equals(name) && other.from.trail == from.trail
           ? new Found(
               position,
@@ -133,6 +137,10 @@ public final class ArrayUses {
   private final Program program;
   private final List<Found> steps = new ArrayList<>();
   private final Map<String, Integer> trails = new HashMap<>();
+
+  /** For a trail whose last step only tests its nodes' shape, the trail without that test. */
+  private final Map<Integer, Integer> shaped = new HashMap<>();
+
   private final Map<Integer, Descent> descents = new HashMap<>();
   private final Map<Integer, Descent> throughItems = new HashMap<>();
   private final IdentityHashMap<Expr, Subscript> subscripts = new IdentityHashMap<>();
@@ -238,6 +246,9 @@ public final class ArrayUses {
       }
       case Expr.Filter(_, Expr base, Expr predicate) -> {
         Origin kept = filter(visit(base, scope), predicate, scope);
+        if (testsShape(predicate)) {
+          shaped.put(trail(kept, predicate), kept.trail);
+        }
         yield new Origin(
             kept.members, kept.arrays, kept.itemSteps, kept.extent, trail(kept, predicate));
       }
@@ -291,8 +302,8 @@ public final class ArrayUses {
     List<Found> inside = steps.subList(first, steps.size());
     for (int items = 0; items < inside.size(); items++) {
       for (int at = 0; !inside.get(items).from.arrays.isEmpty() && at < inside.size(); at++) {
-        inside.set(at, inside.get(at).beside(inside.get(items)));
-        inside.set(items, inside.get(items).beside(inside.get(at)));
+        inside.set(at, inside.get(at).beside(inside.get(items), shaped));
+        inside.set(items, inside.get(items).beside(inside.get(at), shaped));
       }
     }
     return origins;
@@ -347,11 +358,28 @@ public final class ArrayUses {
                     extent,
                     items(from, step))
                 : new Origin(names, Set.of(), Set.of(), extent, trail(from, step));
+    if (!step.predicates().isEmpty()
+        && step.predicates().stream().allMatch(ArrayUses::testsShape)) {
+      shaped.put(
+          trail(from, step),
+          trail(from, new Expr.Step(step.position(), step.axis(), step.test(), List.of())));
+    }
     for (Expr predicate : step.predicates()) {
       nodes = filter(nodes, predicate, scope);
     }
     boolean searches = step.axis() == Axis.DESCENDANT || step.axis() == Axis.DESCENDANT_OR_SELF;
     return searches && nodes.extent == Extent.ANY ? nodes.as(Extent.PERHAPS_ONE) : nodes;
+  }
+
+  /** As {@code not(_)} and {@code json-type(.) = 'object'} do. */
+  private static boolean testsShape(Expr predicate) {
+    return !Exprs.contains(
+            predicate, it -> it instanceof Expr.Step step && !ITEM.equals(step.test().name()))
+        && Exprs.contains(
+            predicate,
+            it ->
+                it instanceof Expr.Step
+                    || (it instanceof Expr.Call call && call.name().equals("json-type")));
   }
 
   /** Items keep the trail of their array, unless a condition chooses among them. */

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** CSV columns that also hold text, however the table is cut or split into files. */
 class CodeColumnsTest {
@@ -96,6 +97,50 @@ class CodeColumnsTest {
     assertThat(run(join.formatted("fee"), read)).isEqualTo("2");
     assertThatThrownBy(() -> run(join.formatted("month"), read))
         .hasMessageContainingAll("string(x)", "'09'");
+  }
+
+  @Test
+  void releasesAreCodesByTheirColumnsName() throws IOException {
+    var read = LocalSet.of(table(16, "python_version,conversion\n3.1,3.1\n3.10,3.10\n"));
+    assertThat(run("distinct-values(//python_version)", read)).isEqualTo("'3.1' '3.10'");
+    assertThat(run("distinct-values(//conversion)", read)).isEqualTo("3.1");
+  }
+
+  @Test
+  @ExpectedToFail("tables/02: under any other name, 3.1 and 3.10 pass for one amount")
+  void andUnderAnyOtherName() throws IOException {
+    var read = LocalSet.of(table(16, "python\n3.1\n3.10\n"));
+    assertThat(run("count(distinct-values(//python))", read)).isEqualTo("2");
+  }
+
+  @Test
+  void aCodeIsNotOrderedAgainstAQuotedNumberOfAnotherLength() throws IOException {
+    var read = LocalSet.of(table(16, "fee,zip\n100,00501\n3,70000\nwaived,10001\n"));
+    assertThatThrownBy(() -> run("count(/json/_[fee < '5'])", read))
+        .hasMessageContainingAll("number(x)", "'100'");
+    assertThat(run("count(/json/_[zip < '50000']), count(/json/_[fee < 'a'])", read))
+        .isEqualTo("2 2");
+  }
+
+  @Test
+  void codesGroupWithTheNumbersOfAnotherTable() throws IOException {
+    var both =
+        LocalSet.of(
+            new TreeMap<>(
+                Map.of(
+                    "a",
+                    table(16, "fee,zip,ok\n9,07,true\nwaived,8,maybe\n"),
+                    "b",
+                    table(16, "fee,zip,ok\n9.0,7,true\n10,8,true\n"))),
+            "a");
+    assertThat(run("distinct-values(collection('*')//fee)", both)).isEqualTo("9 10 'waived'");
+    assertThat(run("distinct-values(collection('*')//ok)", both)).isEqualTo("true 'maybe'");
+    assertThat(run("for $r in collection('*')/json/_ group by $k := $r/fee return count($r)", both))
+        .isEqualTo("2 1 1");
+    assertThat(run("distinct-values(doc('a')//fee), count(doc('b')//fee)", both))
+        .isEqualTo("'9' 'waived' 2");
+    assertThatThrownBy(() -> run("distinct-values(collection('*')//zip)", both))
+        .hasMessageContaining("'07'");
   }
 
   @Test

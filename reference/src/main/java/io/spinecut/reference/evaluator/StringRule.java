@@ -302,6 +302,11 @@ final class StringRule {
     return strings.stream().anyMatch(it -> isAmount(it) || it.matches("-(inf|Inf|INF|Infinity)"));
   }
 
+  private static boolean signedMeetsPlain(Set<String> signed, Set<String> plain) {
+    return signed.stream().anyMatch(StringRule::isSigned)
+        && plain.stream().anyMatch(StringRule::isIso);
+  }
+
   private static boolean amountsDiffer(Set<String> values, Set<String> others) {
     Predicate<String> isNumber = it -> isAmount(it) || isNumeral(it);
     return values.stream().allMatch(isNumber)
@@ -315,7 +320,7 @@ final class StringRule {
 
   private static boolean misleads(Set<String> all, Set<String> others) {
     Set<String> values = new HashSet<>(all);
-    values.removeIf(PLACEHOLDER.asMatchPredicate());
+    values.removeIf(PLACEHOLDER.asMatchPredicate().or(StringRule::isAddress));
     return !values.isEmpty()
         && ((values.stream().allMatch(StringRule::isIetf) && !others.isEmpty())
             || (values.stream().allMatch(it -> isLocal(it) || isIso(it))
@@ -328,6 +333,8 @@ final class StringRule {
                 && differ(values, others, StringRule::isNumeral, StringRule::digits))
             || (values.stream().allMatch(StringRule::hasNamedMonth) && !others.isEmpty())
             || amountsDiffer(values, others)
+            || (values.stream().allMatch(it -> isSigned(it) || isIso(it))
+                && (signedMeetsPlain(values, others) || signedMeetsPlain(others, values)))
             || (values.stream().allMatch(StringRule::isTime)
                 && differ(
                     values,
@@ -386,7 +393,14 @@ final class StringRule {
   private static boolean isAmount(String text) {
     return text.length() <= 40
         && !isNumeral(text)
+        && !isAddress(text)
         && AMOUNT.matcher(text.replaceFirst("^\\((.*)\\)$", "$1")).matches();
+  }
+
+  /** Only one that could also be an amount. */
+  private static boolean isAddress(String text) {
+    return text.matches("(\\d\\d?|[12]\\d\\d)(\\.[12]\\d\\d){3}")
+        && Stream.of(text.split("\\.")).allMatch(it -> Integer.parseInt(it) < 256);
   }
 
   private static boolean hasNamedMonth(String text) {

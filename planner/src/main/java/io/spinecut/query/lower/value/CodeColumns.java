@@ -13,6 +13,7 @@ import io.spinecut.query.operator.scalar.InDocuments;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.TextUse;
+import io.spinecut.query.physical.Constant;
 import io.spinecut.tree.Codes;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
@@ -116,12 +117,11 @@ public final class CodeColumns {
 
   /** Beside the number 7, the code 07 may be that month or another account. */
   static void refuseOtherSpellings(Context context, Textual code) {
-    var start = code.text().use(context.where(code.present()), TextUse.head(StringKind.MOST_BYTES));
+
     Atoms.refuseValue(
         context,
         code.text(),
-        code.present()
-            .and(Mask.of(Strings.test("is a longer numeral", start, CodeColumns::isLongerNumeral))),
+        having(context, code, "is a longer numeral", CodeColumns::isLongerNumeral),
         StringChecks.CODE,
         "this code may or may not mean the number that it spells: on both sides write string(x) to"
             + " compare as written, or number(x) to compare as numbers");
@@ -130,6 +130,83 @@ public final class CodeColumns {
   private static boolean isLongerNumeral(Slice text) {
     return Numeral.parse(text) instanceof BigDecimal number
         && !Numbers.spell(number).equals(text.toString());
+  }
+
+  /** Codes sort as numbers, so a quoted number can bound them only where text order agrees. */
+  static void refuseOrderAgainst(Context context, Value nodes, Value strings) {
+    if (!(StringFacts.among(nodes).mayBeAmounts()
+        && strings instanceof Textual bound
+        && bound.text().constant() instanceof Constant<String> literal
+        && literal
+            .map("is a numeral", it -> isNumeral(StringKind.formOf(Slice.of(it))))
+            .decide())) {
+      return;
+    }
+    int form = literal.map("form", it -> StringKind.formOf(Slice.of(it))).decide();
+    var _ =
+        Sequences.convertUntyped(
+            context.where(bound.present()),
+            nodes,
+            (there, code) -> {
+              Atoms.refuseValue(
+                  there,
+                  code.text(),
+                  having(
+                      there,
+                      code,
+                      "is a numeral unlike " + form,
+                      text -> isUnlike(StringKind.formOf(text), form)),
+                  StringChecks.CODE,
+                  "this code would be ordered against a quoted number as text, where '9' comes after '10': write"
+                      + " number(x), and the number without quotes; or string(x) to take it as text");
+              return code;
+            });
+  }
+
+  private static boolean isNumeral(int form) {
+    return StringKind.of(form) == StringKind.NUMERAL;
+  }
+
+  private static boolean isUnlike(int form, int other) {
+    return isNumeral(form) && (form != other || StringKind.isIrregular(form));
+  }
+
+  /** The rows with a string that passes a test. */
+  private static Mask having(Context context, Textual value, String name, Predicate<Slice> test) {
+    Mask strings = Coercions.ofType(value, STRING).present();
+    var start = value.text().use(context.where(strings), TextUse.head(StringKind.MOST_BYTES));
+    return strings.and(Mask.of(Strings.test(name, start, test)));
+  }
+
+  /**
+   * For keys that may be codes in one table and numbers or Booleans in another. As in an equality,
+   * a code in its shortest form is that value.
+   */
+  static Value asKeys(Context context, Value atoms) {
+    return StringFacts.among(atoms).mayBeAmounts()
+            && ItemTypes.anyUntyped(atoms, value -> value.types().mayBe(NUMBER, BOOLEAN))
+        ? Sequences.convertUntyped(context, atoms, CodeColumns::withShortestTyped)
+        : atoms;
+  }
+
+  private static Textual withShortestTyped(Context context, Textual value) {
+    if (!value.types().strings().mayBeAmounts()) {
+      return value;
+    }
+    Mask numbers =
+        having(
+            context,
+            value,
+            "is a shortest numeral",
+            text -> Numeral.parse(text) != null && !isLongerNumeral(text));
+    Mask truths =
+        having(
+            context,
+            value,
+            "is true or false",
+            text -> Set.of("true", "false").contains(text.toString()));
+    return with(
+        value, value.types().turning(numbers, NUMBER, STRING).turning(truths, BOOLEAN, STRING));
   }
 
   /** For a sort or an ordering, with the codes that spell numbers as numbers. */

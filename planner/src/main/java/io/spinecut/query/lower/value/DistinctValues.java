@@ -47,7 +47,7 @@ public final class DistinctValues {
   public static Value distinct(Context context, Value value) {
     Value all = Sequences.atomize(context, value);
     StringChecks.ofKey(context, all, true);
-    Value atoms = Keys.toTellApart(context, all, !all.isConstant());
+    Value atoms = Keys.toTellApart(context, CodeColumns.asKeys(context, all), !all.isConstant());
     if (!all.isConstant()) {
       if (Singles.isAtMostOne(atoms)) {
         return atoms;

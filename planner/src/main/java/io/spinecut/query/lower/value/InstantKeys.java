@@ -99,6 +99,23 @@ public final class InstantKeys {
         .equalTo(Amounts.ONE);
   }
 
+  /** A row's own values without the spellings that no key shows, if each has one owner. */
+  static Value shownAmong(Context context, Value atoms) {
+    if (!(atoms instanceof Value.Each each
+        && Singles.isAtMostOne(each.body())
+        && context.focus().leadsBack(each.over().route()))) {
+      return atoms;
+    }
+    return Sequences.convertUntyped(
+        context,
+        atoms,
+        (rows, value) ->
+            value.where(
+                isFirst(
+                    rows.where(value.present()),
+                    OuterSequence.keyed(context, rows, value).atoms())));
+  }
+
   private static boolean mayVary(Atom key) {
     return areNeeded(key) && !key.isConstant();
   }

@@ -71,6 +71,7 @@ public final class Keys {
   public static List<Atom> toGroupBy(Context context, List<Atom> alternatives) {
     List<Atom> keys = alternatives.stream().map(atom -> checked(context, atom)).toList();
     StringChecks.ofKey(context, new Items(List.copyOf(keys), true), false);
+    keys = keys.stream().map(key -> (Atom) CodeColumns.asKeys(context, key)).toList();
     Set<JsonType> possible = possibleTypes(keys.getFirst());
     if (keys.size() == 1 || !(possible.contains(NUMBER) || possible.contains(BOOLEAN))) {
       return keys;
@@ -113,9 +114,12 @@ public final class Keys {
 
   /** Fails the query where that order would mislead. */
   public static void checkAsSorted(Context context, Arranged distinct) {
-    StringChecks.ofSortKey(context, distinct);
-    if (StringChecks.forms(distinct).mayMixLayouts()) {
-      ClockOrder.requireOneLayoutAMinute(context, distinct.items());
+    if (InstantKeys.areNeeded(distinct)) {
+      Value shown = InstantKeys.shownAmong(context, distinct.items());
+      StringChecks.ofSortKey(context, shown);
+      ClockOrder.requireOneLayoutAMinute(context, shown);
+    } else {
+      StringChecks.ofSortKey(context, distinct);
     }
   }
 

@@ -91,7 +91,8 @@ public final class StringChecks {
   private static void ofTextBesideNumbers(
       Context context, Value atoms, JsonType text, boolean isSequence) {
     if (mayBe(atoms, NUMBER) && mayBe(atoms, text)) {
-      List<StringSurvey> strings = survey(context, atoms, Aim.NUMERALS, NO_FORM, text);
+      List<StringSurvey> strings =
+          survey(context, CodeColumns.asKeys(context, atoms), Aim.NUMERALS, NO_FORM, text);
       List<StringSurvey> numbers = survey(context, atoms, Aim.NUMBERS, NO_FORM, NUMBER);
       check(
           context,
@@ -196,9 +197,11 @@ public final class StringChecks {
   }
 
   private static boolean mayMislead(StringForms forms) {
-    return Arrays.stream(StringKind.values())
-        .anyMatch(
-            kind -> !StringVerdicts.isWord(kind) && kind != StringKind.DATE && forms.mayMix(kind));
+    return (forms.mayHave(StringKind.SIGNED_DATE)
+            && (forms.mayHave(StringKind.DATE) || forms.mayHave(StringKind.TIMESTAMP)))
+        || Arrays.stream(StringKind.values())
+            .anyMatch(kind ->
+                !StringVerdicts.isWord(kind) && kind != StringKind.DATE && forms.mayMix(kind));
   }
 
   private static boolean mayMislead(Value nodes, Constant<String> literal) {

@@ -294,6 +294,12 @@ final class StringVerdicts {
                 + AS_TEXT.formatted(name(date))
                 + found(List.of(date)));
       }
+      Optional<List<Sighting>> signed =
+          signedAndPlain(left, right).or(() -> signedAndPlain(right, left));
+      if (signed.isPresent()
+          && side.areAll(kind -> kind == SIGNED_DATE || kind.beginsAsIsoDate())) {
+        return signed.map(StringVerdicts::signedAmongPlain);
+      }
       Optional<List<Sighting>> amounts = disagreeingAmounts(left, right);
       if (amounts.isPresent() && side.areAll(kind -> kind == AMOUNT || kind == NUMERAL)) {
         return Optional.of(amounts(side.all().getFirst(), also) + found(amounts.get()));
@@ -316,6 +322,21 @@ final class StringVerdicts {
         .map(StringVerdicts::hours)
         .or(() ->
             disagreeing(left, right, TIMESTAMP).map(pair -> timestamps(pair, function, both)));
+  }
+
+  private static Optional<List<Sighting>> signedAndPlain(Sightings signed, Sightings plain) {
+    return Stream.of(DATE, TIMESTAMP, LOOSE_TIMESTAMP)
+        .flatMap(kind -> pair(signed, SIGNED_DATE, plain, kind).stream())
+        .findFirst();
+  }
+
+  private static String signedAmongPlain(List<Sighting> pair) {
+    String name = name(pair.getFirst());
+    return ("as text, a date with a signed year comes before all others: for years past 9999 write"
+                + " replace(%1$s, '^\\+\\d{5,}', '9999'), or for the year alone %2$s"
+                + AS_TEXT)
+            .formatted(name, year(name))
+        + found(pair);
   }
 
   /** If both sides have a kind: a value of it that is irregular, or two that differ in form. */

@@ -148,6 +148,7 @@ final class ValueComparison {
             ? ChosenLiterals.apart(context, strings)
             : List.of(strings)) {
       StringChecks.ofOrderAgainst(context, nodes, part);
+      CodeColumns.refuseOrderAgainst(context, nodes, part);
       holds = holds.or(withStrings(nodes, part));
     }
     return holds;
