@@ -59,6 +59,7 @@ public final class RemoteCatalog {
       Duration patience,
       @Nullable OwnVoter own) {
     LeaderCalls calls = new LeaderCalls(channels, addresses);
+    Relays relays = new Relays(channels, addresses);
     return command -> {
       Result result =
           calls.callAt(
@@ -67,7 +68,8 @@ public final class RemoteCatalog {
                 if (own != null && own.isAt(address)) {
                   own.submit(command, replies);
                 } else {
-                  routed(calls.stub(address), command).submit(command, replies);
+                  routed(calls.stub(address), command)
+                      .submit(command, relays.ifCutOff(address, command, replies));
                 }
               });
       if (own != null) {

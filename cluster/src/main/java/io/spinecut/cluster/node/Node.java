@@ -171,7 +171,7 @@ public final class Node implements AutoCloseable {
               config.host(),
               config.port(),
               identity,
-              List.of(voter.service(), witness, new RecentAnswers())));
+              List.of(voter.service(), voter.relay(), witness, new RecentAnswers())));
       own = new OwnVoter(voterConfig(config).address(), voter.service());
     }
     Catalog catalog = parts.add(RemoteCatalog.connect(channels, voters, witness, own));

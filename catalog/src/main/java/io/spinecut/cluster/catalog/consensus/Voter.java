@@ -1,6 +1,7 @@
 package io.spinecut.cluster.catalog.consensus;
 
 import com.google.common.base.Throwables;
+import io.grpc.BindableService;
 import io.grpc.Channel;
 import io.spinecut.cluster.catalog.proto.CatalogVoterGrpc;
 import io.spinecut.cluster.catalog.proto.Peer;
@@ -160,6 +161,11 @@ public final class Voter implements AutoCloseable {
   /** To be served at this voter's address. */
   public CatalogVoterGrpc.CatalogVoterImplBase service() {
     return service;
+  }
+
+  /** The same. */
+  public BindableService relay() {
+    return new RelayService(this::replica, channels);
   }
 
   public synchronized VoterStatus status() {

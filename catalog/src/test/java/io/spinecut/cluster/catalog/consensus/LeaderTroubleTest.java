@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.RemoteCatalog;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
+import io.spinecut.cluster.rpc.Channels;
+import io.spinecut.cluster.rpc.FreePorts;
+import io.spinecut.cluster.security.TestIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +36,25 @@ class LeaderTroubleTest {
       IntStream.of(Voters.ALL).forEach(other -> voters.cut(other, deaf));
 
       assertThat(voters.catalogWithout(deaf).members()).isEmpty();
+    }
+  }
+
+  @Test
+  void aLeaderThatOnlyVotersCanCallIsReachedThroughOne() {
+    try (Voters voters = Voters.found(dir);
+        var channels = new Channels(TestIdentity.NODE)) {
+      String leader = voters.address(RaftCalls.keepLeader(voters));
+      String closed = "127.0.0.1:" + FreePorts.next();
+      Catalog catalog =
+          RemoteCatalog.connect(
+              address -> channels.get(address.equals(leader) ? closed : address),
+              voters.addresses(),
+              Duration.ofSeconds(20));
+
+      registerWorkers(catalog, 3);
+
+      assertThat(ingest(catalog, "doc").getNumber()).isOne();
+      assertThat(catalog.query("analyst", "none")).isEmpty();
     }
   }
 

@@ -124,7 +124,10 @@ final class Voters implements AutoCloseable {
       }
       RpcServer server =
           RpcServer.start(
-              "127.0.0.1", ports.get(number), TestIdentity.NODE, List.of(voter.service()));
+              "127.0.0.1",
+              ports.get(number),
+              TestIdentity.NODE,
+              List.of(voter.service(), voter.relay()));
       running.put(number, new Running(voter, server));
     }
   }
