@@ -13,6 +13,7 @@ import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.proto.WorkerList;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import java.time.Duration;
@@ -60,6 +61,12 @@ public interface Catalog extends AutoCloseable {
   void removeMember(String id);
 
   List<Member> members();
+
+  /**
+   * Takes in the workers and drains of a list from before a restore, if that is newer than the
+   * backup, and returns the present one without its {@link #members}. It needs format 6.
+   */
+  WorkerList recall(WorkerList earlier);
 
   /**
    * Takes or renews a named lease, unless another holder has it. It keeps chores such as repair on
@@ -140,14 +147,9 @@ public interface Catalog extends AutoCloseable {
    *
    * @param base that version's upload ID
    * @param segments the uploads whose chunks it goes on naming. They stay for as long as it does
-   * @param backupBytes how much of the document's files may be kept for backups alone
    */
-  record Sharing(String base, List<String> segments, long backupBytes) {
+  record Sharing(String base, List<String> segments) {
     public static final Sharing NONE = new Sharing("", List.of());
-
-    public Sharing(String base, List<String> segments) {
-      this(base, segments, 0);
-    }
   }
 
   /** The other uploads whose chunks this one's version names. */

@@ -154,7 +154,11 @@ public final class CatalogAdmin {
   }
 
   private Result tick() {
-    Command tick = Command.newBuilder().setTick(NONE).build();
+    return tick(Command.newBuilder());
+  }
+
+  private Result tick(Command.Builder command) {
+    Command tick = command.setTick(NONE).build();
     return calls.call(PATIENCE, (voter, replies) -> voter.submit(tick, replies));
   }
 
@@ -219,6 +223,7 @@ public final class CatalogAdmin {
   public void backup(Path file) throws IOException {
     Refusals.orThrow(tick());
     save(file, CatalogVoterGrpc.newBlockingStub(channels.apply(calls.leader())).backup(NONE));
+    Refusals.orThrow(tick(Command.newBuilder().setBackedUp(true)));
   }
 
   /**

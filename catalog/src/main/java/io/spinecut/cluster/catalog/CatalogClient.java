@@ -15,6 +15,7 @@ import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.proto.WorkerList;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.Limits;
@@ -96,6 +97,11 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
+  public WorkerList recall(WorkerList earlier) {
+    return send(command().setRecall(earlier)).getWorkerList();
+  }
+
+  @Override
   public boolean acquireLease(String name, String holder, Duration duration) {
     var lease =
         Command.Lease.newBuilder().setName(name).setHolder(holder).setMillis(duration.toMillis());
@@ -169,7 +175,6 @@ final class CatalogClient implements Catalog {
             .setPlacement(placement.toBuilder().setUploadId(uploadId))
             .setInfo(info)
             .setBase(sharing.base())
-            .setBackupBytes(sharing.backupBytes())
             .addAllShared(sharing.segments());
     return send(once().setCommit(commit)).getVersions(0);
   }

@@ -25,6 +25,7 @@ import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.proto.WorkerList;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemoryStore;
@@ -206,6 +207,7 @@ class CommandCostTest {
     private void operate() {
       raiseFormat();
       catalog.register(Samples.worker(5));
+      catalog.recall(WorkerList.getDefaultInstance());
       catalog.setMemberState("w5", 5, Member.State.DEAD);
       asAdmin().removeMember("w5");
       assertRefused("WORKER_IN_USE", () -> asAdmin().removeMember("w1"));

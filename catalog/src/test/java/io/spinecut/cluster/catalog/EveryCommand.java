@@ -58,6 +58,9 @@ final class EveryCommand {
     token = catalog.addToken(USER, Token.Role.ADMIN, Tokens.hash(round)).getId();
     catalog.revokeToken(catalog.addToken(USER, Token.Role.READ, Tokens.hash("-" + round)).getId());
     resumeUnderANewerCondition("conditional" + round);
+    send(
+        "recall { revision: 1000000 workers { id: 'w9' machine: 'm9' disk_id: 9 state: DRAINING }"
+            + " retired { id: 'w8' disk_id: 8 } }");
     takeTicket();
     ask("remove { document: 'conditional%s' number: 1 }", round);
     askAgainAfterAWeek("conditional" + round);
@@ -143,6 +146,7 @@ final class EveryCommand {
   private void append(String document) {
     if (random.nextInt(4) == 0) {
       send("tick {} backs_up: true");
+      send("tick {} backed_up: " + random.nextBoolean());
     }
     String base = catalog.resolve(document, 0, Duration.ZERO).getUploadId();
     List<String> shared = someSharedBy(base);
@@ -153,7 +157,7 @@ final class EveryCommand {
         upload.getAttempt(),
         placement().toBuilder().setAppended(true).build(),
         bytes(""),
-        new Catalog.Sharing(base, shared, 1_000));
+        new Catalog.Sharing(base, shared));
   }
 
   private void compact(String document) {

@@ -15,14 +15,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.MemoryStore;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,9 +36,14 @@ class ReadersTest {
   private final CatalogState state = new CatalogState(new MemoryStore());
   private final Catalog catalog = new CatalogClient(this::apply, new Random(1));
   private long millis;
+  private long leader;
 
   private Result apply(Command command) {
-    var stamp = Command.Stamp.newBuilder().setMonotonicMillis(++millis).setWallMillis(millis);
+    var stamp =
+        Command.Stamp.newBuilder()
+            .setClockId(leader)
+            .setMonotonicMillis(++millis)
+            .setWallMillis(millis);
     return state.apply(command.toBuilder().setStamp(stamp).build());
   }
 
@@ -225,6 +233,31 @@ class ReadersTest {
     catalog.setRetention("a", 1);
     pass(Duration.ofDays(1));
     assertThat(stateOf(old)).isEqualTo(Upload.State.DELETED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredCatalogDoesNotGuessAtTheTimeThatItHasLost(boolean acceptsLoss) {
+    raiseTo(CatalogState.FORMAT);
+    ingest(catalog, "a");
+    long backup = millis;
+    millis += 1_000;
+    leader++;
+    if (acceptsLoss) {
+      var lost = Testimony.newBuilder().setMark(state.lastMark().toBuilder().setIndex(1_000));
+      var none = Command.None.getDefaultInstance();
+      apply(Command.newBuilder().setTick(none).setTestimony(lost).build());
+      leader++;
+      apply(Command.newBuilder().setRequestId("1").setAcceptLoss(none).build());
+    } else {
+      state.markRestored();
+    }
+    LongFunction<QueryVersions> asOf =
+        time ->
+            catalog.resolve(onCollection("", "a", "*").toBuilder().setAsOf(time).build(), LEASE);
+    assertThat(names(asOf.apply(backup).all())).containsExactly("a:1");
+    assertRefused("NO_SUCH_VERSION", () -> asOf.apply(backup + 500));
+    assertThat(names(asOf.apply(millis).all())).containsExactly("a:1");
   }
 
   @Test

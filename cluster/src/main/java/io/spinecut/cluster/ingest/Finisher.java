@@ -312,10 +312,10 @@ final class Finisher {
   }
 
   private Version commit(VersionInfo info, Optional<VersionFiles> shared) {
-    long backupBytes = services.peers().settings().maxSliceBytes();
+
     Catalog.Sharing sharing =
         shared
-            .map(it -> new Catalog.Sharing(it.version().getUploadId(), it.segments(), backupBytes))
+            .map(it -> new Catalog.Sharing(it.version().getUploadId(), it.segments()))
             .orElse(Catalog.Sharing.NONE);
     for (int tries = 1; ; tries++) {
       Placement own = placement();

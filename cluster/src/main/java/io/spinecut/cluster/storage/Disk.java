@@ -33,6 +33,16 @@ public interface Disk {
   /** Renames a file in one step, replacing the target. */
   void move(String from, String to) throws IOException;
 
+  /** Puts a synced file of the top folder in place in one step. */
+  default void replace(String file, byte[] content) throws IOException {
+    String partial = "partial-" + file;
+    try (Output out = create(partial)) {
+      out.write(content);
+      out.sync();
+    }
+    move(partial, file);
+  }
+
   /** Deletes a file or an empty folder, if it exists. */
   void delete(String path) throws IOException;
 

@@ -97,11 +97,6 @@ final class DiskLabelFile {
   }
 
   private void write() throws IOException {
-    String partial = "partial-" + NAME;
-    try (Disk.Output out = disk.create(partial)) {
-      out.write(Envelope.wrap(DiskLabel.newBuilder().setId(id).build()));
-      out.sync();
-    }
-    disk.move(partial, NAME);
+    disk.replace(NAME, Envelope.wrap(DiskLabel.newBuilder().setId(id).build()));
   }
 }

@@ -1,5 +1,7 @@
 package io.spinecut.cluster.storage;
 
+import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.storage.proto.InventoryRequest;
 import java.time.Duration;
 
@@ -19,6 +21,13 @@ final class DrainFence {
   DrainFence(WorkerStore store, Concurrency clock) {
     this.store = store;
     this.clock = clock;
+  }
+
+  /** What every request for an inventory must say. */
+  static InventoryRequest.Builder requestTo(Member worker) {
+    return InventoryRequest.newBuilder()
+        .setDraining(MemberStates.isDraining(worker))
+        .setMemberRevision(worker.getRevision());
   }
 
   /** Call it before anything is listed. */

@@ -89,6 +89,7 @@ public final class Healer {
     readAssignments();
     List<Member> members = peers.view().members();
     Survey survey = Survey.take(members, assignments, peers);
+    new WorkerListKeepers(peers).tend(survey);
     setbacks.noteAbsences(members, survey);
 
     var receivers = new Receivers(assignments.values(), survey, setbacks);

@@ -7,6 +7,7 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
+import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.cluster.storage.proto.Target;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -137,12 +138,14 @@ final class PlacementPlanner {
     return repairs;
   }
 
-  /** The same for what a restore has forgotten, of which only a drain makes copies. */
+  /** The same for what a restore has forgotten. */
   List<Repair> plan(UnplacedFiles.Sight unplaced) {
     var random = new SplittableRandom(survey.startNanos);
     List<Repair> repairs = new ArrayList<>();
-    for (UnplacedFiles.Leaving files : unplaced.leaving()) {
-      if (files.sources().isEmpty()) {
+    long space = unplaced.shortages().stream().mapToLong(UnplacedFiles.Shortage::space).sum();
+    Set<List<Source>> planned = new HashSet<>();
+    for (UnplacedFiles.Shortage files : unplaced.shortages()) {
+      if (files.sources().isEmpty() || !isDue(files, space) || !planned.add(files.sources())) {
         continue;
       }
       receivers
@@ -150,6 +153,14 @@ final class PlacementPlanner {
           .forEach(worker -> repairs.add(files.repair(worker)));
     }
     return repairs;
+  }
+
+  private boolean isDue(UnplacedFiles.Shortage files, long spaceOfAll) {
+    long copies = Spread.machines(files.staying());
+    return files.isDrained()
+        || (copies > 1 && setbacks.isDearToCopy(spaceOfAll)
+            ? setbacks.hasAwaitedReboot(files.sinceNanos())
+            : setbacks.hasWaited(files.sinceNanos(), copies));
   }
 
   /** A drain waits for nothing. A missing copy may be on its way, or on a worker that restarts. */

@@ -87,6 +87,10 @@ final class Setbacks {
     return waits && now - absentSinceNanos.getOrDefault(disk, now) < rebootNanos;
   }
 
+  boolean hasAwaitedReboot(long sinceNanos) {
+    return clock.nanoTime() - sinceNanos >= rebootNanos;
+  }
+
   /** Whether copying so much is worse than waiting for a reboot. */
   boolean isDearToCopy(long bytes) {
     return bytes >= leastAwaitedBytes;

@@ -81,6 +81,10 @@ public final class StorageWorker implements StorageService {
   @Override
   public Inventory inventory(InventoryRequest request) {
     fence.hear(request);
+    return holdings(request).toBuilder().setWorkerList(store.workerList().answer(request)).build();
+  }
+
+  private Inventory holdings(InventoryRequest request) {
     if (request.getDraftsOnly()) {
       return store.inventory(
           it -> Holdings.isDrafts(it) || request.getConversionsList().contains(it.getUpload()));

@@ -6,6 +6,7 @@ import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Inventory;
 import io.spinecut.cluster.storage.proto.InventoryRequest;
+import io.spinecut.cluster.storage.proto.KeptWorkerList;
 import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
@@ -39,7 +40,8 @@ final class Survey {
       long freeBytes,
       boolean warming,
       Set<String> asExpected,
-      Map<Holding, Inventory.Entry> entries) {
+      Map<Holding, Inventory.Entry> entries,
+      KeptWorkerList workerList) {
     boolean acceptsData() {
       return freeBytes > 0;
     }
@@ -102,15 +104,15 @@ final class Survey {
             .filter(member -> !MemberStates.isDead(member))
             .toList();
     List<String> conversions = Backlog.begun(peers.view());
+    Survey survey = new Survey(assignments, conversions, peers);
     Map<Long, InventoryRequest.Builder> requests = new HashMap<>();
     workers.forEach(worker ->
         requests.put(
             worker.getDiskId(),
-            scope
-                .clone()
+            DrainFence.requestTo(worker)
+                .mergeFrom(scope.build())
                 .addAllConversions(conversions)
-                .setDraining(MemberStates.isDraining(worker))
-                .setMemberRevision(worker.getRevision())));
+                .setEpoch(survey.epoch)));
     for (Assignment assignment : assignments.values()) {
       assignment
           .fingerprints()
@@ -118,7 +120,7 @@ final class Survey {
               requests.computeIfPresent(
                   disk, (_, request) -> request.putExpected(assignment.upload(), fingerprint)));
     }
-    Survey survey = new Survey(assignments, conversions, peers);
+
     peers
         .concurrency()
         .map(
@@ -146,7 +148,9 @@ final class Survey {
     // Release 0.1.0 says only whether it has room.
     boolean untold = inventory.getAcceptsData() && inventory.getFreeBytes() == 0;
     long free = untold ? Long.MAX_VALUE : inventory.getFreeBytes();
-    var report = new Report(worker, free, inventory.getWarming(), asExpected, entries);
+    var report =
+        new Report(
+            worker, free, inventory.getWarming(), asExpected, entries, inventory.getWorkerList());
     return new Answer(worker, inventory.getDisk() == worker.getDiskId() ? report : null, false);
   }
 

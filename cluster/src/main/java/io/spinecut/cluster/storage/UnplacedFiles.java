@@ -39,24 +39,26 @@ final class UnplacedFiles {
    *
    * @param kept those of the ended uploads that a forgotten version needs, or may need
    */
-  record Sight(Set<String> ended, Set<String> kept, List<Leaving> leaving) {
+  record Sight(Set<String> ended, Set<String> kept, List<Shortage> shortages) {
     boolean isGarbage(Holding holding) {
       return ended.contains(holding.getUpload())
           && (Holdings.isDrafts(holding) || !kept.contains(holding.getUpload()));
     }
 
     boolean dependsOn(long disk) {
-      return leaving.stream().anyMatch(it -> it.worker.getDiskId() == disk);
+      return shortages.stream().anyMatch(it -> it.worker.getDiskId() == disk);
     }
   }
 
-  /** A kept folder of a draining worker, and the too few others that have all of its files. */
-  record Leaving(
+  /** A kept folder, and the too few workers that have all of its files and will stay. */
+  record Shortage(
       Member worker,
       Holding holding,
       List<FileName> files,
       List<Member> staying,
-      List<Source> sources) {
+      List<Source> sources,
+      boolean isDrained,
+      long sinceNanos) {
     long space() {
       return Receivers.space(files.stream().mapToLong(FileName::length).sum(), files.size());
     }
@@ -84,6 +86,7 @@ final class UnplacedFiles {
   private final Map<FileName, List<String>> named = new HashMap<>();
 
   private Set<String> kept = Set.of();
+  private Map<Holding, Long> shortSinceNanos = Map.of();
 
   UnplacedFiles(Peers peers) {
     this.peers = peers;
@@ -116,7 +119,7 @@ final class UnplacedFiles {
     list(survey, upload -> ended.contains(upload) || forgotten.contains(upload));
     kept = keptOf(ended, forgotten, survey);
     return new Sight(
-        ended, kept, leaving(survey, it -> kept.contains(it) || forgotten.contains(it)));
+        ended, kept, shortages(survey, it -> kept.contains(it) || forgotten.contains(it)));
   }
 
   private void list(Survey survey, Predicate<String> wanted) {
@@ -221,37 +224,50 @@ final class UnplacedFiles {
     return named.size() == manifests.size();
   }
 
-  private List<Leaving> leaving(Survey survey, Predicate<String> isKept) {
+  private List<Shortage> shortages(Survey survey, Predicate<String> isKept) {
     Map<Holding, List<Folder>> byGroup =
         folders(isKept)
             .collect(Collectors.groupingBy(Folder::group, LinkedHashMap::new, Collectors.toList()));
-    List<Leaving> leaving = new ArrayList<>();
+    List<Shortage> shortages = new ArrayList<>();
+    Map<Holding, Long> since = new HashMap<>();
     for (List<Folder> alike : byGroup.values()) {
       for (Folder folder : alike) {
         peers
             .view()
             .holder(folder.disk)
-            .filter(MemberStates::isDraining)
-            .map(it -> leaving(it, folder, alike, survey))
+            .map(it -> shortage(it, folder, alike, survey))
             .filter(it -> Spread.machines(it.staying) < Conventions.COPIES)
-            .ifPresent(leaving::add);
+            // A conversion that is under way has no record either, but the census sees to it.
+            .filter(it -> it.isDrained || !survey.conversions.contains(it.holding.getUpload()))
+            .ifPresent(it -> {
+              shortages.add(it);
+              since.put(folder.group(), it.sinceNanos);
+            });
       }
     }
-    return leaving;
+    shortSinceNanos = since;
+    return shortages;
   }
 
-  private static Leaving leaving(Member worker, Folder folder, List<Folder> alike, Survey survey) {
-    var leaving =
-        new Leaving(worker, folder.holding, folder.files, new ArrayList<>(), new ArrayList<>());
+  private Shortage shortage(Member worker, Folder folder, List<Folder> alike, Survey survey) {
+    var shortage =
+        new Shortage(
+            worker,
+            folder.holding,
+            folder.files,
+            new ArrayList<>(),
+            new ArrayList<>(),
+            MemberStates.isDraining(worker),
+            shortSinceNanos.getOrDefault(folder.group(), survey.startNanos));
     for (Folder other : alike) {
       Member holder = survey.report(other.disk).map(Survey.Report::member).orElse(null);
       if (holder != null && other.files.containsAll(folder.files)) {
-        leaving.sources.add(Holdings.source(holder.getAddress(), other.holding));
+        shortage.sources.add(Holdings.source(holder.getAddress(), other.holding));
         if (!MemberStates.isDraining(holder)) {
-          leaving.staying.add(holder);
+          shortage.staying.add(holder);
         }
       }
     }
-    return leaving;
+    return shortage;
   }
 }

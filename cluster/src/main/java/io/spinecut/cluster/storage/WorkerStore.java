@@ -49,6 +49,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * disk-id
+ * workers                                    on some workers, the list of all
  * holdings/UPLOAD-GROUP-SINCE/FILE           whole, and synced before it got this name
  *                             FILE.corrupt   failed its checksum; kept until a good copy arrives
  *                             partial-N      being written
@@ -71,6 +72,7 @@ public final class WorkerStore implements AutoCloseable {
 
   private final Disk disk;
   private final DiskLabelFile label;
+  private final WorkerListFile workerList;
   private final long reserveBytes;
   private final MappedChunks chunks;
   private final BadCopies bad = new BadCopies();
@@ -104,6 +106,7 @@ public final class WorkerStore implements AutoCloseable {
   private WorkerStore(Disk disk, DiskLabelFile label, long reserveBytes) {
     this.disk = disk;
     this.label = label;
+    this.workerList = new WorkerListFile(disk);
     this.reserveBytes = reserveBytes;
     this.chunks = new MappedChunks(this);
   }
@@ -121,6 +124,10 @@ public final class WorkerStore implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the worker's disk", e);
     }
+  }
+
+  WorkerListFile workerList() {
+    return workerList;
   }
 
   void mendLabel() {

@@ -25,12 +25,14 @@ final class Forks {
   }
 
   private final LogApplier applier;
+  private final long restoredAt;
   private final Consumer<Testimony> report;
   private volatile long committedAtStart = Long.MAX_VALUE;
 
   /** {@code report} puts a testimony in the log, and does not wait. */
-  Forks(LogApplier applier, Consumer<Testimony> report) {
+  Forks(LogApplier applier, long restoredAt, Consumer<Testimony> report) {
     this.applier = applier;
+    this.restoredAt = restoredAt;
     this.report = report;
   }
 
@@ -57,6 +59,18 @@ final class Forks {
         && applied.getLineage() != own.getLineage()
         && applied.getIndex() <= own.getIndex()
         && !applier.ask(state -> state.hasApplied(applied)).orElse(true);
+  }
+
+  /**
+   * Two restores of one file give the same IDs. So a voter that has applied nothing since its
+   * restore has no election with one whose epoch began earlier. It does follow such a leader, since
+   * it may have been restored late.
+   */
+  boolean barsElection(Mark applied) {
+    return contradicts(applied)
+        || (ownMark().getLineage() == 0
+            && applied.getLineage() != 0
+            && applied.getEpoch() < restoredAt);
   }
 
   /** In its reply the follower must have accepted this leader, or have found it foreign. */

@@ -105,7 +105,7 @@ public final class GatedRpc implements ServerFactory, RaftServerRpc {
               .setRequestVote(RaftLinks.bytes(request))
               .setApplied(forks.ownMark());
       RaftReply vote = links.call(peer, call, 2L * timeouts.maxRpcTimeoutMs()).get();
-      boolean foreign = vote.getForeign() || forks.contradicts(vote.getApplied());
+      boolean foreign = vote.getForeign() || forks.barsElection(vote.getApplied());
       gate.attendance().setForeign(id, foreign);
       if (foreign) {
         throw new IOException(id + " has applied another history");

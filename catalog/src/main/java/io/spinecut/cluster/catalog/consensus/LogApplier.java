@@ -1,5 +1,6 @@
 package io.spinecut.cluster.catalog.consensus;
 
+import com.google.common.util.concurrent.Futures;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Mark;
@@ -12,9 +13,12 @@ import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -54,6 +58,11 @@ final class LogApplier extends BaseStateMachine {
   private final SegmentNames segments;
   private @Nullable Path incoming;
   private volatile boolean paused;
+  private final AppliedIndex appliedIndex;
+
+  /** By the request ID of the entry at which each is wanted. */
+  private final Map<String, FutureTask<Long>> copies = new ConcurrentHashMap<>();
+
   private final AtomicReference<@Nullable LogEntryProto> voters = new AtomicReference<>();
 
   /** Results go to the consumer and not through Ratis, which would cache each on every voter. */
@@ -66,6 +75,7 @@ final class LogApplier extends BaseStateMachine {
     this.logFailures = logFailures;
     snapshots = new Snapshots(folder.snapshots());
     segments = new SegmentNames(folder.log());
+    appliedIndex = new AppliedIndex(folder.appliedIndex());
   }
 
   @Override
@@ -76,6 +86,7 @@ final class LogApplier extends BaseStateMachine {
     FileUtils.deleteFully(incoming);
     FileUtils.deleteFully(folder.scratch());
     folder.adoptRestored();
+    appliedIndex.open();
     load();
   }
 
@@ -93,8 +104,12 @@ final class LogApplier extends BaseStateMachine {
           .ifPresent(why -> LOGGER.error("At entry {}: {}", entry.getIndex(), why.getMessage()));
     }
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    appliedIndex.raise(entry.getIndex());
     results.accept(ClientInvocationId.valueOf(entry.getStateMachineLogEntry()), result);
     current.buffer.flush();
+    if (copies.get(command.getRequestId()) instanceof Runnable copy) {
+      copy.run();
+    }
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
@@ -181,6 +196,29 @@ final class LogApplier extends BaseStateMachine {
     return applied;
   }
 
+  /**
+   * The same, exactly at the entry with a request ID.
+   *
+   * @param submit returns once that entry has its result, or throws
+   */
+  long checkpointAt(String requestId, Runnable submit, Path dir) throws IOException {
+    var copy = new FutureTask<>(() -> copyStore(dir));
+    copies.put(requestId, copy);
+    try {
+      submit.run();
+      long applied = Futures.getChecked(copy, IOException.class);
+      snapshots.verifyOwn(dir);
+      return applied;
+    } finally {
+      copies.remove(requestId);
+    }
+  }
+
+  /** The last entry that this log has ever had applied, in whichever boot. */
+  long highestApplied() {
+    return appliedIndex.highest();
+  }
+
   private synchronized long copyStore(Path dir) throws IOException {
     Objects.requireNonNull(open).store.checkpoint(dir);
     TermIndex last = getLastAppliedTermIndex();
@@ -237,6 +275,11 @@ final class LogApplier extends BaseStateMachine {
 
   @Override
   public synchronized void close() {
+    appliedIndex.close();
+    closeStore();
+  }
+
+  private void closeStore() {
     if (open != null) {
       open.store.close();
       open = null;
@@ -244,7 +287,7 @@ final class LogApplier extends BaseStateMachine {
   }
 
   private void load() throws IOException {
-    close();
+    closeStore();
     RocksStore store = snapshots.openLatest(folder.scratch().resolve("store"));
     BufferedStore buffer = new BufferedStore(store);
     open = new Open(store, buffer, new CatalogState(buffer));

@@ -73,7 +73,9 @@ final class RaftEndpoint {
     forks.requireReplayed(division);
     gate.dismiss(call.getDismissBoot());
     Mark applied = forks.ownMark();
-    if (forks.contradicts(call.getApplied())) {
+    if (call.hasRequestVote()
+        ? forks.barsElection(call.getApplied())
+        : forks.contradicts(call.getApplied())) {
       return gate.report(false).setApplied(applied).setForeign(true).build();
     }
     gate.admit(call.getAdmitBoot());

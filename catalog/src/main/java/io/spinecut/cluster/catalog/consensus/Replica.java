@@ -122,7 +122,7 @@ final class Replica implements AutoCloseable {
     guard = new VoterListGuard(applier);
     objection = new Objection(applier, this::voters, folder.objection());
     probe = new LeaderProbe(channels);
-    Forks forks = new Forks(applier, this::report);
+    Forks forks = new Forks(applier, seat.getRestoredAt(), this::report);
     rpc =
         new GatedRpc(
             gate,
@@ -221,7 +221,11 @@ final class Replica implements AutoCloseable {
 
   /** What its log lost when it was opened, until it has caught up. */
   Optional<String> damage() {
-    return damage.found();
+    long lost = applier.highestApplied() + 1 - division.getRaftLog().getNextIndex();
+    return damage
+        .found()
+        .or(() ->
+            Optional.of("it lacks " + lost + " entries that it once had").filter(_ -> lost > 0));
   }
 
   void forgetMendedDamage() {

@@ -68,6 +68,10 @@ final class VoterFolder {
     return snapshots().resolveSibling("current");
   }
 
+  Path appliedIndex() {
+    return log().resolveSibling("applied");
+  }
+
   SpareMetadata spareMetadata() {
     return new SpareMetadata(log(), dir);
   }
@@ -131,7 +135,10 @@ final class VoterFolder {
       new Snapshots(restored()).save(store, TermIndex.valueOf(1, 1));
     }
     // New IDs, so that no voter from before the restore can take part.
-    save(founder(name -> PeerIds.of(name, checksum)));
+    save(
+        founder(name -> PeerIds.of(name, checksum)).toBuilder()
+            .setRestoredAt(System.currentTimeMillis())
+            .build());
   }
 
   /**

@@ -243,9 +243,7 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
                 + ". A backup of it may lack what was acknowledged. Save another voter, or what"
                 + " is left of this one with --accept-loss.");
       }
-      if (!own && (replica.gate().isHearing() || replica.submit(BACKUP).join().isEmpty())) {
-        throw SpinecutException.unavailable("CATALOG_UNAVAILABLE", "The catalog's leader changed.");
-      }
+
       var _ =
           onCopy(
               replica,
@@ -266,13 +264,28 @@ final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase
     }
   }
 
-  /** Works on a copy of the state, to which the rest of the log may be applied first. */
+  /** What the catalog keeps for a backup goes by the note, so no append may come in between. */
+  private static long copyAtNote(Replica leader, Path copy) throws IOException {
+    Command note = BACKUP.toBuilder().setRequestId(UUID.randomUUID().toString()).build();
+    Runnable submit =
+        () -> {
+          if (leader.gate().isHearing() || leader.submit(note).join().isEmpty()) {
+            throw SpinecutException.unavailable(
+                "CATALOG_UNAVAILABLE", "The catalog's leader changed.");
+          }
+        };
+    return leader.applier().checkpointAt(note.getRequestId(), submit, copy);
+  }
+
+  /**
+   * Works on a copy of the state: with the whole log applied, or else as of a new backup's note.
+   */
   private <T> T onCopy(
       Replica replica, boolean wholeLog, BiFunction<RocksStore, CatalogState, T> work)
       throws IOException {
     Path copy = scratch.resolve("backup-" + UUID.randomUUID());
     try {
-      long applied = replica.applier().checkpoint(copy);
+      long applied = wholeLog ? replica.applier().checkpoint(copy) : copyAtNote(replica, copy);
       try (RocksStore store = RocksStore.open(copy)) {
         CatalogState state = new CatalogState(store);
         if (wholeLog) {

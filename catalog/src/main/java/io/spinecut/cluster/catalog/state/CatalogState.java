@@ -50,6 +50,7 @@ public final class CatalogState {
   private final History history;
   private final ChangeFeed feed;
   private final Members members;
+  private final WorkerLists workerLists;
   private final PlacementRecords placements;
   private final Placements placementRules;
   private final Documents documents;
@@ -67,6 +68,7 @@ public final class CatalogState {
     history = new History(store);
     feed = new ChangeFeed(store, timeline);
     members = new Members(store, timeline, feed);
+    workerLists = new WorkerLists(store, timeline, members);
     placements = new PlacementRecords(store, timeline, tallies, feed);
     placementRules = new Placements(timeline, members, placements);
     documents = new Documents(store, timeline, tallies, placementRules, placements, uploadRecords);
@@ -85,9 +87,16 @@ public final class CatalogState {
   /** Applies the next entry of the log. */
   public synchronized Result apply(Command command, long index) {
     unreleased.check(command);
+    long lastMillis = timeline.wallMillis();
     timeline.advance(command.getStamp());
+    if (timeline.isFormat6()) {
+      history.noteTime(command.getStamp().getClockId(), lastMillis);
+    }
     if (timeline.isRestored()) {
       beginEpoch();
+      if (timeline.isFormat6()) {
+        documents.past().noteLost(lastMillis, timeline.wallMillis());
+      }
     }
     if (lacks(command.getTestimony().getMark())) {
       history.stop(command.getTestimony());
@@ -123,7 +132,7 @@ public final class CatalogState {
       return Optional.of(Refusals.toResult(Senders.refusal()));
     }
     if (command.hasConvert() && timeline.format() == 1
-        || command.hasHold() && !timeline.isFormat6()
+        || (command.hasHold() || command.hasRecall()) && !timeline.isFormat6()
         || QueryVersions.formatFor(command.getPin().getQuery()) > timeline.format()
         || command.hasEndResults() && !timeline.isBinding()
         || sharesFiles(command) && !timeline.isTallied()) {
@@ -210,11 +219,13 @@ public final class CatalogState {
     if (history.lost().isEmpty()) {
       throw Refusals.conflict("NOT_ROLLED_BACK", "The catalog has not stopped over a lost entry.");
     }
+    history.partedAt().ifPresent(time -> documents.past().noteLost(time, timeline.wallMillis()));
     beginEpoch();
   }
 
   /** From here on, nothing is assumed about what was acknowledged after this state. */
   private void beginEpoch() {
+    workerLists.noteEndOfEpoch();
     timeline.beginEpoch(history.lost().map(Testimony::getMark).map(Mark::getEpoch).orElse(0L));
     history.resume();
     uploads.orphanOpenUploads();
@@ -234,7 +245,8 @@ public final class CatalogState {
     if (timeline.isFormat6() && !wasFormat6) {
       documents.beginPastVersions();
       // An upgrade begins with a backup, which earlier formats didn't note.
-      documents.noteBackup();
+      documents.backups().noteBegun();
+      documents.backups().noteSaved();
     }
     if (timeline.isTallied() && !wasTallied) {
       documents.beginTallies();
@@ -323,7 +335,9 @@ public final class CatalogState {
     switch (command.getActionCase()) {
       case TICK -> {
         if (command.getBacksUp()) {
-          documents.noteBackup();
+          documents.backups().noteBegun();
+        } else if (command.getBackedUp()) {
+          documents.backups().noteSaved();
         }
       }
       case RAISE_FORMAT -> raiseFormat(command.getRaiseFormat());
@@ -331,6 +345,7 @@ public final class CatalogState {
       case REGISTER -> result.addMembers(members.register(command.getRegister()));
       case SET_MEMBER_STATE -> result.addMembers(members.setState(command.getSetMemberState()));
       case REMOVE_MEMBER -> members.remove(command.getRemoveMember());
+      case RECALL -> result.setWorkerList(workerLists.recall(command.getRecall()));
       case LIST_MEMBERS -> result.addAllMembers(members.list(command, result));
       case ACQUIRE_LEASE -> result.setGranted(members.acquire(command.getAcquireLease()));
       case BEGIN_UPLOAD -> result.setUpload(uploads.begin(command.getBeginUpload()));

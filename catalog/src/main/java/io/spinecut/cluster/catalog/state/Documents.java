@@ -79,7 +79,7 @@ final class Documents implements QueryVersions.Source {
     this.placements = placements;
     this.uploads = uploads;
     segments = new Segments(store, tallies, placements, uploads);
-    backedUp = new BackedUpVersions(store, timeline, segments, placements, uploads);
+    backedUp = new BackedUpVersions(store, timeline, segments);
     sets = new HeldSets(store, tallies);
     past = new PastVersions(store);
     documents = new Table<>(store, "document", Document.parser());
@@ -103,6 +103,7 @@ final class Documents implements QueryVersions.Source {
 
   /** The same at a wall time. */
   long numberAt(String name, long millis) {
+    past.checkKnown(millis);
     return past.numberAt(name, millis);
   }
 
@@ -270,8 +271,12 @@ final class Documents implements QueryVersions.Source {
     documents.values().forEach(document -> backedUp.releaseAll(document.getName()));
   }
 
-  void noteBackup() {
-    backedUp.noteBackup();
+  BackedUpVersions backups() {
+    return backedUp;
+  }
+
+  PastVersions past() {
+    return past;
   }
 
   /** Makes an upload the next version of its document. */
@@ -300,7 +305,7 @@ final class Documents implements QueryVersions.Source {
     if (commit.getBase().isEmpty()) {
       backedUp.releaseAll(upload.getDocument());
     } else {
-      backedUp.keep(document.getLatest(), commit.getBackupBytes());
+      backedUp.noteAppendTo(document.getLatest());
     }
     uploads.put(
         upload.toBuilder().setState(Upload.State.COMMITTED).setVersion(version).build(),
@@ -617,6 +622,7 @@ final class Documents implements QueryVersions.Source {
 
   /** Returns how many groups went with it. */
   private int unlist(Version version) {
+    backedUp.takeOver(version);
     versions.delete(version.getDocument(), Table.ordered(version.getNumber()));
     reaffirmed.delete(version.getDocument(), Table.ordered(version.getNumber()));
     return deleteUnlessHeld(uploads.get(version.getUploadId()).orElseThrow());

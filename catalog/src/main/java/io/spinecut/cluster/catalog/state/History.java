@@ -1,10 +1,14 @@
 package io.spinecut.cluster.catalog.state;
 
+import com.google.protobuf.Int64Value;
 import io.spinecut.cluster.catalog.proto.Mark;
 import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.proto.Trail;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Which entries this catalog has applied, ever, and whether a witness has seen one that it lacks.
@@ -22,7 +26,11 @@ final class History {
 
   private volatile Trail trail;
 
+  /** From format 6: the wall time of that entry, by its index. */
+  private final Table<Int64Value> endTimes;
+
   History(Store store) {
+    endTimes = new Table<>(store, "run-end", Int64Value.parser());
     saved = new Table<>(store, "trail", Trail.parser());
     runs = new Table<>(store, "run", Mark.parser());
     trail = saved.get().orElse(Trail.getDefaultInstance());
@@ -42,6 +50,31 @@ final class History {
       next.setLineage(TokenTable.hash(ancestry).asReadOnlyByteBuffer().getLong() | 1);
     }
     save(trail.toBuilder().setLast(next).setClockId(clockId));
+  }
+
+  /** Call it before each entry, with the wall time of the one before. */
+  void noteTime(long clockId, long lastMillis) {
+    if (clockId != trail.getClockId()) {
+      endTimes.put(
+          Int64Value.of(lastMillis),
+          Long.toString(last().getEpoch()),
+          Table.ordered(last().getIndex()));
+    }
+  }
+
+  /** About when the history of the lost entry parted from this one, in wall time. */
+  OptionalLong partedAt() {
+    Mark lost = trail.getLost().getMark();
+    long shared =
+        runs.get(Long.toHexString(lost.getLineage()))
+            .map(Mark::getIndex)
+            .orElse(lost.getIndex() - 1);
+    List<Int64Value> ends = new ArrayList<>();
+    endTimes.scanFrom(
+        "",
+        (index, time) -> Long.parseLong(index) <= shared && ends.add(time),
+        Long.toString(last().getEpoch()));
+    return ends.stream().mapToLong(Int64Value::getValue).reduce((_, later) -> later);
   }
 
   /** A restored catalog has a new log, in which the old indexes mean nothing. */

@@ -2,6 +2,8 @@ package io.spinecut.cluster.catalog.state;
 
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.WorkerList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -9,6 +11,9 @@ import java.util.List;
  * and its health as the coordinators last saw it. A worker can be both draining and dead.
  */
 public final class MemberStates {
+  public static final Comparator<WorkerList> OLDEST_LIST_FIRST =
+      Comparator.comparingLong(WorkerList::getEpoch).thenComparingLong(WorkerList::getRevision);
+
   private MemberStates() {}
 
   public static boolean isDraining(Member member) {

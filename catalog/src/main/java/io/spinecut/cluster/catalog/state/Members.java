@@ -1,10 +1,12 @@
 package io.spinecut.cluster.catalog.state;
 
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,6 +20,9 @@ final class Members {
   /** The disks of workers that were forgotten while they drained, until they come back. */
   private final Table<StringValue> retiredDisks;
 
+  /** The last epoch in which an operator drained each member, undid that or forgot it. */
+  private final Table<Int64Value> orderEpochs;
+
   /** Here a lease's {@code millis} is when it ends. */
   private final Table<Command.Lease> leases;
 
@@ -27,6 +32,7 @@ final class Members {
     members = new Table<>(store, "member", Member.parser());
     diskOwners = new Table<>(store, "disk", StringValue.parser());
     retiredDisks = new Table<>(store, "retired-disk", StringValue.parser());
+    orderEpochs = new Table<>(store, "order-epoch", Int64Value.parser());
     leases = new Table<>(store, "lease", Command.Lease.parser());
   }
 
@@ -100,6 +106,7 @@ final class Members {
     Member.State health = keepsHealth ? MemberStates.health(member) : state;
     Member.Builder next = member.toBuilder();
     if (ordered) {
+      noteOrder(member.getId());
       next.setOrderedRevision(timeline.nextRevision());
     }
     return draining
@@ -107,14 +114,45 @@ final class Members {
         : next.setState(health).clearHealthWhileDraining();
   }
 
+  private void noteOrder(String id) {
+    if (timeline.isFormat6() && timeline.epoch() != 0) {
+      orderEpochs.put(Int64Value.of(timeline.epoch()), id);
+    }
+  }
+
+  boolean isOrderedSinceRestore(String id) {
+    return orderEpochs.get(id).filter(it -> it.getValue() == timeline.epoch()).isPresent();
+  }
+
+  /** Only the ID and the disk of each, and no more than a page. */
+  List<Member> retired() {
+    List<Member> retired = new ArrayList<>();
+    retiredDisks.scanFrom(
+        "",
+        (disk, id) ->
+            retired.add(
+                    Member.newBuilder()
+                        .setId(id.getValue())
+                        .setDiskId(Long.parseUnsignedLong(disk, 16))
+                        .build())
+                && retired.size() < Table.PAGE_RECORDS);
+    return retired;
+  }
+
+  /** If its disk comes back, it is draining. */
+  void retire(Member worker) {
+    retiredDisks.put(StringValue.of(worker.getId()), Long.toHexString(worker.getDiskId()));
+  }
+
   void remove(String id) {
+    noteOrder(id);
     get(id)
         .ifPresent(member -> {
           forgetDisk(member);
           if (timeline.isFormat6()
               && member.getRole() == Member.Role.WORKER
               && MemberStates.isDraining(member)) {
-            retiredDisks.put(StringValue.of(id), Long.toHexString(member.getDiskId()));
+            retire(member);
           }
           members.delete(id);
           feed.note(ChangeFeed.Subject.MEMBER, id);
@@ -150,7 +188,7 @@ final class Members {
     }
   }
 
-  private Optional<Member> holder(long diskId) {
+  Optional<Member> holder(long diskId) {
     return diskOwners.get(Long.toHexString(diskId)).flatMap(id -> get(id.getValue()));
   }
 

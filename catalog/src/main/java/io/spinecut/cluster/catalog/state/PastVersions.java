@@ -2,6 +2,7 @@ package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.Int64Value;
 import io.spinecut.cluster.catalog.proto.Upload;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,8 +15,33 @@ final class PastVersions {
   /** The number, or 0 for none, by document and by the time from which it held, newest first. */
   private final Table<Int64Value> latest;
 
+  /** The start of each stretch that a restore has lost, by its end. */
+  private final Table<Int64Value> lost;
+
   PastVersions(Store store) {
+    lost = new Table<>(store, "lost-time", Int64Value.parser());
     latest = new Table<>(store, "latest", Int64Value.parser());
+  }
+
+  void noteLost(long after, long before) {
+    lost.put(Int64Value.of(after), Table.ordered(before));
+  }
+
+  void checkKnown(long millis) {
+    lost.scanFrom(
+        "",
+        (end, start) -> {
+          if (start.getValue() < millis && millis < Long.parseLong(end)) {
+            throw Refusals.notFound(
+                "NO_SUCH_VERSION",
+                ("The catalog was restored, and doesn't know which versions were the latest between %s and %s."
+                        + " Ask for another time, or for a version.")
+                    .formatted(
+                        Instant.ofEpochMilli(start.getValue()),
+                        Instant.ofEpochMilli(Long.parseLong(end))));
+          }
+          return true;
+        });
   }
 
   /** It is 0 if the document didn't exist then. */

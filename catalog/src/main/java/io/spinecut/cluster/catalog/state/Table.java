@@ -19,7 +19,7 @@ import java.util.function.ToLongFunction;
  * each ended by a zero byte, which {@link Limits} keeps out of names.
  */
 final class Table<T extends MessageLite> {
-  private static final int PAGE_RECORDS = 1_000;
+  static final int PAGE_RECORDS = 1_000;
 
   private final Store store;
   private final String name;

@@ -101,7 +101,7 @@ class AppenderTest {
                 }),
         new RaftLinks(_ -> voters.channel(0), leader.gate(), leader.timeouts()),
         new Admissions(division, leader.gate(), Set.of(), () -> {}),
-        new Forks(leader.applier(), _ -> {}));
+        new Forks(leader.applier(), 0, _ -> {}));
   }
 
   private RaftLog faulty(RaftLog log) {

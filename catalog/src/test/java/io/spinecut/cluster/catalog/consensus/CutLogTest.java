@@ -16,14 +16,12 @@ import java.util.Arrays;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup from one voter, whose log has lost its end exactly between two entries. */
 class CutLogTest {
   @TempDir Path dir;
 
   @Test
-  @ExpectedToFail("k/07: a log that is cut between two entries passes for a whole one")
   void itIsWholeOrRefused() throws IOException {
     try (Voters voters = Voters.found(dir)) {
       Catalog catalog = voters.catalog();

@@ -28,11 +28,31 @@ class BackedUpVersionsTest {
     catalog.setRetention("doc", 1);
     state.apply(Command.newBuilder().setRaiseFormat(6).build());
 
-    String second = commit(new Catalog.Sharing(first, List.of(), 1_000));
-    commit(new Catalog.Sharing(second, List.of(), 1_000));
+    String second = commit(new Catalog.Sharing(first, List.of()));
+    commit(new Catalog.Sharing(second, List.of()));
 
     assertThat(catalog.uploadStates(List.of(first, second)))
         .containsExactly(Upload.State.SHARED, Upload.State.DELETED);
+  }
+
+  @Test
+  void backupsThatFailDisplaceNoneThatWasSaved() {
+    registerWorkers(catalog, 3);
+    String saved = commit(Catalog.Sharing.NONE);
+    catalog.setRetention("doc", 1);
+    state.apply(Command.newBuilder().setRaiseFormat(6).build());
+    var tick = Command.newBuilder().setTick(Command.None.getDefaultInstance()).build();
+    String latest = saved;
+    for (int night = 0; night < 4; night++) {
+      latest = commit(new Catalog.Sharing(latest, List.of()));
+      state.apply(tick.toBuilder().setBacksUp(true).build());
+    }
+    assertThat(catalog.uploadStates(List.of(saved))).containsExactly(Upload.State.SHARED);
+
+    state.apply(tick.toBuilder().setBackedUp(true).build());
+    commit(new Catalog.Sharing(latest, List.of()));
+    assertThat(catalog.uploadStates(List.of(saved, latest)))
+        .containsExactly(Upload.State.DELETED, Upload.State.SHARED);
   }
 
   private String commit(Catalog.Sharing sharing) {

@@ -22,14 +22,15 @@ final class RestorableState {
 
   /** Returns what restores it. */
   Runnable backUp() {
-    apply(
+    Command tick =
         Command.newBuilder()
             .setTick(Command.None.getDefaultInstance())
-            .setBacksUp(true)
             .setStamp(stamp)
             .setSenderFormat(CatalogState.FORMAT)
-            .build());
+            .build();
+    apply(tick.toBuilder().setBacksUp(true).build());
     List<Consumer<CatalogState>> saved = List.copyOf(history);
+    apply(tick.toBuilder().setBackedUp(true).build());
     return () -> {
       history = new ArrayList<>(saved);
       history.add(it -> it.markRestored());

@@ -9,6 +9,7 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.ingest.Uploads;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
 import io.spinecut.formats.Format;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore does to versions that share files, and to those that it has forgotten. */
 final class RestoredCatalogTest {
@@ -250,6 +250,117 @@ final class RestoredCatalogTest {
     document.assertExact(document.latest());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"keep", "rm"})
+  void itWaitsForWorkersThatJoinedAfterTheBackup(String operatorDoes) {
+    document.growWasteful();
+    Runnable older = document.backUp();
+    List<Worker> later = Stream.generate(document::addWorker).limit(8).toList();
+    Runnable newer = appendOnlyTo(later);
+    later.forEach(Worker::kill);
+    older.run();
+    if (operatorDoes.equals("rm")) {
+      catalog.removeDocument(NAME);
+    } else {
+      catalog.setRetention(NAME, 1);
+    }
+    document.settle();
+    later.forEach(Worker::start);
+    newer.run();
+    document.settle();
+    document.assertExact(document.latest());
+  }
+
+  /** Returns what restores a backup with a version whose own files no other worker has. */
+  private Runnable appendOnlyTo(List<Worker> chosen) {
+    List<Worker> others = document.running().stream().filter(it -> !chosen.contains(it)).toList();
+    chosen.forEach(it -> it.setState(Member.State.FULL));
+    document.heal();
+    chosen.forEach(it -> it.setState(Member.State.ACTIVE));
+    others.forEach(it -> it.setState(Member.State.FULL));
+    assertThat(document.holders(document.append("<late/>"), "manifest")).isSubsetOf(chosen);
+    others.forEach(it -> it.setState(Member.State.ACTIVE));
+    return document.backUp();
+  }
+
+  @Test
+  void butNotOnceTheyAreForgotten() {
+    Version first = document.ingest(RECORDS, RECORDS);
+    Runnable restore = document.backUp();
+    List<Worker> later = Stream.generate(document::addWorker).limit(3).toList();
+    var _ = appendOnlyTo(later);
+    later.forEach(document::destroy);
+    restore.run();
+    catalog.removeDocument(NAME);
+    document.settle();
+    assertThat(document.holders(first, "chunk")).isNotEmpty();
+    later.forEach(it -> catalog.removeMember(it.id));
+    document.settle();
+    assertThat(document.holders(first, "chunk")).isEmpty();
+  }
+
+  @Test
+  void theWorkersOfOneMachineCountOnce() {
+    List<Worker> together =
+        Stream.generate(() -> document.cluster.addWorker("shared", "")).limit(3).toList();
+    Version first = document.ingest(RECORDS, RECORDS);
+    document.backUp().run();
+    together.forEach(Worker::kill);
+    catalog.removeDocument(NAME);
+    document.settle();
+    assertThat(document.holders(first, "chunk")).isSubsetOf(together);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"listed", "joined later", "forgotten", "joined later, forgotten"})
+  void aDrainOutlastsARestoreUntilItIsUndone(String history) {
+    Runnable restore = document.backUp();
+    Worker worker =
+        history.contains("later") ? document.addWorker() : document.running().getFirst();
+    worker.setState(Member.State.DRAINING);
+    if (history.contains("forgotten")) {
+      catalog.removeMember(worker.id);
+    }
+    document.heal();
+    Worker late = document.running().get(1);
+    late.kill();
+    worker.kill();
+    restore.run();
+    document.heal();
+    worker.start();
+    assertThat(draining()).containsExactly(worker.id);
+
+    catalog.undoDrain(worker.id, worker.store().diskId());
+    late.start();
+    document.settle();
+    assertThat(draining()).isEmpty();
+    restore.run();
+    document.settle();
+    assertThat(draining()).isEmpty();
+  }
+
+  private List<String> draining() {
+    return catalog.members().stream().filter(MemberStates::isDraining).map(Member::getId).toList();
+  }
+
+  @Test
+  void theFilesOfForgottenVersionsAreCopiedAgainAfterEachLoss() {
+    document.ingest(RECORDS, RECORDS.repeat(10));
+    Runnable older = document.backUp();
+    document.append("<late/>");
+    Runnable newer = document.backUp();
+    older.run();
+    catalog.removeDocument(NAME);
+    for (Worker worker : document.running()) {
+      document.addWorker();
+      document.destroy(worker);
+      document.settle();
+    }
+    newer.run();
+    document.settle();
+    document.assertExact(document.latest());
+  }
+
   @Test
   void underKeepOneTheLastTwoBackupsStayReadable() {
     Version first = document.ingest("<a/>", "<b/>");
@@ -272,7 +383,6 @@ final class RestoredCatalogTest {
   }
 
   @Test
-  @ExpectedToFail("backups/01: a retention frees the large segments of a backup's latest version")
   void andSoDoesOneMuchOfWhoseVersionIsThenReplaced() {
     document.ingest(RECORDS.repeat(2), RECORDS.repeat(5));
     catalog.setRetention(NAME, 1);
