@@ -16,6 +16,8 @@ are now one sorted path (`Lists.alongOnePath`), and any other rearranged list of
 **Cost.** Such a list is grouped by owner and node, to find the repeats.
 
 **Second fix.** Where rows share the step's *left* side too, as in `for $p in //p return data($p/../p/(../@lang, '?')[1])`, the set and the list were two kinds of parts.
-No row has both, so their strings now go into one set, which gives one kind (`Borrowed.values`). A number goes there as a JSON number, which can share a column with strings. Without `data()` the items are nodes and values at once, and that is still refused, with any default.
+No row has both, so their strings now go into one set, which gives one kind (`Borrowed.values`). A number goes there as a JSON number, which can share a column with strings.
+
+**Third fix.** Without `data()` the items are nodes and values at once. Each now goes into that set as it shows, a node as its reference (`Borrowed.mixed`). `OpenRefusalsTest` and `with-default` in `loops.grammar` try it.
 
 **Tests.** `MixedStepsTest`, and the rule `mixed` in `composed.grammar`.

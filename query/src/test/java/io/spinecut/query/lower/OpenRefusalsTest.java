@@ -122,7 +122,6 @@ class OpenRefusalsTest {
   }
 
   @Test
-  @ExpectedToFail("queries2/02: inside a for, a shared step with a default needs data()")
   void aSharedStepWithADefaultIsListedAsItIs() {
     String attribute = Answers.of("//@n", PARAGRAPHS);
     assertThat(Answers.of("for $p in //p return $p/../p/(../@n, 0)[1]", PARAGRAPHS))

@@ -1,6 +1,7 @@
 package io.spinecut.query.lower.value;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Value.Each;
@@ -118,6 +119,90 @@ final class Borrowed {
         sets.stream().reduce((left, right) -> Carrying.join(union, left, right)).orElseThrow();
     PartRows rows = parts(context, new ItemSets(union, all));
     return new Parted(rows, Mask.ALL, tagging.untagged(rows.value(tagging.taggedModel())));
+  }
+
+  /**
+   * Whether each of several choices is the nodes of a field that rows share, or one item for each
+   * of those.
+   */
+  static boolean canListMixed(Context context, List<Value> choices) {
+    return context.isInDocument()
+        && choices.stream()
+            .map(Borrowed::byNode)
+            .allMatch(it ->
+                it instanceof Each(Nodes over, Value body)
+                    && over.route().isField()
+                    && !over.route().hasJoin()
+                    && !over.route().isFunctional()
+                    && !context.focus().leadsBack(over.route())
+                    && Singles.isAtMostOne(body)
+                    && isPlainItem(body));
+  }
+
+  private static boolean isPlainItem(Value item) {
+    return item instanceof Value.Items choices
+        ? choices.items().stream().allMatch(Borrowed::isPlainItem)
+        : item instanceof Nodes || (item instanceof Atom atom && !Dates.isDate(atom.here()));
+  }
+
+  private static Value byNode(Value items) {
+    return items instanceof Nodes nodes ? new Each(nodes, nodes.each()) : items;
+  }
+
+  /**
+   * The items of such choices as they show, on rows of their own. No row has items in two of them.
+   */
+  static PartRows mixed(Context context, List<Value> choices) {
+    ItemSet.Union union = new ItemSet.Union(Ordering.ASCENDING, 2, 0);
+    var all =
+        choices.stream()
+            .map(it -> (Each) byNode(it))
+            .map(each -> {
+              Context inner = context.enter(each.over());
+              List<Field> item =
+                  List.of(
+                      Fields.key(inner, SortKey.DOCUMENT_ORDER.value()), shown(inner, each.body()));
+              Mask rows = inner.wanted().and(Sequences.exists(inner, each.body()));
+              return new ItemSets(union, union.singletons(rows.operator(), item))
+                  .along(each.over().route())
+                  .cells();
+            })
+            .reduce((left, right) -> Carrying.join(union, left, right))
+            .orElseThrow();
+    return parts(context, new ItemSets(union, all));
+  }
+
+  private static Field shown(Context context, Value item) {
+    return switch (item) {
+      case Value.Items choices ->
+          new Field(
+              choices.items().stream().flatMap(it -> shown(context, it).cases().stream()).toList());
+      case Nodes node -> Singles.isOwnNode(node) ? Fields.node(context, node) : node(context, node);
+      default -> Fields.shown(context, item);
+    };
+  }
+
+  /** Shows each of those. */
+  static Field shown(Context context, PartRows mixed) {
+    var values = mixed.values();
+    Mask isNode = Mask.of(Carrying.test("is a node", values, Datum.Reference.class::isInstance));
+    List<Field.Case> cases =
+        new ArrayList<>(reference(isNode, Carrying.where(isNode.operator(), values)).cases());
+    List<Answer.Type> types = List.of(Answer.Type.NUMBER, Answer.Type.BOOLEAN, Answer.Type.STRING);
+    List<Atom> models =
+        List.of(
+            Atom.Numeric.of(Amounts.ZERO), Atom.Truth.of(Mask.ALL), Atom.Textual.of(Text.of("")));
+    for (int at = 0; at < types.size(); at++) {
+      Answer.Type type = types.get(at);
+      var own =
+          Carrying.test(
+              "is a plain " + type,
+              values,
+              it -> !(it instanceof Datum.Reference) && it.type() == type);
+      cases.addAll(
+          Fields.key(context, Fields.atom(Carrying.where(own, values), models.get(at))).cases());
+    }
+    return new Field(List.copyOf(cases));
   }
 
   private static PartRows parts(Context context, ItemSets sets) {

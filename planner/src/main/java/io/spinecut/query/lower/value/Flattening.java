@@ -138,6 +138,20 @@ public final class Flattening {
                   context,
                   choices.stream().map(it -> Borrowed.withJsonNumbers(context, it)).toList()),
               backward);
+      case Items(List<Value> choices, boolean exclusive)
+          when exclusive
+              && !context.wanted().isNone()
+              && !ItemTypes.isAtoms(value)
+              && Borrowed.canListMixed(context, choices) -> {
+        PartRows rows = Borrowed.mixed(context, choices);
+        Context inner = context.enter(rows);
+        parts.add(
+            new Flat(
+                inner,
+                ofParts(context, inner, rows, order, backward),
+                value,
+                Borrowed.shown(inner, rows)));
+      }
       case Items(List<Value> items, _) -> {
         interleaves = true;
         List<SortKey> byRow = SortKey.then(order, context.naturalOrder());
