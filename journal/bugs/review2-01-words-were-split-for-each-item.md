@@ -9,6 +9,8 @@
 **Fix.** `Words` keeps the route to its text, works there and carries the result. A call on words that needs nothing of the loop is made outside it (`OuterWords`).
 For a comparison with each item, a text of over 4 KiB has its words sorted once (`SortedWords`). A look-up by owner and word was considered, but costs short texts an exchange.
 
-**Cost.** None expected.
+`count($w[. = $x])` and `some $y in $w satisfies $y = $x` filled the heap in the same way. They are now [joins inside the node](joins-09-a-join-inside-a-node.md).
+
+**Cost.** Those two take an exchange.
 
 **Tests.** `QuadraticWorkTest` counts how often the text is read. `of-words` in `loops.grammar`.

@@ -54,7 +54,7 @@ final class FlatLoops {
   }
 
   /** The same with a variable for its context item. */
-  private static Expr about(String name, Expr expr) {
+  static Expr about(String name, Expr expr) {
     Expr item = new Expr.Variable(expr.position(), name);
     return switch (expr) {
       case Expr.ContextItem _ -> item;

@@ -1,5 +1,6 @@
 package io.spinecut.query.lower;
 
+import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Refusal;
@@ -7,12 +8,10 @@ import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Words;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds the calls in a loop that go through the words of a node around it, so that each is made
- * once.
- */
+/** Finds what would go through all words of a node for each item of a loop inside it. */
 final class OuterWords {
   private OuterWords() {}
 
@@ -34,6 +33,41 @@ final class OuterWords {
     } catch (Refusal _) {
       return null;
     }
+  }
+
+  /**
+   * A loop over the words of a node around the rows in hand, with a test that makes it a join. Null
+   * unless an equality with those rows does so.
+   */
+  static @Nullable List<Clause> asJoin(Context context, Clause.For each, Expr test) {
+    if (!givesWords(context, each.source())) {
+      return null;
+    }
+    Context owner = context.ownerOf(each.source());
+    Clause where = new Clause.Where(test.position(), test);
+    return owner.isInDocument()
+            && !context.isOnRowsOf(owner)
+            && JoinClauses.within(owner, each, List.of(where), context.variablesInside(owner))
+                != null
+        ? List.of(each, where)
+        : null;
+  }
+
+  /** The same for a predicate, as an expression. */
+  static @Nullable Expr asJoin(Context context, Expr.Filter filter) {
+    int at = filter.position();
+    // No variable that a query can write has a space in its name.
+    String word = "word at " + at;
+    Expr test = filter.predicate();
+    return Exprs.isCondition(test)
+            && !Exprs.usesPosition(test)
+            && asJoin(
+                    context,
+                    new Clause.For(at, word, null, filter.base()),
+                    FlatLoops.about(word, test))
+                instanceof List<Clause> clauses
+        ? new Expr.Flwor(at, clauses, new Expr.Variable(at, word))
+        : null;
   }
 
   private static boolean givesWords(Context context, Expr expr) {

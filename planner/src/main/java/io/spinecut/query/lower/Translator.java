@@ -66,6 +66,13 @@ final class Translator implements Translation {
 
   /** The same for a use that may not tell all about a sequence. */
   private Value translate(Context context, Expr expr, Use use) {
+    if (use != Use.IN_ORDER
+        && expr instanceof Expr.Filter filter
+        && OuterWords.asJoin(context, filter) instanceof Expr join) {
+      return context
+          .compilation()
+          .orElse(() -> translate(context, join), () -> translate(context, filter));
+    }
     return expr instanceof Expr.Path path
         ? context.compilation().at(path.position(), () -> bounded(path(context, path, use)))
         : translate(context, expr);
@@ -294,14 +301,12 @@ final class Translator implements Translation {
     if (new Witnesses(this, context).of(quantified, source) instanceof Mask found) {
       return Truth.of(found);
     }
-    if (Flwors.mayJoin(context, source)
-        && context.isUsedBy(quantified.condition())
-        && !quantified.every()) {
-      int at = quantified.position();
-      List<Clause> clauses =
-          List.of(
-              new Clause.For(at, quantified.variable(), null, quantified.source()),
-              new Clause.Where(at, quantified.condition()));
+    int at = quantified.position();
+    var each = new Clause.For(at, quantified.variable(), null, quantified.source());
+    if (!quantified.every()
+        && ((Flwors.mayJoin(context, source) && context.isUsedBy(quantified.condition()))
+            || OuterWords.asJoin(context, each, quantified.condition()) != null)) {
+      List<Clause> clauses = List.of(each, new Clause.Where(at, quantified.condition()));
       Expr ones = new Expr.Flwor(at, clauses, new Expr.NumberLiteral(at, BigDecimal.ONE));
       return Truth.of(Sequences.exists(context, translate(context, ones)));
     }

@@ -85,6 +85,8 @@ class QuadraticWorkTest {
   @ValueSource(
       strings = {
         "$x = $w",
+        "count($w[. = $x]) = 1",
+        "some $y in $w satisfies $y = $x",
         "$x = tokenize($p/t, ' ')",
         "$x[. = tokenize(../../t)]",
         "string($x) <= $w",
