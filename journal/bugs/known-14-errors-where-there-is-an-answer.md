@@ -1,4 +1,4 @@
-# known/14: errors where sequential evaluation has an answer (partly open)
+# known/14: errors where sequential evaluation has an answer
 
 **Found by** a model reading the journal and the manual against the brief.
 
@@ -15,7 +15,9 @@ numeric one may have eight totals, so past four it runs as a maximum. The random
 
 A `let` whose variable is never mentioned raises no error of the document's: its checks are withdrawn, and the reference evaluator skips it.
 
-**Still open.** A `let` raises its errors for tuples that never reach its use, and an `order by` though nothing sees its order. XQuery allows both, and so does the reference evaluator.
-A check is a mask on the rows of the node at fault, so narrowing it to where the variable is used would mean translating the value again at each use. That wasn't tried.
+A `let` also raised its errors for tuples that never reached its use, and an `order by` though nothing saw its order. A query that fails now runs once more in a `Lazier` form, if it has one.
+There each `let` stands behind the conditions that don't need it, and a sort that is only counted or summed is gone. The evaluator shares that rewrite, and also comes to it only after an error.
+Rewriting every query was considered, but a value that waits for a condition can take a further pass. So only queries that fail pay, with a second run.
+A `let` doesn't move into a loop, which could be quadratic, nor in a query with `random()`. The manual states the rule.
 
-**Tests.** `composed.xml.xq` in `ExamplesTest`, and the rule `with-nan` in `composed.grammar`. `OpenBugsTest` has the open cases.
+**Tests.** `composed.xml.xq` in `ExamplesTest`, and the rule `with-nan` in `composed.grammar`. `OpenBugsTest` has the `let` and the sort.

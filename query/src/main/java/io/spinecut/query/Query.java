@@ -10,6 +10,7 @@ import io.spinecut.query.engine.KeptOutputs;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.WantedRows;
 import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Lazier;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Source;
 import io.spinecut.query.lower.DeepStack;
@@ -85,13 +86,13 @@ public final class Query {
   }
 
   /** One way to run. Each of its parts only moves on, so a query has few of them. */
-  private record Attempt(SetPlan sets, boolean general, Tactic tactic) {
+  private record Attempt(SetPlan sets, boolean general, Tactic tactic, boolean lazier) {
     Attempt with(SetPlan other) {
-      return new Attempt(other, general, tactic);
+      return new Attempt(other, general, tactic, lazier);
     }
 
     Attempt with(Tactic other) {
-      return new Attempt(sets, general, other);
+      return new Attempt(sets, general, other, lazier);
     }
   }
 
@@ -228,8 +229,8 @@ public final class Query {
   private Result runAttempts(Layout layout, Page page, SuperstepExecutor executor) {
     Set<Attempt> tried = new HashSet<>();
     int supersteps = 0;
-    for (Attempt attempt = new Attempt(sets, false, Tactic.SETTLING); tried.add(attempt); ) {
-      Query query = new Query(this, attempt.sets, kept);
+    for (Attempt attempt = new Attempt(sets, false, Tactic.SETTLING, false); tried.add(attempt); ) {
+      Query query = new Query(attempt.lazier ? lazier() : this, attempt.sets, kept);
       try {
         Prepared prepared =
             query.prepare(layout, page, attempt.general, attempt.tactic == Tactic.RANKING_FIRST);
@@ -293,11 +294,30 @@ public final class Query {
             instanceof Query other) {
       return attempt.with(other.sets);
     }
+    if (!attempt.lazier && canBeLazier(layout, page, attempt.general)) {
+      return new Attempt(sets, attempt.general, attempt.tactic, true);
+    }
     // An error about a text node without a row would name its element, and whether it has a row
     // can depend on the cut.
     return !attempt.general && driver.supersteps() > 0 && accepted.expanded() && !plan.isExpanded()
-        ? new Attempt(sets, true, attempt.tactic)
+        ? new Attempt(sets, true, attempt.tactic, attempt.lazier)
         : null;
+  }
+
+  private Query lazier() {
+    return new Query(
+        new Query(source, DeepStack.run(isDeep, () -> Lazier.of(written))), sets, kept, inquiries);
+  }
+
+  /** Whether that is another query, and within the limits. */
+  private boolean canBeLazier(Layout layout, Page page, boolean general) {
+    try {
+      Query other = lazier();
+      var _ = other.prepare(layout, page, general, false);
+      return !other.form.bytes().equals(form.bytes());
+    } catch (SpinecutException _) {
+      return false;
+    }
   }
 
   /** Throws the error, unless it may be only that of a plan which the query can do without. */

@@ -2,23 +2,44 @@ package io.spinecut.query.lower;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalIngest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Queries that the manual accepts, and that are not yet answered. */
+/** Errors in values that nothing needs. */
 class OpenBugsTest {
 
   @Test
-  @ExpectedToFail("known/14: a let raises its errors for the tuples that never use it")
   void aLetRaisesNoErrorWhereItIsNotUsed() {
     String query = "count(for $p in //p let $r := 1 div count($p/x) where $p/x return $r)";
     assertThat(Answers.of(query, ChosenValuesTest.LONG)).isEqualTo("0");
   }
 
   @Test
-  @ExpectedToFail("known/14: a sort raises its errors though nothing can see its order")
   void aSortThatIsOnlyCountedRaisesNoError() {
     String query = "exists(for $p in //p order by 1 div count($p/x) return $p)";
     assertThat(Answers.of(query, ChosenValuesTest.LONG)).isEqualTo("true");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          where $n != 0 and $r > 2 return $r => 3
+          let $s := $r + 1, $m := $n where $m != 0 return $s => 4; 3
+          return [$n + 0, if ($n = 0) then 9 else $r] => 2, 3; 0, 9; 3, 2
+          return $n = 0 or $r = 3 => true; true; false
+          where $n != 0 let $n := 1 where $n = 1 return $r => 3; 2
+          where $n != 2 return $r => error DIVISION_BY_ZERO
+          where $r > 2 and $n != 0 return 1 => error DIVISION_BY_ZERO
+          """)
+  void aLetFailsOnlyPastTheConditionsBeforeItsUse(String rest, String answer) {
+    var numbers = LocalIngest.inMemory("[2,0,3]", IngestOptions.of(Format.JSON));
+    assertThat(Answers.of("for $n in /json/_ let $r := 6 div $n " + rest, numbers))
+        .isEqualTo(answer);
   }
 }

@@ -3,6 +3,7 @@ package io.spinecut.reference.evaluator;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.FunctionDeclaration;
+import io.spinecut.query.logical.Lazier;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.syntax.Constructors;
 import io.spinecut.query.syntax.Parser;
@@ -70,9 +71,22 @@ public final class Evaluator {
   /** Fails with {@link #TOO_SLOW} once it has visited {@code maxWork} expressions and nodes. */
   public static Outcome evaluate(String query, TreeNode document, long maxWork) {
     try {
-      return Outcome.ofItems(new Evaluator(Parser.parse(query), maxWork).run(document));
+      return Outcome.ofItems(items(Parser.parse(query), document, maxWork));
     } catch (SpinecutException e) {
       return Outcome.of(e);
+    }
+  }
+
+  /** An error counts only if it stays once the bindings wait for their conditions. */
+  private static List<Object> items(Program program, TreeNode document, long maxWork) {
+    try {
+      return new Evaluator(program, maxWork).run(document);
+    } catch (SpinecutException e) {
+      Program lazier = Lazier.of(program);
+      if (e.code().equals(TOO_SLOW) || lazier.equals(program)) {
+        throw e;
+      }
+      return new Evaluator(lazier, maxWork).run(document);
     }
   }
 
