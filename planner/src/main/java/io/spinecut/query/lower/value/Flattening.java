@@ -142,16 +142,8 @@ public final class Flattening {
           when exclusive
               && !context.wanted().isNone()
               && !ItemTypes.isAtoms(value)
-              && Borrowed.canListMixed(context, choices) -> {
-        PartRows rows = Borrowed.mixed(context, choices);
-        Context inner = context.enter(rows);
-        parts.add(
-            new Flat(
-                inner,
-                ofParts(context, inner, rows, order, backward),
-                value,
-                Borrowed.shown(inner, rows)));
-      }
+              && Borrowed.canListMixed(context, choices) ->
+          addMixed(context, order, choices, backward);
       case Items(List<Value> items, _) -> {
         interleaves = true;
         List<SortKey> byRow = SortKey.then(order, context.naturalOrder());
@@ -171,6 +163,8 @@ public final class Flattening {
           add(context, order, body.via(over.route()), backward);
       case Each each when Borrowed.canList(context, each) ->
           addBorrowed(context, order, each, backward);
+      case Each each when Borrowed.canListMixed(context, List.of(each)) ->
+          addMixed(context, order, List.of(each), backward);
       case Each _, Table _, Members _, Arranged _ ->
           throw Refusal.unsupported(
               "this lists a node once for each node that leads to it, which can be quadratic. Start from"
@@ -196,6 +190,18 @@ public final class Flattening {
           ItemTypes.mixesNumbersWithTexts(each) ? Borrowed.withJsonNumbers(context, each) : each;
       add(context, order, Borrowed.values(context, List.of(values)), backward);
     }
+  }
+
+  private void addMixed(
+      Context context, List<SortKey> order, List<Value> choices, boolean backward) {
+    PartRows rows = Borrowed.mixed(context, choices);
+    Context inner = context.enter(rows);
+    parts.add(
+        new Flat(
+            inner,
+            ofParts(context, inner, rows, order, backward),
+            new Items(choices, true),
+            Borrowed.shown(inner, rows)));
   }
 
   /** The order of some rows' parts, given that of the rows. */
