@@ -9,7 +9,8 @@
 - Totals knew one spelling. `FlatLoops` now brings the others to it, and `JoinTotals` puts a `let`'s value in its place.
 - `"1"` equals `1.0` as a number and `"1"` as a string, so no one key serves. A pair meets in only one such case, so the query runs again with a look-up for each, and adds them up (`CaseLookups`).
 - Any step to an array's items counted as several values, even with a position.
+- One NaN made a sum list its pairs. It now counts the pairs that have one.
 
-**Cost.** Past 16 cases, which takes three equalities of mixed types, pairs are still listed. They are for a sum that meets NaN, too.
+**Cost.** Past 16 cases, which takes three equalities of mixed types, pairs are still listed.
 
 **Tests.** `OpenRefusalsTest`, and new forms in `joins.grammar`.

@@ -20,6 +20,9 @@ on a small document took about 0.4 s, where it took 0.3 s. The engine's version 
 
 **Second fix.** If so many tests need *whole* values of elements with children, as `a = b` does, that they can't all wait for one another, the later ones guarded errors but not the limit on overlap.
 Such a query now [runs again](../limits-of-ordinary-data.md), and there the values of the context item and of variables wait for every guard, if they overlap too much without (`Context.essential`).
-Fields still don't, which keeps the plan low. So thirty such tests before the whole value of a *child* that itself nests deeply can still fail.
+Fields still don't, which keeps the plan low.
+
+**Third fix, and still open.** A child with the name of the nodes in hand, as a reply has, now waits too. After thirty such tests, a child of another name that nests deeply can still fail.
+The census doesn't say which names nest. Translating each test twice, so that fields wait only for tests that wait for nothing, should end it, but wasn't tried. `OpenRefusalsTest` has both cases.
 
 **Tests.** `LongConditionsTest.aLateTestGuardsAWholeValue`, and the random `LongSeriesTest`.

@@ -12,11 +12,13 @@ import io.spinecut.query.lower.function.Library;
 import io.spinecut.query.lower.function.NumberFunctions;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.KeyTotals;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.operator.scalar.Arithmetic;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,8 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * {@code count}, {@code sum} and {@code avg} over a join, where the result is made of each side's
  * own numbers by {@code +}, {@code -} and {@code *}. That is a sum of products, each of which
- * {@link KeyTotals} can total. The plan {@linkplain Compilation#hopes hopes} that no operand is
- * NaN.
+ * {@link KeyTotals} can total. The plan {@linkplain Compilation#hopes hopes} that no operand fails.
  */
 final class JoinTotals {
   /** The most operands. Multiplying out may double the products with every second one. */
@@ -38,6 +39,9 @@ final class JoinTotals {
   private Joiner join;
   private Mask leftPresent = Mask.ALL;
   private Mask rightPresent = Mask.ALL;
+
+  /** For each operand that may be NaN, what counts the pairs on which it is. */
+  private final List<Product> nans = new ArrayList<>();
 
   private JoinTotals(Joiner join) {
     this.translator = join.translator();
@@ -96,12 +100,15 @@ final class JoinTotals {
     if (!(KeyTotals.of(matched.matches(), leftPresent, rightPresent) instanceof KeyTotals totals)) {
       return null;
     }
-    if (!function.equals("avg")) {
-      return Numeric.of(sum(totals, counts ? items : values));
+    Amounts total = sum(totals, counts ? items : values);
+    if (function.equals("avg")) {
+      total = Amounts.of(Arithmetic.divide(total.operator(), sum(totals, items).operator()));
     }
-    return Numeric.of(
-        Amounts.of(
-            Arithmetic.divide(sum(totals, values).operator(), sum(totals, items).operator())));
+    if (counts || nans.isEmpty()) {
+      return Numeric.of(total);
+    }
+    Mask isNan = sum(totals, nans).atLeast(1);
+    return new Numeric(total.where(isNan.not()), isNan, Atom.Unit.NUMBER);
   }
 
   /** With a variable's value in its place. Null unless it is used only as a whole operand. */
@@ -187,18 +194,24 @@ final class JoinTotals {
                 expr.position(),
                 () -> {
                   Value value = translator.translate(side, expr);
-                  var own =
-                      (Numeric)
-                          NumberFunctions.arithmetic(side, ADD, value, Numeric.of(Amounts.ZERO))
-                              .here();
-                  side.check(own.nan(), "NOT_A_NUMBER", "a total over a join can't take NaN here");
-                  return own;
+                  return (Numeric)
+                      NumberFunctions.arithmetic(side, ADD, value, Numeric.of(Amounts.ZERO)).here();
                 });
     if (usesRight(expr)) {
-      rightPresent = rightPresent.and(number.amounts().valid());
-      return new Product(Amounts.ONE, number.amounts());
+      rightPresent = rightPresent.and(number.present());
+    } else {
+      leftPresent = leftPresent.and(number.present());
     }
-    leftPresent = leftPresent.and(number.amounts().valid());
-    return new Product(number.amounts(), Amounts.ONE);
+    if (number.nan().isNone()) {
+      return ofSide(expr, number.amounts());
+    }
+    nans.add(ofSide(expr, number.nan().indicator().orZero()));
+    return ofSide(expr, number.amounts().orZero());
+  }
+
+  private Product ofSide(Expr operand, Amounts amounts) {
+    return usesRight(operand)
+        ? new Product(Amounts.ONE, amounts)
+        : new Product(amounts, Amounts.ONE);
   }
 }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries that a plain plan would take quadratic work for. Work is counted, and never timed. */
 class QuadraticWorkTest {
@@ -133,6 +134,13 @@ class QuadraticWorkTest {
     assertThat(answer(query, document, new SerialExecutor(document.chunks())))
         .isEqualTo(equalities.contains("/r/") ? 4 : 8);
     return Heap.allocatedByThisThread() - before;
+  }
+
+  @Test
+  @ExpectedToFail("shared texts: a text is searched again for each item of a loop")
+  void aTextIsNotSearchedAgainForEachItem() {
+    assertThat(readingsOfTheText("for $x in $p/others/_ where contains($p/t, $x)"))
+        .isLessThan(WORDS / 10);
   }
 
   /** A task asks whether it is cancelled each time that it reads a long value. */

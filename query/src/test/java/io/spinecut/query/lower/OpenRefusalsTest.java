@@ -71,6 +71,14 @@ class OpenRefusalsTest {
   }
 
   @Test
+  void soAreThoseOfASumThatMeetsNaN() {
+    String each =
+        "(for $a in /json/_, $b in /json/_ where $a/k = $b/k return $a/k * number($b/no))";
+    assertThat(Answers.of("sum" + each + ", avg" + each + ", count" + each, ONE_KEY))
+        .isEqualTo("NaN; NaN; " + ALL_PAIRS);
+  }
+
+  @Test
   void anEqualityNarrowsAJoinInAGroup() {
     String query =
         "for $p in /shop/* group by $all := 1 return count(for $o in $p, $u in $p where $o/@user = $u/@id return 1)";
@@ -130,17 +138,23 @@ class OpenRefusalsTest {
 
   @Test
   void anEarlyTestOfWholeValuesGuardsThatOfAChild() {
-    assertThat(lastReplyAfter(2)).isEqualTo("1");
+    assertThat(lastReplyAfter(2, "p")).isEqualTo("1");
+    assertThat(lastReplyAfter(2, "*[4]")).isEqualTo("1");
   }
 
   @Test
-  @ExpectedToFail("engine4/01: late tests of whole values don't guard a child's overlap")
   void aLateTestOfWholeValuesGuardsThatOfAChild() {
-    assertThat(lastReplyAfter(30)).isEqualTo("1");
+    assertThat(lastReplyAfter(30, "p")).isEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail("engine4/01: late tests of whole values guard only a child of the same name")
+  void soItDoesThatOfAChildOfAnyName() {
+    assertThat(lastReplyAfter(30, "*[4]")).isEqualTo("1");
   }
 
   /** The posts overlap too much to read each whole, and only {@code k = j} picks one. */
-  private static String lastReplyAfter(int tests) {
+  private static String lastReplyAfter(int tests, String child) {
     LocalDocument thread =
         xml(
             "<f><o>%s<k><b/></k><t><b/></t></o>%s%s</f>"
@@ -149,7 +163,8 @@ class OpenRefusalsTest {
                     each(1_000, "<p><k>%d</k><j>998</j><t>" + "word ".repeat(200) + "</t>", ""),
                     "</p>".repeat(1_000)));
     String earlier = each(tests, "not(x%d = t)", " and ");
-    return Answers.of("count(//p[" + earlier + " and k = j and count(tokenize(p)) > 0])", thread);
+    return Answers.of(
+        "count(//p[" + earlier + " and k = j and count(tokenize(" + child + ")) > 0])", thread);
   }
 
   @Test

@@ -202,13 +202,18 @@ public record Context(
 
   /**
    * The rows that need their whole string values, where those of all the wanted ones overlap too
-   * much. Only the nodes in hand wait for every guard: their fields are many, and seldom overlap.
+   * much. Only the nodes in hand, and others of their name, wait for every guard: their fields are
+   * many, and seldom overlap.
    */
   Mask essential() {
     boolean inHand =
         (item != null && focus.isOnRowsOf(item.binding.focus))
             || variables.values().stream().anyMatch(it -> focus.isOnRowsOf(it.focus));
-    return inHand && compilation.guarding() == Guarding.SHORT_GUARDS ? wanted.and(live) : wanted;
+    boolean mayNest =
+        focus.around() instanceof Context outer && outer.wanted.labels().equals(wanted.labels());
+    return (inHand || mayNest) && compilation.guarding() == Guarding.SHORT_GUARDS
+        ? wanted.and(live)
+        : wanted;
   }
 
   private Context at(Focus place, Mask liveRows, Mask wantedRows, @Nullable Groups groups) {
