@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.tree.Chunk;
+import io.spinecut.tree.file.StoredFormat;
 import io.spinecut.tree.format.Chunks;
 import io.spinecut.tree.spine.Manifest;
 import java.io.IOException;
@@ -34,6 +35,22 @@ class StoredTablesTest {
         .hasMessageContaining("isn't padded");
     assertThatThrownBy(() -> answer("4-strings", "count(//_[ok])"))
         .hasMessageContaining("spells false");
+  }
+
+  @Test
+  void norForItsTimesAfterSlashes() {
+    assertThatThrownBy(() -> answer("4-local-times", "string(sort(//at)[1])"))
+        .hasMessageContaining("isn't padded");
+  }
+
+  /** Release 0.4.0 reads up to version 3, and would pass over the codes. */
+  @Test
+  void aManifestWithCodesHasAVersionOfItsOwn() throws IOException {
+    byte[] stored = Files.readAllBytes(Path.of("src/test/resources/stored/5-codes/jsonl/manifest"));
+    byte[] written = Manifest.fromBytes(stored).toBytes();
+    assertThat(StoredFormat.versionOf(StoredFormat.MANIFEST.read(written))).isEqualTo(4);
+    assertThat(answer("5-columns", "string-join(distinct-values(//key), ' ')"))
+        .isEqualTo("2000 2e3 k7");
   }
 
   private static String answer(String name, String query) throws IOException {

@@ -19,7 +19,7 @@ public enum StoredFormat {
   DRAFT_REPORT("SPdp", 2),
   CHUNK_PLAN("SPpl"),
   CHUNK_REPORT("SPcp", 2),
-  MANIFEST("SPma", 3, 1);
+  MANIFEST("SPma", 4, 1);
 
   private static final int BODY = 12;
 

@@ -35,6 +35,9 @@ public final class Manifest implements IndexedLayout {
    */
   private static final int SEGMENTED = 3;
 
+  /** It has {@link CsvColumns}, which a reader of the version before would pass over. */
+  private static final int WITH_COLUMNS = 4;
+
   private static final int FIXED_HEAP = 64 << 10;
   private static final int HEAP_PER_CHUNK = 300;
   private static final int HEAP_PER_LABEL_BYTE = 24;
@@ -266,11 +269,14 @@ public final class Manifest implements IndexedLayout {
   }
 
   public byte[] toBytes() {
+    boolean hasColumns = !csvColumns().isEmpty();
     boolean segmented =
-        IntStream.range(0, chunks.size())
-            .anyMatch(chunk -> numberOf(chunk) != chunk || !segmentOf(chunk).equals(OWN_SEGMENT));
+        hasColumns
+            || IntStream.range(0, chunks.size())
+                .anyMatch(
+                    chunk -> numberOf(chunk) != chunk || !segmentOf(chunk).equals(OWN_SEGMENT));
     return StoredFormat.MANIFEST.write(
-        segmented ? SEGMENTED : SEGMENTED - 1,
+        hasColumns ? WITH_COLUMNS : segmented ? SEGMENTED : SEGMENTED - 1,
         out -> {
           out.writeString(format);
           out.writeVarint(sourceBytes);
