@@ -118,6 +118,23 @@ final class RepeatedFetchTest {
   }
 
   @Test
+  void butNotOneWhoseClientHasLeft() throws IOException {
+    Request copy = fetch("").header("Spinecut-Upload", begin());
+    status = 403;
+    assertThat(refusal(copy)).contains("SOURCE_REFUSED");
+    status = 200;
+    mayServe = new CompletableFuture<>();
+    String order = "{\"sources\":[\"" + url + "a.jsonl\"]}";
+    try (Socket socket =
+        rig.open("POST /v1/documents/d/fetch/begin", "Idempotency-Key: k\r\n", order)) {
+      socket.shutdownOutput();
+      mayServe.complete(true);
+      assertThat(socket.getInputStream()).asString(UTF_8).contains("REQUEST_OVERTAKEN");
+    }
+    assertThat(refusal(copy)).contains("SOURCE_REFUSED");
+  }
+
+  @Test
   void aQueryTellsFilesApartButASignatureDoesNot() {
     client.call(fetch("?day=1&X-Amz-Date=1&X-Amz-Signature=a"));
     assertThat(client.call(fetch("?day=1&X-Amz-Date=2&X-Amz-Signature=b")).number("version"))

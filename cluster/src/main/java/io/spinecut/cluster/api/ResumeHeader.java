@@ -26,12 +26,13 @@ record ResumeHeader(String files, long end, String signature) {
 
   private static final Pattern FORM = Pattern.compile("(.+)\\.([0-9]{1,18})\\.([0-9a-f]{64})");
   private static final Duration LEAST_TIME = Duration.ofMinutes(2);
+  private static final Duration MOST_TIME = Duration.ofDays(1);
   private static final long SLOWEST_BYTES_A_SECOND = 1 << 20;
 
-  /** It lasts as long as a slow export would. */
+  /** It lasts as long as a slow export would, up to a day. */
   static ResumeHeader issue(Version version, String user, String request, Instant now) {
     long slowSeconds = VersionInfo.of(version).sourceBytes() / SLOWEST_BYTES_A_SECOND;
-    long end = now.plus(LEAST_TIME).getEpochSecond() + slowSeconds;
+    long end = now.plus(LEAST_TIME).getEpochSecond() + Math.min(slowSeconds, MOST_TIME.toSeconds());
     return new ResumeHeader(version.getUploadId(), end, sign(version, user, request, end));
   }
 

@@ -159,17 +159,34 @@ public final class Derivations implements AutoCloseable {
       }
       job = start(name, request, assembly);
     }
-    job.assembly.workFor(request.tokenCheck());
+    job.assembly.workFor(hasKey ? request.tokenCheck() : () -> requireNotRevoked(request));
     if (request.delivery().upload().isEmpty()) {
       polled.put(name, job);
     }
     try {
       return await(job, hasKey ? wait.toNanos() : Long.MAX_VALUE);
     } catch (SpinecutException e) {
+      if (job.assembly.hasLostItsToken()) {
+        request.tokenCheck().run();
+        if (delivery.upload().isEmpty()) {
+          return submit(request, delivery, wait);
+        }
+      }
       if (!e.code().equals(Assembly.RESUMED)) {
         throw e;
       }
       return submit(request, delivery.naming(job.assembly.id()), Duration.ZERO);
+    }
+  }
+
+  /** A request that is running may finish though its token expires. */
+  private static void requireNotRevoked(Request request) {
+    try {
+      request.tokenCheck().run();
+    } catch (SpinecutException e) {
+      if (!e.code().equals("TOKEN_EXPIRED")) {
+        throw e;
+      }
     }
   }
 
@@ -254,6 +271,7 @@ public final class Derivations implements AutoCloseable {
   }
 
   private List<String> make(Request request, Job job, QueryVersions versions) {
+    job.assembly.requireNoneLater(versions.all());
     StoredSource.Runner runner =
         (read, query, page) ->
             queries.answerUnrecorded(request.user(), read, query, page, job.assembly::isStopped);

@@ -3,6 +3,7 @@ package io.spinecut.cluster.ingest;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.SavedFile;
 import io.spinecut.cluster.ingest.proto.SavedSlice;
@@ -54,6 +55,7 @@ public final class Assembly {
   private List<Member> teamed = List.of();
   private List<List<Long>> teamsByTurn = List.of();
   private volatile @Nullable SpinecutException stopReason;
+  private volatile boolean lostItsToken;
   private volatile Runnable tokenCheck = () -> {};
 
   Assembly(Services services, Manifests manifests, Upload record) {
@@ -242,7 +244,7 @@ public final class Assembly {
     } catch (SpinecutException e) {
       SpinecutException cause = Objects.requireNonNullElse(stopReason, e);
       if (!cause.retryable()) {
-        upload.refuse(cause);
+        Uploads.refuse(upload, cause);
       }
       Upload now = services.peers().catalog().upload(id()).orElseThrow(() -> cause);
       if (now.hasVersion()) {
@@ -263,15 +265,50 @@ public final class Assembly {
     tokenCheck = check;
     upload.checkBeforeCommit(() -> {
       services.peers().view().refresh();
-      check.run();
+      requireToken();
     });
+  }
+
+  /** The refusal is shown to the user's other tokens too, which are not at fault. */
+  private void requireToken() {
+    try {
+      tokenCheck.run();
+    } catch (SpinecutException e) {
+      if (e.retryable()) {
+        throw e;
+      }
+      lostItsToken = true;
+      throw Refusals.conflict(
+          "UPLOAD_CLOSED",
+          "The token that asked for this work was revoked or has expired. Nothing is stored, so begin again.");
+    }
+  }
+
+  public boolean hasLostItsToken() {
+    return lostItsToken;
+  }
+
+  /**
+   * A later version than the condition's could be removed before the commit, but its rows would
+   * stay.
+   */
+  public void requireNoneLater(List<Version> sources) {
+    upload
+        .ifMatch()
+        .ifPresent(latest -> {
+          if (sources.stream()
+              .anyMatch(
+                  it -> it.getDocument().equals(upload.document()) && it.getNumber() > latest)) {
+            throw OpenUpload.outrun(upload.document(), latest);
+          }
+        });
   }
 
   /** Renews the lease, and stops the work if the upload has been closed. */
   public void renew() {
     try {
       upload.renew();
-      tokenCheck.run();
+      requireToken();
     } catch (SpinecutException e) {
       if (!e.retryable()) {
         stop(e);

@@ -114,6 +114,13 @@ public final class Delivery {
     }
   }
 
+  /** Call this before a step that only a new run may take. */
+  void requireFresh(Catalog catalog, Upload record) {
+    if (lateSince.get().isPresent() || hasLeft()) {
+      throw overtaken(catalog, record, "This request was held up, and its ID has been refused");
+    }
+  }
+
   private SpinecutException overtaken(Catalog catalog, Upload record, String cause) {
     if (upload.isEmpty()) {
       withdraw(catalog, record);

@@ -251,7 +251,7 @@ public final class Fetches {
     OpenUpload upload = upload(record);
     if (listing.began(upload, reading)) {
       if (!record.hasVersion() && record.getAttempt() > 1) {
-        resume(order, upload);
+        resume(order, record);
       }
       return record;
     }
@@ -334,10 +334,12 @@ public final class Fetches {
     return uploads.settle(upload, failure);
   }
 
-  private void resume(Order order, OpenUpload upload) {
+  private void resume(Order order, Upload record) {
+    OpenUpload upload = upload(record);
     if (order.request.delivery().upload().isPresent()) {
       requireNotSuspended(upload);
     } else if (!suspension(upload).isEmpty()) {
+      order.request.delivery().requireFresh(services.peers().catalog(), record);
       upload.saveProgress(REFUSAL_PART, StringValue.of(""));
     }
   }

@@ -277,7 +277,7 @@ public final class Uploads {
         // Ranges under this key may be its client's retry, but may also bring another source.
         String message =
             "in a whole body sent under this ID: " + explain.apply(refusal).getMessage();
-        upload.refuse(new SpinecutException(refusal.kind(), refusal.code(), message));
+        refuse(upload, new SpinecutException(refusal.kind(), refusal.code(), message));
       }
       Optional<Upload> now = catalog.upload(upload.id());
       // A rival's other errors may be about another source, but the condition is the key's.
@@ -478,6 +478,15 @@ public final class Uploads {
   }
 
   static SpinecutException usedOtherwise(Upload record, String how) {
+    if (!record.hasVersion()
+        && Envelope.unwrap(record.getSource().toByteArray(), SourceDescription.parser())
+            .hasUnder()) {
+      return new SpinecutException(
+          Kind.CONFLICT,
+          "SOURCE_CHANGED",
+          "this ID was begun %s. That append may yet be stored, so finish it, or abort upload %s, before you send its rows again"
+              .formatted(how, record.getId()));
+    }
     return record.hasVersion()
         ? made(record.getVersion(), how)
         : sourceChanged("this ID was begun " + how);
@@ -787,7 +796,7 @@ public final class Uploads {
    */
   Upload settle(OpenUpload upload, SpinecutException failure) {
     if (isFinal(failure)) {
-      upload.refuse(failure);
+      refuse(upload, failure);
     }
     Upload record = catalog.upload(upload.id()).orElseThrow(() -> failure);
     if (!record.hasVersion()) {
@@ -801,6 +810,15 @@ public final class Uploads {
    */
   private static SpinecutException unlessAborted(Upload record, SpinecutException failure) {
     return failure.retryable() && record.getState() == Upload.State.ABORTED ? closed() : failure;
+  }
+
+  /** A later attempt may bring another source, but has the same condition. */
+  static void refuse(OpenUpload upload, SpinecutException failure) {
+    if (isOutrun(failure)) {
+      upload.refuseAll(failure);
+    } else {
+      upload.refuse(failure);
+    }
   }
 
   /** Whether the failure shows that the upload can never commit. */

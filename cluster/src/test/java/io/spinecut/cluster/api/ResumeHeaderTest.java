@@ -9,13 +9,9 @@ import io.spinecut.cluster.storage.proto.VersionSummary;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResumeHeaderTest {
   @Test
-  @ExpectedToFail(
-      value = "mixed8/02: it lasts a second for each MiB",
-      withExceptions = AssertionError.class)
   void aRemovedTerabyteCannotBeExportedAgainAWeekLater() {
     var summary =
         VersionSummary.newBuilder()

@@ -3,6 +3,7 @@ package io.spinecut.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -149,8 +150,39 @@ class LateDeletionsTest {
     }
     ApiUser eve =
         user.withToken(user.post("/v1/admin/tokens", grant).expect(201).path("token").asText());
-    assertThat(awaitEnd(eve, upload).refusal(401)).isEqualTo("TOKEN_INVALID");
+    assertThat(awaitEnd(eve, upload).refusal(409)).isEqualTo("UPLOAD_CLOSED");
     assertThat(user.get("/v1/documents/kept").expect(200).path("version").asInt()).isOne();
+    eve.send("POST", path + 60_000, body, "Idempotency-Key", "k").expect(201);
+  }
+
+  @Test
+  void aConditionalRewriteIsNotMadeFromALaterVersionThatIsThenRemoved() {
+    user.ingest("own", "<r><a/></r>");
+    String path = "/v1/documents/own/from-query";
+    String body = "{\"document\":\"own\",\"query\":\"/r/*\"}";
+    String upload =
+        user.send("POST", path + "/begin", body, "Idempotency-Key", "k", "If-Match", "1")
+            .expect(200)
+            .path("upload")
+            .asText();
+    user.ingest("own", "<r><removed/></r>");
+    var removal =
+        Suppliers.memoize(() -> user.delete(ticketed("/v1/documents/own") + "&version=2"));
+    cluster.fault = (_, _) -> removal.get().expect(200);
+    try {
+      var reply =
+          user.send(
+              "POST",
+              path + "?wait=60000",
+              body,
+              "Idempotency-Key",
+              "k",
+              "Spinecut-Upload",
+              upload);
+      assertThat(reply.refusal(409)).isEqualTo("VERSION_MISMATCH");
+    } finally {
+      cluster.fault = TestCluster.Fault.NONE;
+    }
   }
 
   @Test

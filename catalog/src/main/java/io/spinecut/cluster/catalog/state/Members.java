@@ -23,6 +23,9 @@ final class Members {
   /** The last epoch in which an operator drained each member, undid that or forgot it. */
   private final Table<Int64Value> orderEpochs;
 
+  /** By member: the disk that was dead when its drain was ordered. Another doesn't inherit that. */
+  private final Table<Int64Value> lostDisks;
+
   /** Here a lease's {@code millis} is when it ends. */
   private final Table<Command.Lease> leases;
 
@@ -33,6 +36,7 @@ final class Members {
     diskOwners = new Table<>(store, "disk", StringValue.parser());
     retiredDisks = new Table<>(store, "retired-disk", StringValue.parser());
     orderEpochs = new Table<>(store, "order-epoch", Int64Value.parser());
+    lostDisks = new Table<>(store, "lost-disk", Int64Value.parser());
     leases = new Table<>(store, "lease", Command.Lease.parser());
   }
 
@@ -68,6 +72,13 @@ final class Members {
       diskOwners.put(StringValue.of(member.getId()), Long.toHexString(member.getDiskId()));
     }
     boolean draining = former.filter(MemberStates::isDraining).isPresent();
+    if (lostDisks
+        .get(member.getId())
+        .filter(it -> it.getValue() != member.getDiskId())
+        .isPresent()) {
+      lostDisks.delete(member.getId());
+      draining = false;
+    }
     String disk = Long.toHexString(member.getDiskId());
     if (retiredDisks.get(disk).isPresent()) {
       retiredDisks.delete(disk);
@@ -107,6 +118,9 @@ final class Members {
     Member.Builder next = member.toBuilder();
     if (ordered) {
       noteOrder(member.getId());
+      if (timeline.isFormat6() && draining && MemberStates.isDead(member)) {
+        lostDisks.put(Int64Value.of(member.getDiskId()), member.getId());
+      }
       next.setOrderedRevision(timeline.nextRevision());
     }
     return draining
@@ -115,6 +129,7 @@ final class Members {
   }
 
   private void noteOrder(String id) {
+    lostDisks.delete(id);
     if (timeline.isFormat6() && timeline.epoch() != 0) {
       orderEpochs.put(Int64Value.of(timeline.epoch()), id);
     }

@@ -286,6 +286,10 @@ final class Uploads {
     if (wanted.hasIfMatch()) {
       resumed.setIfMatch(wanted.getIfMatch());
     }
+    if (timeline.isFormat6() && !former.hasIfMatch()) {
+      // A condition binds its key even if it fails.
+      uploads.put(resumed.build(), former.getId());
+    }
     checkMatch(resumed.build());
     return renew(begun(resumed));
   }

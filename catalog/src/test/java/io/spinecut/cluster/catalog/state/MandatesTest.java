@@ -155,6 +155,20 @@ class MandatesTest {
   }
 
   @Test
+  void theDrainOfADeadWorkerEndsWithItsDisk() {
+    Member worker = catalog.members().getFirst();
+    catalog.setMemberState(worker.getId(), worker.getDiskId(), Member.State.DEAD);
+    catalog.setMemberState(worker.getId(), worker.getDiskId(), Member.State.DRAINING);
+    assertThat(catalog.register(worker).getState()).isEqualTo(Member.State.DRAINING);
+    assertThat(catalog.register(worker.toBuilder().setDiskId(77).build()).getState())
+        .isEqualTo(Member.State.ACTIVE);
+
+    catalog.setMemberState(worker.getId(), 77, Member.State.DRAINING);
+    assertThat(catalog.register(worker.toBuilder().setDiskId(78).build()).getState())
+        .isEqualTo(Member.State.DRAINING);
+  }
+
+  @Test
   void aDrainedWorkerThatWasForgottenComesBackDraining() {
     catalog.setMemberState("w4", 4, Member.State.DRAINING);
     withTicket().removeMember("w4");

@@ -95,6 +95,15 @@ class UploadsTest {
     assertThat(commit(catalog, beginIf(2)).getNumber()).isEqualTo(3);
   }
 
+  @Test
+  void andSoItDoesIfTheKeyHasAnOpenUpload() {
+    ingest(catalog, "doc");
+    begin(catalog, "doc", "key");
+    assertRefused("VERSION_MISMATCH", () -> beginIf(0));
+    assertRefused("VERSION_MISMATCH", () -> begin(catalog, "doc", "key"));
+    assertThat(commit(catalog, beginIf(1)).getNumber()).isEqualTo(2);
+  }
+
   private Upload beginIf(long latest) {
     return catalog.beginUpload(USER, "doc", "key", OptionalLong.of(latest), bytes(""), LEASE);
   }

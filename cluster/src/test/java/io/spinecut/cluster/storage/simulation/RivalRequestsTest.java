@@ -199,6 +199,36 @@ final class RivalRequestsTest {
   }
 
   @Test
+  void aFailedConditionEndsEveryAttemptAtItsUpload() {
+    var request = new Uploads.Request("ada", "d", "guarded", OptionalLong.of(0), Format.XML, 0);
+    var body =
+        new ByteArrayInputStream(FIRST.source()) {
+          @Override
+          public synchronized int read(byte[] into, int at, int length) {
+            if (pos == count && cluster.catalog.documents().isEmpty()) {
+              id = coordinator.uploads().begin(request, 0).upload();
+              put(new ByteArrayInputStream(SECOND.source()));
+            }
+            return super.read(into, at, length);
+          }
+        };
+    assertFinal("VERSION_MISMATCH", () -> put(request, body));
+    assertThat(cluster.catalog.uploadStates(List.of(id))).containsExactly(Upload.State.ABORTED);
+  }
+
+  @Test
+  void anOpenAppendIsNotAnsweredWithTheAdviceToSendItAgain() {
+    put("<r/>");
+    var append =
+        new Uploads.Request(
+            "ada", "d", "more", OptionalLong.empty(), Format.XML, 0, Optional.of(""));
+    id = coordinator.run(() -> coordinator.uploads().begin(append, 0)).upload();
+    assertThatThrownBy(() -> coordinator.run(() -> coordinator.uploads().begin(append, 1)))
+        .hasMessageContaining(id)
+        .hasMessageNotContaining("use another ID");
+  }
+
+  @Test
   void aCommitThatAnAbortOvertakesIsToldSo() {
     assertThat(send(FIRST, 0).complete()).isTrue();
     cluster.workers.forEach(worker -> worker.process.pause(Duration.ofHours(1)));
