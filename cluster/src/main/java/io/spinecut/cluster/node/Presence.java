@@ -3,6 +3,7 @@ package io.spinecut.cluster.node;
 import io.grpc.stub.StreamObserver;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.rpc.Replies;
+import io.spinecut.cluster.rpc.RpcServer;
 import io.spinecut.cluster.scheduler.proto.Heartbeat;
 import io.spinecut.cluster.scheduler.proto.HeartbeatsGrpc;
 import io.spinecut.cluster.scheduler.proto.PingRequest;
@@ -12,6 +13,10 @@ import io.spinecut.tree.error.SpinecutException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * stop, the catalog may have forgotten it, so it registers again. So it does after a restore, which
  * brings back an old record.
  */
-final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
+final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase implements RpcServer.NonBlocking {
   private static final Duration FORGOTTEN_AFTER = Duration.ofSeconds(30);
   private static final Logger LOG = LoggerFactory.getLogger(Presence.class);
 
@@ -29,6 +34,17 @@ final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
   private final long boot = new SecureRandom().nextLong();
   private final CatalogLink link;
   private final Supplier<Heartbeat> heartbeat;
+
+  /** Reads of a slow disk may hold every carrier of virtual threads. */
+  private final Executor pings =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.MINUTES,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().name("pings").factory());
+
   private volatile long pingedNanos;
   private volatile boolean registered;
   private volatile long registeredEpoch;
@@ -87,6 +103,10 @@ final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase {
 
   @Override
   public void ping(PingRequest request, StreamObserver<Heartbeat> observer) {
+    pings.execute(() -> answer(request, observer));
+  }
+
+  private void answer(PingRequest request, StreamObserver<Heartbeat> observer) {
     Replies.unary(
         observer,
         () -> {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nests rows, and stores answers as documents, through the HTTP API. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -124,6 +125,17 @@ class ClusterDerivationTest {
         .isEqualTo("AMBIGUOUS_NAMESPACES");
     admin.ingest("other", "<r a=' xmlns=\"d\"'><c xmlns='d'/><c/></r>");
     assertThat(into("other", "moved", "//c").refusal(400)).isEqualTo("AMBIGUOUS_NAMESPACES");
+  }
+
+  @Test
+  @ExpectedToFail("refused sources: rows are read without their namespace declarations")
+  void aPrefixMayHaveTwoMeanings() {
+    String text = "<r><c xmlns:k=\"u\" k:a=\"1\"/><c xmlns:k=\"v\" k:a=\"2\"/></r>";
+    admin.ingest("twice", text);
+
+    into("twice", "kept", "//c").expect(201);
+
+    assertThat(content("kept")).isEqualTo(text);
   }
 
   @Test

@@ -9,6 +9,8 @@ import io.spinecut.cluster.catalog.Witness;
 import io.spinecut.cluster.catalog.consensus.Voter;
 import io.spinecut.cluster.rpc.Channels;
 import io.spinecut.cluster.rpc.FreePorts;
+import io.spinecut.cluster.scheduler.proto.HeartbeatsGrpc;
+import io.spinecut.cluster.scheduler.proto.PingRequest;
 import io.spinecut.cluster.security.NodeIdentity;
 import io.spinecut.cluster.storage.proto.DropRequest;
 import io.spinecut.cluster.storage.proto.StorageGrpc;
@@ -19,6 +21,8 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -112,6 +116,36 @@ class ClusterIdentityTest {
       assertThat(cluster.admin("q9").get("/v1/documents").refusal(503))
           .isEqualTo("ANOTHER_CATALOG");
       assertThat(admin.query("after", "doc", "count(/a)").answer()).isEqualTo("1");
+    }
+  }
+
+  /** A read of a slow disk holds a virtual thread's carrier, as these loops do. */
+  @Test
+  void aWorkerSaysWhoItIsThoughEveryCarrierIsHeld() {
+    try (TestCluster cluster = new TestCluster(dir);
+        Channels channels = channels()) {
+      var worker =
+          HeartbeatsGrpc.newBlockingStub(channels.get(node(cluster.admin("q1"), "w1", "address")));
+      PingRequest forAnother = PingRequest.newBuilder().setNode("w2").build();
+      assertThatThrownBy(() -> worker.ping(forAnother)).hasMessageContaining("another node");
+      var answered = new AtomicBoolean();
+      var unheld = new AtomicInteger(Runtime.getRuntime().availableProcessors());
+      try {
+        for (int carriers = unheld.get(); carriers > 0; carriers--) {
+          Thread.startVirtualThread(() -> {
+            unheld.decrementAndGet();
+            while (!answered.get()) {
+              Thread.onSpinWait();
+            }
+          });
+        }
+        TestCluster.await(() -> unheld.get() == 0);
+
+        assertThatThrownBy(() -> worker.withDeadlineAfter(Duration.ofSeconds(30)).ping(forAnother))
+            .hasMessageContaining("another node");
+      } finally {
+        answered.set(true);
+      }
     }
   }
 
