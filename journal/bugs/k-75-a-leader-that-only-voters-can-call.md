@@ -13,4 +13,5 @@ Resigning on a coordinator's word was rejected: two coordinators with different 
 
 **Test.** `LeaderTroubleTest.aLeaderThatOnlyVotersCanCallIsReachedThroughOne`.
 
-**Disproved.** `drain --wait` asks its coordinators in turn (`DrainTest.itDoesNotStayWithSuchACoordinator`).
+**Disproved.** `drain --wait` asks its coordinators in turn (`DrainTest.itDoesNotStayWithSuchACoordinator`). A voter has no record for a worker of its name to replace (`ClusterIdentityTest.aWorkerWithAStoppedVotersNameDoesNotDisplaceIt`).
+By reading, a worker can take a stopped coordinator's name. That coordinator then stops with `ID_IN_USE`, which names the remedy.

@@ -244,6 +244,10 @@ public final class WorkerStore implements AutoCloseable {
         refusedBytes = Math.max(refusedBytes, length);
         throw SpinecutException.unavailable("DISK_FULL", "the worker's disk is full");
       }
+      if (disk.length(folder(holding)) < 0) {
+        // It may have been deleted under this worker.
+        syncedFolders.remove(holding);
+      }
       disk.createFolder(folder(holding));
       FileName name;
       try (FileWriter file = new FileWriter(disk.create(partial))) {

@@ -119,6 +119,26 @@ class ClusterIdentityTest {
     }
   }
 
+  @Test
+  void aWorkerWithAStoppedVotersNameDoesNotDisplaceIt() {
+    try (TestCluster cluster = new TestCluster(dir)) {
+      cluster.stop("c1");
+      var settings = Map.of("role", "worker", "dir", dir.resolve("worker").toString());
+      try (var _ = Node.start(cluster.config("c1", settings))) {
+        Node voter = cluster.start("c1", Map.of());
+        ApiUser admin = cluster.admin("c1");
+        TestCluster.await(() ->
+            admin.get("/v1/status").json().findValuesAsText("id").stream()
+                    .filter("c1"::equals)
+                    .count()
+                == 2);
+
+        admin.ingest("doc", "<a/>");
+        assertThat(voter.failure()).isEmpty();
+      }
+    }
+  }
+
   /** A read of a slow disk holds a virtual thread's carrier, as these loops do. */
   @Test
   void aWorkerSaysWhoItIsThoughEveryCarrierIsHeld() {

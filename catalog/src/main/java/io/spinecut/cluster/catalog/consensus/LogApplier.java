@@ -13,6 +13,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -48,6 +49,8 @@ import org.slf4j.LoggerFactory;
 final class LogApplier extends BaseStateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogApplier.class);
 
+  private static final Duration REST_AFTER_FAILURE = Duration.ofMinutes(1);
+
   private record Open(RocksStore store, BufferedStore buffer, CatalogState state) {}
 
   private final VoterFolder folder;
@@ -58,6 +61,7 @@ final class LogApplier extends BaseStateMachine {
   private final SegmentNames segments;
   private @Nullable Path incoming;
   private volatile boolean paused;
+  private long snapshotDueNanos = System.nanoTime();
   private final AppliedIndex appliedIndex;
 
   /** By the request ID of the entry at which each is wanted. */
@@ -227,11 +231,14 @@ final class LogApplier extends BaseStateMachine {
 
   @Override
   public synchronized long takeSnapshot() throws IOException {
-    if (paused || open == null) {
+    if (paused || open == null || System.nanoTime() - snapshotDueNanos < 0) {
       return RaftLog.INVALID_LOG_INDEX;
     }
     TermIndex last = getLastAppliedTermIndex();
+    // Ratis asks again after each entry, and logs each failure.
+    snapshotDueNanos = System.nanoTime() + REST_AFTER_FAILURE.toNanos();
     snapshots.save(open.store, last);
+    snapshotDueNanos = System.nanoTime();
     return last.getIndex();
   }
 

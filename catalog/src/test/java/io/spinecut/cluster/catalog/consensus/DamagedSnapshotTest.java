@@ -134,6 +134,18 @@ class DamagedSnapshotTest {
     assertThat(replica.applier().getStateMachineStorage().damage()).isEmpty();
   }
 
+  @Test
+  void oneThatCannotBeWrittenIsNotTriedAgainAtOnce() throws IOException {
+    LogApplier applier = voters.voter(follower).replica().applier();
+    Path snapshots = new VoterFolder(voters.config(follower)).snapshots();
+    Files.move(snapshots, dir.resolve("aside"));
+    Files.createFile(snapshots);
+
+    assertThatThrownBy(applier::takeSnapshot).isInstanceOf(IOException.class);
+
+    assertThat(applier.takeSnapshot()).isNegative();
+  }
+
   private void replaceFollowersDisk() throws IOException {
     voters.stop(follower);
     voters.wipe(follower);

@@ -59,6 +59,9 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public long length(String file) {
+    if (find(file) instanceof Folder) {
+      return 0;
+    }
     return find(file) instanceof File found ? found.bytes.length : -1;
   }
 
