@@ -39,8 +39,6 @@ None has a script. *Seen* means once; the others were only read.
 - `Uploads.usedOtherwise` advises another ID and leaves the first upload open.
 - A whole `PUT`'s `VERSION_MISMATCH` closes only its own attempt.
 - `--into` onto its own source with `If-Match: N` reads the latest, not N.
-- `WorkerShelf.put` accepts one copy of a round of `nest`.
-- A weak tag is compared only within one stream, so a neighbour's read of a heading may see another body. A resume may switch between ranges and whole files.
 
 **Could answer wrongly**
 
@@ -54,10 +52,9 @@ None has a script. *Seen* means once; the others were only read.
 
 - *Seen:* grouping over a collection is refused if only one member's column has text. `(items/_/id, items[not(_)]/id)` is `MISLEADING_PATH`. 0.4.0 answered both.
 - *Seen:* addresses such as `10.100.200.100` count as amounts, so sorting them is refused.
-- *Seen:* Parquet of 200 integer columns from DuckDB reserves 425 MiB, more than a worker of 512 MiB spares.
 - *Seen:* Python's `frame` raises a bare `ValueError` for a number of over 4,300 digits. A grouped result's Arrow bytes differ each time that it is computed.
-- *Seen:* a voter on a full disk logged one failed snapshot 337 times.
-- A compaction of some 30,000 chunks is too large for its one command.
-- Nothing renews a derivation's lease between `/begin` and its work.
 - After a restore, one machine with several workers down counts as several.
-- `ResumingStream` opens an export again after `close`. `Uploader.sendWhole` gives up after two breaks 30 s apart. A bad TLS record in a handshake counts as an untrusted certificate.
+
+**Disproved**
+
+- `WorkerShelf.put` accepts one copy of a round of `nest`, but only if every other machine refuses it. Losing that copy gives a retryable error, and no version (`StoredResultsTest.theLossOfARoundsOnlyCopyCostsARetryAndNoRows`).
