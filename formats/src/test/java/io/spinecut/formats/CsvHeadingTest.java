@@ -46,9 +46,9 @@ class CsvHeadingTest {
           region,1,2,3/n,5,6,7 ~ {'region':'n','1':5,'2':6,'3':7}
           0,1,2,3/5,6,7,8 ~ {'0':5,'1':6,'2':7,'3':8}
           cast/a|b/c|d ~ {'cast':'a|b'}{'cast':'c|d'}
+          Fruit,2023/Fig,5/Pear,7 ~ {'Fruit':'Fig','2023':5}{'Fruit':'Pear','2023':7}
           co2,10,20/1,2,3 ~ {'co2':1,'10':2,'20':3}
-          name,type/type,word ~ {'name':'type','type':'word'}
-          name,sort/name,word ~ {'name':'name','sort':'word'}
+          word,sort/word,noun ~ {'word':'word','sort':'noun'}
           sep=,/land,2020/x,5 ~ {'land':'x','2020':5}
           sep=,/tags/a;b/c;d ~ {'tags':'a;b'}{'tags':'c;d'}
           sep=,/in|out,n/x|y,3 ~ {'in|out':'x|y','n':3}
@@ -71,7 +71,7 @@ class CsvHeadingTest {
           K4,10/1001,20 ~ needs a heading
           A1,10,20/1001,30,40 ~ needs a heading
           Ida,2000/Max,350/Eva,20 ~ needs a heading
-          ida,Bern/max,Oslo/eva,Bern ~ needs a heading
+          Ida,2023/Max,1350/Eva,2500 ~ needs a heading
           Products/part;n/a;1 ~ title
           ida,2023-05-01/max,2023-05-02 ~ needs a heading
           ida,ida@example.org/max,max@example.org ~ needs a heading

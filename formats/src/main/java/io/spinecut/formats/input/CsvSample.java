@@ -17,7 +17,6 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
   private static final int SHORTEST_SERIES = 2;
 
   private static final int SHORTEST_COUNT = 4;
-  private static final int SHORTEST_WORD = 3;
 
   /** The rows that have as many cells as the heading. */
   private List<List<String>> fitting() {
@@ -113,9 +112,7 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
   boolean mayStartWithRow() {
     List<String> suspects = columns().filter(this::isLikeItsCells).mapToObj(names::get).toList();
     if (suspects.isEmpty()) {
-      return columns().anyMatch(this::recurs)
-          && !hasWordAboveData()
-          && columns().noneMatch(this::isNameOfWords);
+      return false;
     }
     List<BigDecimal> numbers = names.stream().map(Numeral::parse).filter(Objects::nonNull).toList();
     if (!suspects.stream().allMatch(it -> CellKind.of(it).isNumber())) {
@@ -136,22 +133,10 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
     }
     if (areYears
         && (columns().anyMatch(this::isNameOfWords)
-            || columns().filter(this::isLikeItsCells).allMatch(this::hasOnlyFractions))) {
+            || columns().filter(this::isLikeItsCells).allMatch(this::isYearAboveOtherSizes))) {
       return false;
     }
     return !(areYears && isSeries(numbers)) && !countsColumns(numbers);
-  }
-
-  /** Whether a word is also a cell of its column, in a row that isn't the first line again. */
-  private boolean recurs(int column) {
-    String name = names.get(column);
-    return name.length() >= SHORTEST_WORD
-        && CellKind.of(name) == CellKind.TEXT
-        && fitting().stream()
-            .anyMatch(row ->
-                row.get(column).equals(name)
-                    && columns()
-                        .anyMatch(at -> !row.get(at).contains(ColumnNames.trimmed(names.get(at)))));
   }
 
   /** Whether a word is a usual name, or is in small letters above cells that all have capitals. */
@@ -167,9 +152,15 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
     return name.matches("[\\p{Ll}_]+");
   }
 
-  private boolean hasOnlyFractions(int column) {
-    return fitting().size() > 2
-        && fitting().stream().allMatch(row -> row.get(column).matches(".*\\d[.,]\\d.*"));
+  /** A first row seldom has just a recent year where most others have far more or far less. */
+  private boolean isYearAboveOtherSizes(int column) {
+    long near =
+        fitting().stream()
+            .filter(row -> row.get(column).strip().matches("[123]\\d{3}(\\.\\d*)?"))
+            .count();
+    return names.get(column).strip().matches("199\\d|200[1-9]|20[1-3]\\d")
+        && fitting().size() > 1
+        && 2 * near < fitting().size();
   }
 
   private static boolean isSeries(List<BigDecimal> numbers) {
