@@ -18,3 +18,7 @@ for $r in /json/_[g = 1] group by $g := $r/g return distinct-values($r/at)  (: =
 //all/distinct-values(_[position() < 3])[last()]  (: => 2023-06-01T07:00:00.000Z :)
 //all/count(distinct-values((_[1], ../at)))  (: => 1 :)
 count(distinct-values(//at[. != '']/string()))  (: => 5 :)
+(: What may be no instant stays apart :)
+count(distinct-values(//doubtful/_))  (: => 3 :)
+count(//doubtful[_[1] = _[3]])  (: => error MISLEADING_STRING :)
+count(distinct-values(//slots/_)), count(//slots/_[. = '2024-01-01 09:00-12:00'])  (: => 3; 1 :)

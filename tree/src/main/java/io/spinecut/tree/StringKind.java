@@ -75,6 +75,9 @@ public enum StringKind {
   /** That of one with any offset but zero. */
   public static final int WITH_OFFSET = TIMESTAMP.form(2);
 
+  /** That of {@code 2024-01-01 09:00-12:00}, whose offset may be the time at which it ends. */
+  public static final int MAYBE_SPAN = TIMESTAMP.form(3);
+
   public static StringKind of(int form) {
     return KINDS[form & (1 << KIND_BITS) - 1];
   }
@@ -114,6 +117,11 @@ public enum StringKind {
     }
     if (skipClock(text.bytes(), text.start() + MINUTE_END, text.end()) == text.end()) {
       return WITHOUT_ZONE;
+    }
+    if (isSpaced(form)
+        && text.length() == MINUTE_END + "-12:00".length()
+        && fits(text.bytes(), text.start() + MINUTE_END, text.end(), "-dd:dd")) {
+      return MAYBE_SPAN;
     }
     return zoneOf(form) == 0 || hasUnknownOffset(form)
         ? TIMESTAMP.form(2 * zoneOf(form) << LAYOUT_BITS)

@@ -81,7 +81,9 @@ final class StringRule {
     boolean misleadsBeside(Side other) {
       return hasTimeAndDate(nodes, other.all)
           || hasTimeAndDate(other.all, nodes)
-          || zonesAreInDoubt(nodes, other.all);
+          || zonesAreInDoubt(nodes, other.all)
+          || differ(nodes, other.all, StringRule::isTimestamp, it -> "span " + mayBeSpan(it))
+          || differ(nodes, other.nodes, StringRule::isTimestamp, it -> "local " + lacksZone(it));
     }
 
     private static boolean hasTimeAndDate(Set<String> times, Set<String> dates) {
@@ -185,7 +187,7 @@ final class StringRule {
 
   /** What is equal for all timestamps of one instant. Any other text stays as it is. */
   static String instant(String text) {
-    if (!isTimestamp(text)) {
+    if (!isTimestamp(text) || mayBeSpan(text)) {
       return text;
     }
     String minute = text.substring(0, 16).replace(' ', 'T');
@@ -199,10 +201,21 @@ final class StringRule {
     }
   }
 
+  private static boolean mayBeSpan(String text) {
+    return text.matches(".{10} \\d\\d:\\d\\d-\\d\\d:\\d\\d");
+  }
+
+  private static boolean lacksZone(String text) {
+    return isTimestamp(text) && text.substring(16).matches("[0-9:.]*");
+  }
+
   /** An atom as a key tells it from others. */
   static Object toTellApart(Object atom) {
     return atom instanceof Untyped value && value.type() == JsonType.STRING
-        ? new Untyped(instant(value.text()), value.type(), value.node())
+        ? new Untyped(
+            instant(value.text()) + (lacksZone(value.text()) ? " local" : ""),
+            value.type(),
+            value.node())
         : atom;
   }
 

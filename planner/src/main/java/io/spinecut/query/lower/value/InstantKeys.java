@@ -32,7 +32,7 @@ public final class InstantKeys {
 
   /** Turns a timestamp into a text that all spellings of its instant share. Other texts stay. */
   static void normalize(Slice text) {
-    if (!ClockOrder.isTimestamp(text)) {
+    if (!ClockOrder.isTimestamp(text) || StringKind.formToEquate(text) == StringKind.MAYBE_SPAN) {
       return;
     }
     int form = StringKind.formOf(text);
@@ -62,13 +62,29 @@ public final class InstantKeys {
     return clock + " in zone " + zone;
   }
 
+  /** The same for a key, which keeps a time without a zone apart from all that have one. */
+  private static void toKey(Slice text) {
+    if (ClockOrder.isTimestamp(text) && StringKind.formToEquate(text) == StringKind.WITHOUT_ZONE) {
+      normalize(text);
+      Slice local = Slice.of(text + " in no zone");
+      text.set(local.bytes(), local.start(), local.end());
+    } else {
+      normalize(text);
+    }
+  }
+
+  private static Textual key(Textual value) {
+    return ClockOrder.withStrings(value, "instant as a key", InstantKeys::toKey);
+  }
+
+  /** For an equality. */
   static Textual of(Textual value) {
     return ClockOrder.withStrings(value, "instant", InstantKeys::normalize);
   }
 
   /** For a use that tells some atoms apart, and shows none. */
   static Value toCount(Context context, Value atoms) {
-    return areNeeded(atoms) ? Sequences.convertUntyped(context, atoms, (_, it) -> of(it)) : atoms;
+    return areNeeded(atoms) ? Sequences.convertUntyped(context, atoms, (_, it) -> key(it)) : atoms;
   }
 
   /**
@@ -80,7 +96,7 @@ public final class InstantKeys {
     }
     List<Atom> instants =
         keys.stream()
-            .map(it -> mayVary(it) && it.here() instanceof Textual text ? of(text) : it)
+            .map(it -> mayVary(it) && it.here() instanceof Textual text ? key(text) : it)
             .toList();
     return keys.stream()
         .map(it ->
@@ -94,7 +110,7 @@ public final class InstantKeys {
       return Ordinal.isFirst(rows, keys);
     }
     List<Atom> instants = new ArrayList<>(keys);
-    instants.set(keys.size() - 1, of(value));
+    instants.set(keys.size() - 1, key(value));
     return Ordinal.of(rows, instants, List.of(SortKey.ascending(value)), false)
         .equalTo(Amounts.ONE);
   }
@@ -154,7 +170,7 @@ public final class InstantKeys {
     for (List<Datum> item : descending ? List.copyOf(set.items()).reversed() : set.items()) {
       Slice text = Slice.of(item.getFirst().text());
       if (ClockOrder.isTimestamp(text)) {
-        normalize(text);
+        toKey(text);
         kept = seen.add(text.toString()) ? kept : kept.without(item);
       }
     }

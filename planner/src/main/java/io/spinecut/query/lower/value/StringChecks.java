@@ -139,12 +139,12 @@ public final class StringChecks {
 
   /** For {@code =} and {@code !=} with other nodes' values, or else with literals. */
   static void ofEquality(
-      Context context, Value left, Value right, List<Constant<String>> literals) {
+      Context context, Value left, Value right, List<Constant<String>> literals, boolean ofNodes) {
     List<StringSurvey> first = survey(context, left, Aim.DATES, NO_FORM, STRING);
     List<StringSurvey> second = survey(context, right, Aim.DATES, NO_FORM, STRING);
     check(
         context,
-        List.of("equality", first.size(), literals),
+        List.of("equality", first.size(), literals, ofNodes),
         first,
         second,
         frame -> {
@@ -155,7 +155,7 @@ public final class StringChecks {
                 new Sightings.Sighting(
                     StringKind.formToEquate(Slice.of(text)), Sightings.NOWHERE, "", text));
           }
-          return StringVerdicts.onEquality(found(frame, first), others);
+          return StringVerdicts.onEquality(found(frame, first), others, ofNodes);
         });
   }
 

@@ -142,7 +142,7 @@ final class StringVerdicts {
   }
 
   /** For an equality, where timestamps compare as instants if their zones tell those. */
-  static Optional<String> onEquality(Sightings left, Sightings right) {
+  static Optional<String> onEquality(Sightings left, Sightings right, boolean ofNodes) {
     return pair(left, TIMESTAMP, right, DATE)
         .or(() -> pair(left, DATE, right, TIMESTAMP))
         .or(() -> pair(left, LOOSE_TIMESTAMP, right, DATE))
@@ -152,11 +152,15 @@ final class StringVerdicts {
             pair(left, LOOSE_TIMESTAMP, right, TIMESTAMP)
                 .or(() -> pair(left, TIMESTAMP, right, LOOSE_TIMESTAMP))
                 .map(StringVerdicts::hours))
-        .or(() -> inDoubtfulZones(left, right));
+        .or(() -> inDoubtfulZones(left, right, ofNodes));
   }
 
-  /** A time without a zone passes for UTC only where no other offset is about. */
-  private static Optional<String> inDoubtfulZones(Sightings left, Sightings right) {
+  /**
+   * A time without a zone passes for UTC only where no other offset is about, and not between
+   * nodes, whose keys it would contradict.
+   */
+  private static Optional<String> inDoubtfulZones(
+      Sightings left, Sightings right, boolean ofNodes) {
     if (!left.has(TIMESTAMP) || !right.has(TIMESTAMP)) {
       return Optional.empty();
     }
@@ -165,10 +169,12 @@ final class StringVerdicts {
     for (Sighting one : both.all()) {
       for (Sighting other : both.all()) {
         List<Sighting> pair = Stream.of(one, other).sorted(Sightings.EARLIEST_FIRST).toList();
-        if (StringKind.hasUnknownOffset(one.form()) && one.form() != other.form()) {
+        if ((StringKind.hasUnknownOffset(one.form()) || one.form() == StringKind.MAYBE_SPAN)
+            && one.form() != other.form()) {
           return Optional.of(timestamps(pair, "xs:dateTime", " on both sides"));
         }
-        if (one.form() == StringKind.WITHOUT_ZONE && other.form() == StringKind.WITH_OFFSET) {
+        if (one.form() == StringKind.WITHOUT_ZONE
+            && (ofNodes ? other.form() != one.form() : other.form() == StringKind.WITH_OFFSET)) {
           return Optional.of(
               ("a timestamp without a zone may mean UTC or the other's zone: add its zone, or for UTC"
                           + " write xs:dateTime(%1$s) on both sides"

@@ -84,11 +84,13 @@ final class TimeEquality {
 
   /** Fails the query where no reading of the text is safe. */
   void check() {
-    if (hasTimeBesideDate(own, theirs)
-        || hasTimeBesideDate(theirs, own)
-        || (goesByClocks() && own.or(theirs).mayMix(TIMESTAMP))) {
+    if (hasTimeBesideDate(own, theirs) || hasTimeBesideDate(theirs, own) || goesByClocks()) {
       StringChecks.ofEquality(
-          context, nodes, literals.isEmpty() ? asNodes(others) : Atoms.ABSENT, literals);
+          context,
+          nodes,
+          literals.isEmpty() ? asNodes(others) : Atoms.ABSENT,
+          literals,
+          ItemTypes.hasUntyped(others));
     }
   }
 
