@@ -11,6 +11,8 @@
 Taking every aggregate inside such arithmetic over the pairs was considered. It would leave the commoner spelling wrong, and change `$o/p - avg($o/p)`, which has a plain meaning already.
 A divisor that a `let` names is still XPath's sum, as the manual says.
 
+The first fix knew only a bare sum of a plain path. A model testing it still got 48 for a weight with a predicate or a default, and for a divisor that was scaled or cast (queries10/02). Those now count too.
+
 **Cost.** A changed answer.
 
 **Tests.** `joins.json.xq`, and `of-group` in `joins.grammar`.

@@ -40,6 +40,12 @@ for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in wh
 return [sum($v/age * ($u/pay div sum($u/pay))), 2 * sum($u/pay * $v/age) div sum($u/pay)]  (: => 25, 50 :)
 for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz'
 return [sum($u/pay), sum($v/age * $u/pay) div sum($u/age), sum($u/pay - $v/age) div sum($u/pay)]  (: => 40, 40, -0.5 :)
+for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz'
+return [sum($v/age * $u/*[name() = 'pay']) div sum($u/*[name() = 'pay']), sum($v/age * $u/(pay, 2)[1]) div sum($u/(pay, 2)[1]),
+  sum($v/age * $u/pay/number()) div sum($u/pay/number()), sum($v/age * data($u/pay)) div sum(data($u/pay))]  (: => 25, 25, 25, 25 :)
+for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz'
+return [-sum($v/age * $u/pay) div max((sum($u/pay), 1)), sum($v/age * $u/pay div (5 * xs:double(sum($u/pay)))),
+  (sum($v/age * $u/pay) - sum($v/id * $u/pay)) div sum($u/pay)]  (: => -25, 5, 23.5 :)
 (: On one side, no item counts once for each of its matches :)
 for $u in //users/_, $o in //orders/_ where $o/user = $u/id let $p := $o/price, $n := $o/user
 group by $c := $u/in return [sum($p * $n), median($o/price * $o/user)]  (: => 18, 9; 15, 15 :)

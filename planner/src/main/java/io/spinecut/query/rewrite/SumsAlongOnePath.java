@@ -75,13 +75,8 @@ final class SumsAlongOnePath {
         && Exprs.variables(step).isEmpty();
   }
 
-  /** Whether two paths without predicates are written alike. */
-  static boolean isSame(Expr left, Expr right) {
+  private static boolean isSame(Expr left, Expr right) {
     return switch (left) {
-      case Expr.Path path ->
-          right instanceof Expr.Path other
-              && isSame(path.left(), other.left())
-              && isSame(path.right(), other.right());
       case Expr.Variable(_, String name) ->
           right instanceof Expr.Variable other && name.equals(other.name());
       case Expr.Step step ->

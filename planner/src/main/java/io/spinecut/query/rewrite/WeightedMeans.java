@@ -2,7 +2,10 @@ package io.spinecut.query.rewrite;
 
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
-import java.util.List;
+import io.spinecut.query.logical.PlanWriter;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -21,21 +24,28 @@ final class WeightedMeans {
         || operator != Expr.Operator.DIVIDE) {
       return expr;
     }
-    List<Expr> weights =
-        factors(left)
-            .flatMap(it -> argument("sum", it))
-            .flatMap(it -> argument(ArithmeticOnPairs.FUNCTION, it))
-            .flatMap(WeightedMeans::factors)
-            .toList();
-    return new Expr.Arithmetic(at, operator, left, divisor(right, weights));
+    return new Expr.Arithmetic(
+        at, operator, left, divisor(right, factors(left, WeightedMeans::weightsOfSum)));
+  }
+
+  private static Set<String> weightsOfSum(Expr expr) {
+    return argument("sum", expr)
+        .flatMap(it -> argument(ArithmeticOnPairs.FUNCTION, it))
+        .map(WeightedMeans::weights)
+        .findAny()
+        .orElse(Set.of());
+  }
+
+  private static Set<String> weights(Expr product) {
+    return factors(product, it -> Set.of(PlanWriter.key(it)));
   }
 
   /** The same for the arithmetic of each pair, which may have the divisor inside. */
   static Expr ofProduct(Expr product) {
-    return withDivisors(product, factors(product).toList());
+    return withDivisors(product, weights(product));
   }
 
-  private static Expr withDivisors(Expr expr, List<Expr> weights) {
+  private static Expr withDivisors(Expr expr, Set<String> weights) {
     if (!(expr instanceof Expr.Arithmetic(int at, var operator, Expr left, Expr right))) {
       return expr;
     }
@@ -47,28 +57,48 @@ final class WeightedMeans {
     };
   }
 
-  private static Expr divisor(Expr expr, List<Expr> weights) {
-    if (argument(ArithmeticOnPairs.OF_GROUP, expr).findAny().isPresent()) {
-      return Exprs.map(expr, it -> divisor(it, weights));
+  /** The sum in it may be scaled, cast or kept from 0. */
+  private static Expr divisor(Expr expr, Set<String> weights) {
+    if (weights.isEmpty()) {
+      return expr;
     }
-    return argument("sum", expr)
-            .anyMatch(
-                it -> weights.stream().anyMatch(weight -> SumsAlongOnePath.isSame(it, weight)))
-        ? Exprs.map(
-            expr,
-            it ->
-                it instanceof Expr.Path ? ArithmeticOnPairs.overPairs(it, Exprs.variables(it)) : it)
+    if (argument("sum", expr)
+        .map(it -> argument("data", it).findAny().orElse(it))
+        .anyMatch(it -> weights.contains(PlanWriter.key(it)))) {
+      return Exprs.map(
+          expr,
+          it ->
+              it == ((Expr.Call) expr).arguments().getFirst()
+                  ? ArithmeticOnPairs.overPairs(it, Exprs.variables(it).subList(0, 1))
+                  : it);
+    }
+    return expr instanceof Expr.Arithmetic
+            || expr instanceof Expr.Negation
+            || expr instanceof Expr.Call
+            || expr instanceof Expr.Sequence
+            || expr instanceof Expr.If
+        ? Exprs.map(expr, it -> divisor(it, weights))
         : expr;
   }
 
-  private static Stream<Expr> factors(Expr expr) {
-    return switch (expr) {
-      case Expr.Arithmetic it when it.operator() == Expr.Operator.MULTIPLY ->
-          Stream.concat(factors(it.left()), factors(it.right()));
-      case Expr.Arithmetic it when it.operator() == Expr.Operator.DIVIDE -> factors(it.left());
-      case Expr.Call it when it.name().matches("number|xs:.*") -> argument(it.name(), it);
-      default -> Stream.of(expr);
-    };
+  /** The factors that all of its terms have, given those of each operand. */
+  private static Set<String> factors(Expr expr, Function<Expr, Set<String>> ofOperand) {
+    if (expr instanceof Expr.Arithmetic(_, var operator, Expr left, Expr right)) {
+      Set<String> factors = new HashSet<>(factors(left, ofOperand));
+      switch (operator) {
+        case MULTIPLY -> factors.addAll(factors(right, ofOperand));
+        case ADD, SUBTRACT -> factors.retainAll(factors(right, ofOperand));
+        case DIVIDE -> {}
+        default -> factors.clear();
+      }
+      return factors;
+    }
+    boolean keeps =
+        expr instanceof Expr.Negation
+            || (expr instanceof Expr.Call call
+                && call.arguments().size() == 1
+                && call.name().matches("data|number|xs:.*"));
+    return keeps ? factors(Exprs.operands(expr).getFirst(), ofOperand) : ofOperand.apply(expr);
   }
 
   /** The first argument, if it is a call of the function. */

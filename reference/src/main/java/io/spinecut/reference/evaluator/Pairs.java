@@ -3,6 +3,7 @@ package io.spinecut.reference.evaluator;
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
+import io.spinecut.query.logical.PlanWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -134,8 +136,8 @@ final class Pairs {
     Scope scope = group;
     for (var operand : ofGroup.entrySet()) {
       Expr value = operand.getValue();
-      if (areOfAJoin(sides) && terms(written, true).contains(value)) {
-        value = withRepeats(value, terms(written, false));
+      if (areOfAJoin(sides) && divides(operand.getValue(), written)) {
+        value = withRepeats(value, it -> isWeight(it, written));
       }
       scope =
           scope.with(
@@ -160,58 +162,81 @@ final class Pairs {
     if (arithmetic.operator() != Expr.Operator.DIVIDE || group.gathered().isEmpty()) {
       return arithmetic.right();
     }
-    List<Expr> weights = new ArrayList<>();
-    for (Expr factor : terms(arithmetic.left(), false)) {
-      if (factor instanceof Expr.Call(_, String name, List<Expr> given) && name.equals("sum")) {
-        Pairs pairs = new Pairs(group);
-        var _ = pairs.split(given.getFirst());
-        weights.addAll(areOfAJoin(pairs.sides()) ? terms(given.getFirst(), false) : List.of());
-      }
+    return withRepeats(
+        arithmetic.right(),
+        weight -> scalesWith(arithmetic.left(), it -> isWeightedSum(it, weight, group)));
+  }
+
+  private static boolean isWeightedSum(Expr expr, Expr weight, Scope group) {
+    if (!(expr instanceof Expr.Call(_, String name, List<Expr> given)) || !name.equals("sum")) {
+      return false;
     }
-    return withRepeats(arithmetic.right(), weights);
+    Pairs pairs = new Pairs(group);
+    var _ = pairs.split(given.getFirst());
+    return areOfAJoin(pairs.sides()) && pairs.isWeight(weight, given.getFirst());
   }
 
-  /** A product's factors without their casts, or else its divisors. */
-  private static List<Expr> terms(Expr product, boolean divisors) {
-    if (product instanceof Expr.Arithmetic(_, var operator, Expr left, Expr right)
-        && (operator == Expr.Operator.MULTIPLY || operator == Expr.Operator.DIVIDE)) {
-      List<Expr> terms = new ArrayList<>(terms(left, divisors));
-      terms.addAll(
-          operator == Expr.Operator.MULTIPLY
-              ? terms(right, divisors)
-              : divisors ? List.of(right) : List.of());
-      return terms;
-    }
-    boolean casts =
-        product instanceof Expr.Call(_, String name, _)
-            && (name.equals("number") || name.startsWith("xs:"));
-    return divisors ? List.of() : casts ? Exprs.operands(product) : List.of(product);
+  private boolean isWeight(Expr path, Expr arithmetic) {
+    return variableOf(path).isPresent()
+        && scalesWith(arithmetic, it -> PlanWriter.key(it).equals(PlanWriter.key(path)));
   }
 
-  /**
-   * A sum of one of the weights gets {@code !} in place of {@code /}, and so keeps repeated nodes.
-   */
-  private static Expr withRepeats(Expr divisor, List<Expr> weights) {
-    return divisor instanceof Expr.Call(_, String name, List<Expr> given)
-            && name.equals("sum")
-            && weights.stream().anyMatch(it -> spelling(it).equals(spelling(given.getFirst())))
-        ? Exprs.map(divisor, Pairs::mapped)
-        : divisor;
-  }
-
-  private static Object spelling(Expr path) {
-    return switch (path) {
-      case Expr.Variable it -> it.name();
-      case Expr.Step it -> List.of(it.axis(), it.test(), it.predicates());
-      case Expr.Path it -> List.of(spelling(it.left()), spelling(it.right()));
-      default -> path;
+  /** Whether doubling some of its operands would double it, or more. */
+  private static boolean scalesWith(Expr expr, Predicate<Expr> some) {
+    return switch (expr) {
+      case Expr.Arithmetic(_, var operator, Expr left, Expr right) ->
+          switch (operator) {
+            case MULTIPLY -> scalesWith(left, some) || scalesWith(right, some);
+            case ADD, SUBTRACT -> scalesWith(left, some) && scalesWith(right, some);
+            default -> operator == Expr.Operator.DIVIDE && scalesWith(left, some);
+          };
+      case Expr.Negation(_, Expr operand) -> scalesWith(operand, some);
+      case Expr.Call(_, String name, List<Expr> given)
+          when given.size() == 1
+              && (name.equals("data") || name.equals("number") || name.startsWith("xs:")) ->
+          scalesWith(given.getFirst(), some);
+      default -> some.test(expr);
     };
   }
 
+  /** Whether an operand stands in one of a product's divisors. */
+  private static boolean divides(Expr operand, Expr product) {
+    return product instanceof Expr.Arithmetic(_, var operator, Expr left, Expr right)
+        && switch (operator) {
+          case MULTIPLY -> divides(operand, left) || divides(operand, right);
+          case DIVIDE -> divides(operand, left) || Exprs.contains(right, operand::equals);
+          default -> false;
+        };
+  }
+
+  /** Each sum of a weight gets {@code !} in place of {@code /}, and so keeps repeated nodes. */
+  private static Expr withRepeats(Expr divisor, Predicate<Expr> isWeight) {
+    return switch (divisor) {
+      case Expr.Call(_, String name, List<Expr> given)
+          when name.equals("sum") && isWeight.test(withoutData(given.getFirst())) ->
+          Exprs.map(divisor, it -> it == given.getFirst() ? mapped(withoutData(it)) : it);
+      case Expr.Arithmetic _, Expr.Negation _, Expr.Call _, Expr.Sequence _, Expr.If _ ->
+          Exprs.map(divisor, it -> withRepeats(it, isWeight));
+      default -> divisor;
+    };
+  }
+
+  private static Expr withoutData(Expr expr) {
+    return expr instanceof Expr.Call(_, String name, List<Expr> given)
+            && name.equals("data")
+            && !given.isEmpty()
+        ? given.getFirst()
+        : expr;
+  }
+
   private static Expr mapped(Expr path) {
-    return path instanceof Expr.Path(int at, Expr left, Expr right)
-        ? new Expr.SimpleMap(at, mapped(left), right)
-        : path;
+    return switch (path) {
+      case Expr.Path(int at, Expr left, Expr right) -> new Expr.SimpleMap(at, mapped(left), right);
+      case Expr.SimpleMap(int at, Expr left, Expr right) ->
+          new Expr.SimpleMap(at, mapped(left), right);
+      case Expr.Filter(int at, Expr base, Expr test) -> new Expr.Filter(at, mapped(base), test);
+      default -> path;
+    };
   }
 
   private static boolean areOfAJoin(List<Gathered> variables) {
