@@ -11,6 +11,8 @@ A column of items is XML if any has attributes or children. A column of fields i
 
 Serializing every element with attributes or children was considered. It would turn MediaWiki's `<text bytes="12">`, and each title of DBLP that has an `<i>`, into markup. So such a field is still its text, as the answer shows it.
 
+A model testing the fix found that a partner with a default was still cut if a `let` or `head` gave it (queries10/04). Those are now followed, unless a name is bound twice or a grouping comes between.
+
 **Cost.** Rows with XML elements take further queries that give one number each: usually one, and three or more if a column has records. Whole elements have the limits of `serialize`, so partners that nest are now refused.
 
 **Test.** `ClusterIntoTest`.

@@ -40,12 +40,14 @@ public final class WholeNodes {
   private final Query query;
   private final Program written;
   private final ListedItems items;
+  private final ElementCells elements;
 
   /** Takes the kinds of the node of the query's own document, and of those that it names. */
   public WholeNodes(
       Query query, Parameters parameters, Kind own, Function<DocumentName, Set<Kind>> named) {
     this.written = Parser.parse(query.text(), parameters);
     this.query = query;
+    this.elements = new ElementCells(written);
     this.items = new ListedItems(written, own, named);
   }
 
@@ -80,7 +82,6 @@ public final class WholeNodes {
   public Set<Integer> columnsOfRecords(IntPredicate among, Function<Query, Answer> runner) {
     Set<Integer> columns = new TreeSet<>();
     Set<Integer> ofItems = new HashSet<>();
-    var cells = new ElementCells(written);
     var _ =
         withCells(
             (column, cell) ->
@@ -88,7 +89,7 @@ public final class WholeNodes {
                     cell,
                     part -> {
                       columns.add(column);
-                      if (!cells.isField(part)) {
+                      if (!elements.isField(part)) {
                         ofItems.add(column);
                       }
                       return part;
@@ -219,6 +220,8 @@ public final class WholeNodes {
       case Expr.Path it -> new Expr.Path(at, it.left(), inner.apply(it.right()));
       case Expr.Filter(_, Expr base, Expr.NumberLiteral place) ->
           new Expr.Filter(at, inner.apply(base), place);
+      case Expr.Call it when it.name().equals("head") -> Exprs.map(it, inner);
+      case Expr.Variable it when elements.valueOf(it) instanceof Expr value -> inner.apply(value);
       default -> others.apply(expr);
     };
   }

@@ -71,6 +71,8 @@ class ClusterIntoTest {
           s => for $u in //u return [$u/n, $u/at, $u/geo, $u/e] => {"n":"ann","at":"<at><zip>7</zip><in>nz</in></at>","geo":"<geo x=\\"2\\"/>","e":""}
           s => for $o in //o return [$o/t, 1] => {"t":"a b","value":1} {"t":"c","value":1}
           s => for $u in //u, $v in //v where $u/@id = $v/@id return [$u/n, string($v)] => {"n":"ann","v":"bio"}
+          s => for $o in //o[1] let $v := (//v[@id = $o/@u], 'none')[1] return [$v, 1] => {"v":"<v id=\\"1\\">bio</v>","value":1}
+          s => for $o in //o[1] return [head((//v[@id = $o/@u], 'none'))] => "<v id=\\"1\\">bio</v>"
           x => //p/node() => "<b>LONG</b>" "LONG" "LONG" "LONG"
           x => //@id | //b => "0" "1" "<b>LONG</b>"
           x => //p/node()[1] => <r><b>LONG</b></r>
