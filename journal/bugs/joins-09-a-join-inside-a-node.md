@@ -10,4 +10,7 @@
 
 **Cost.** Such a join is planned twice, since one that is refused goes back to the owner alone. Its pairs are listed even for a count.
 
+**Second fix** (queries10/05, found by a model testing the first). With three loops, the plan for repeated children grew past the limits, so they got `TOO_MANY_ITEMS`. Nearly all of it only spared unpaired items from errors.
+That part is now left out where it gets too tall, and after six uses in a query (`Compilation.recheck`). With four loops or more, that plan pairs by the owner alone, as 0.4.0 did. `JoinsTest` has both cases.
+
 **Tests.** `OpenRefusalsTest`, and `inner-join` in `loops.grammar`.

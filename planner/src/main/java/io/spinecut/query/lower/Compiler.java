@@ -122,7 +122,7 @@ public final class Compiler {
       if (!compilation.hasCarefulPairs()) {
         JoinTable.dropUnseenOrders(output);
       }
-      JoinTable.dropUnread(output.roots());
+      JoinTable.dropUnread(output.roots(), compilation.sides());
     }
     return new Lowered(output, compilation.gathersByKey());
   }

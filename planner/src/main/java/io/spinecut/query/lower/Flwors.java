@@ -54,6 +54,9 @@ final class Flwors {
   private static final Value PLACED_TUPLE =
       new Value.Row(List.of(new Nodes(Route.SELF, null)), List.of(), Set.of(), Mask.ALL);
 
+  /** No plan has room to join more inside a node by keys that may have several values. */
+  private static final int MOST_INNER_LOOPS = 3;
+
   private final Translator translator;
   private final Expr.Flwor flwor;
   private final Set<String> used;
@@ -340,6 +343,15 @@ final class Flwors {
       Clause.For each,
       List<Clause> rest,
       Function<Context, Value> result) {
+    long loops =
+        flwor.clauses().stream()
+            .filter(it ->
+                it instanceof Clause.For own
+                    && !outer.owner().variables().containsKey(own.variable()))
+            .count();
+    if (loops > MOST_INNER_LOOPS && !context.compilation().hopes()) {
+      return null;
+    }
     // No variable that a query can write has a space in its name.
     var items = new Expr.Variable(each.position(), "items at " + each.position());
     var loop = new Clause.For(each.position(), each.variable(), each.counter(), items);
@@ -349,15 +361,11 @@ final class Flwors {
       return null;
     }
     // The result may be translated only once, so the join alone is tried first.
-    int checks = context.compilation().checkCount();
-    try {
-      var _ = new Flwors(translator, flwor).join(context, join.alone(), _ -> TUPLE);
-    } catch (Refusal | SpinecutException _) {
-      return null;
-    } finally {
-      var _ = context.compilation().withdrawChecks(checks);
-    }
-    return join(context, join, result);
+    return context
+            .compilation()
+            .accepts(() -> new Flwors(translator, flwor).join(context, join.alone(), _ -> TUPLE))
+        ? join(context, join, result)
+        : null;
   }
 
   /** Null unless a loop pairs the rows in hand with the items of the node or group around them. */

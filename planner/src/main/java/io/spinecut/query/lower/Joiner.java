@@ -88,7 +88,7 @@ record Joiner(Translator translator, Context left, Context right, JoinClauses cl
     int checks = left.compilation().checkCount();
     clauses.steps().stream().skip(1).forEach(step -> take(join, step));
     if (!left.compilation().hopes()) {
-      checkOnlyPaired(left.compilation().withdrawChecks(checks));
+      left.compilation().recheck(checks, this::checkOnlyPaired);
     }
     return join;
   }
@@ -98,9 +98,6 @@ record Joiner(Translator translator, Context left, Context right, JoinClauses cl
    * a constant says that some step fails on all rows.
    */
   private void checkOnlyPaired(Mask failsOnAll) {
-    if (failsOnAll.isNone()) {
-      return;
-    }
     Equijoin join = new Equijoin(left.where(failsOnAll), right.where(failsOnAll));
     int checks = left.compilation().checkCount();
     take(join, clauses.steps().getFirst());

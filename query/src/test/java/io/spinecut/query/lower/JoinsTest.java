@@ -176,6 +176,37 @@ class JoinsTest {
     assertThat(executor.mostRows).isBetween(1L, count - 1L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "2", "last()"})
+  void aPageShowsOneMatchOfAKeyWithSeveralValues(String position) {
+    LocalDocument rows =
+        LocalIngest.inMemory(
+            "<r><o><a>1</a><a>2</a></o><u><a>1</a></u><u><a>2</a></u></r>",
+            IngestOptions.of(Format.XML));
+    Query query = Query.parse("for $x in //o return (//u[a = $x/a])[" + position + "]");
+    var page =
+        (Answer.Table)
+            query.run(rows.manifest(), new Page(0, 10), new LocalExecutor(rows.chunks())).answer();
+    assertThat(((Answer.Node) page.rows().getFirst().getFirst()).text())
+        .isEqualTo(position.equals("1") ? "1" : "2");
+  }
+
+  @Test
+  void threeLoopsInANodeAreJoinedOnRepeatedChildren() {
+    LocalDocument rows =
+        LocalIngest.inMemory(
+            "<r><h><o k='1'><a>1</a><a>2</a><b>1</b></o><u k='1'><a>1</a><b>1</b></u></h></r>",
+            IngestOptions.of(Format.XML));
+    String join =
+        "for $x in $h/o, $z in $h/*, $y in $h/u where $z/@k = $y/@k and $x/a = $y/a and $x/b = $y/b";
+    assertThat(Answers.of("for $h in //h return count(" + join + " return $x/@k + $y/@k)", rows))
+        .isEqualTo("2");
+    String longer =
+        "for $x in $h/o, $z in $h/*, $y in $h/u, $w in $h/u where $w/b = $z/b and $w/a = $y/a and $x/a = $w/a and $x/b = $w/b";
+    assertThat(Answers.of("for $h in //h return count(" + longer + " return $x/@k + $y/@k)", rows))
+        .isEqualTo("2");
+  }
+
   /** Notes the largest table that a partition of a join has had. */
   private static final class Partitions implements ExchangeExecutor {
     private final LocalExecutor workers;

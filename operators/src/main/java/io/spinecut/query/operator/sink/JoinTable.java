@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -134,10 +135,7 @@ public final class JoinTable extends Partitioned {
 
   /** A total of the group that each row has found. Its numbers don't depend on this table. */
   public Operator<Numbers> total(Grouping.Aggregate total, Operator<GroupTable.Found> found) {
-    if (!totals.contains(total)) {
-      totals.add(total);
-      take(total, List.of(total.numbers()));
-    }
+    take(total);
     return new Column<>(
         total,
         found,
@@ -146,10 +144,7 @@ public final class JoinTable extends Partitioned {
 
   /** The same for a field of strings, if every row has found one of the table's rows. */
   public Operator<Texts> text(Field text, Operator<GroupTable.Found> found) {
-    if (!texts.contains(text)) {
-      texts.add(text);
-      take(text, text.operators());
-    }
+    take(text);
     return new Column<>(
         text,
         found,
@@ -161,6 +156,16 @@ public final class JoinTable extends Partitioned {
               (row, into) -> values.text(own.table().value(at, own.groups()[row]), into),
               false);
         });
+  }
+
+  private void take(Object column) {
+    if (column instanceof Field text && !texts.contains(text)) {
+      texts.add(text);
+      take(text, text.operators());
+    } else if (column instanceof Grouping.Aggregate total && !totals.contains(total)) {
+      totals.add(total);
+      take(total, List.of(total.numbers()));
+    }
   }
 
   private void take(Object column, List<Operator<?>> inputs) {
@@ -224,11 +229,23 @@ public final class JoinTable extends Partitioned {
     }
   }
 
-  /** Leaves the tables below some operators with only the columns that those read. */
-  public static void dropUnread(List<Operator<?>> roots) {
+  /**
+   * Leaves the tables below some operators with only the columns that those read, and any others
+   * with none. A page may yet come to use one of those.
+   */
+  public static void dropUnread(List<Operator<?>> roots, List<JoinTable> others) {
     Map<JoinTable, Set<Object>> columns = new HashMap<>();
+    others.forEach(table -> columns.put(table, new HashSet<>()));
     var _ = reach(roots, columns);
     columns.forEach(JoinTable::keepOnly);
+  }
+
+  /** Gives tables back the dropped columns that an operator reads which was made later. */
+  public static void takeBack(Operator<?> late) {
+    Map<JoinTable, Set<Object>> columns = new LinkedHashMap<>();
+    var _ = reach(List.of(late), columns);
+    columns.forEach((table, read) ->
+        List.copyOf(table.slots).stream().filter(read::contains).forEach(table::take));
   }
 
   /** The operators that some read, directly or not. It notes the columns among them. */

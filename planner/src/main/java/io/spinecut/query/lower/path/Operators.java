@@ -24,6 +24,28 @@ public final class Operators {
     return operator.height() > TALL;
   }
 
+  /**
+   * The longest chain that ends in one of some operators, with all that sinks have been given
+   * since.
+   */
+  public static int heightNow(List<? extends Operator<?>> operators) {
+    return heightNow(operators, new IdentityHashMap<>());
+  }
+
+  private static int heightNow(
+      List<? extends Operator<?>> operators, IdentityHashMap<Operator<?>, Integer> known) {
+    int most = 0;
+    for (Operator<?> operator : operators) {
+      Integer height = known.get(operator);
+      if (height == null) {
+        height = 1 + heightNow(operator.inputs(), known);
+        known.put(operator, height);
+      }
+      most = Math.max(most, height);
+    }
+    return most;
+  }
+
   static boolean isTooTall(Operator<?> operator) {
     return operator.height() > 3 * TALL;
   }

@@ -12,6 +12,7 @@ import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.scan.Carrying;
+import io.spinecut.query.operator.sink.JoinTable;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.tree.JsonType;
@@ -39,7 +40,9 @@ final class Borrowed {
               // Otherwise each tile above another would read a node to hand down.
               Mask targets = route.forward(Mask.of(few)).and(inner.candidates(false));
               Field narrowed = shown.onlyOn(targets.operator());
-              return nodes(references(targets, narrowed, route, ItemSets.ONE).firstValues());
+              var column = nodes(references(targets, narrowed, route, ItemSets.ONE).firstValues());
+              JoinTable.takeBack(column);
+              return column;
             }));
   }
 

@@ -5,6 +5,7 @@ import io.spinecut.query.logical.Labels;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Link;
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Operators;
 import io.spinecut.query.lower.path.Reach;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.model.Answer;
@@ -15,6 +16,7 @@ import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.scan.PartColumns;
+import io.spinecut.query.operator.sink.JoinTable;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Field;
@@ -36,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +67,12 @@ public final class Compilation {
 
   private static final int SMALLER_BITS = 5;
 
+  /** Under a plan's limit on a chain of operators, by what tables may yet take on. */
+  private static final int TALLEST_RECHECK = 240;
+
+  /** Each takes some thousands of a plan's operators. */
+  private static final int MOST_RECHECKS = 6;
+
   private final Arguments arguments;
   private final Profile profile;
   private final AnswerForm form;
@@ -77,6 +86,8 @@ public final class Compilation {
   private boolean hasHoped;
   private boolean hasLookedUp;
   private int tables;
+  private int rechecks;
+  private final List<JoinTable> sides = new ArrayList<>();
   private final Map<Object, Integer> sharedTables = new HashMap<>();
   private int position;
   private int expressions;
@@ -259,6 +270,17 @@ public final class Compilation {
     return sharedTables.computeIfAbsent(kind, _ -> nextTable());
   }
 
+  /** Makes a side of a join, given such a number. */
+  JoinTable side(IntFunction<JoinTable> maker) {
+    sides.add(maker.apply(nextTable()));
+    return sides.getLast();
+  }
+
+  /** All that were made, read or not. */
+  public List<JoinTable> sides() {
+    return List.copyOf(sides);
+  }
+
   /** The usual translation, or if that is refused a dearer one, unless that gives null. */
   public Value orElse(Supplier<Value> usual, Supplier<@Nullable Value> dearer) {
     int before = checks.size();
@@ -270,6 +292,22 @@ public final class Compilation {
         return value;
       }
       throw refusal;
+    }
+  }
+
+  /** Whether a part can be translated. It leaves no checks, and makes none again. */
+  public boolean accepts(Supplier<Value> part) {
+    int kept = checks.size();
+    int before = rechecks;
+    rechecks = MOST_RECHECKS;
+    try {
+      var _ = part.get();
+      return true;
+    } catch (Refusal | SpinecutException _) {
+      return false;
+    } finally {
+      checks.subList(kept, checks.size()).clear();
+      rechecks = before;
     }
   }
 
@@ -448,14 +486,21 @@ public final class Compilation {
 
   /**
    * Has others made in place of the checks after the first so many, given the constant that says if
-   * any of those fails. They stay if that is refused.
+   * any of those fails. They stay if that is refused, or no plan has room for the others.
    */
   public void recheck(int kept, Consumer<Mask> closer) {
+    if (kept == checks.size() || ++rechecks > MOST_RECHECKS) {
+      return;
+    }
     List<Output.Check> before = checks();
     Mask failing = withdrawChecks(kept);
     try {
       if (!failing.isNone()) {
         closer.accept(failing);
+      }
+      if (Operators.heightNow(checks.stream().skip(kept).map(Output.Check::failing).toList())
+          > TALLEST_RECHECK) {
+        throw Refusal.tooComplex("too many checks wait for one another");
       }
     } catch (Refusal | SpinecutException _) {
       checks.clear();

@@ -142,7 +142,8 @@ record KeyedRows(
   }
 
   private JoinTable table(JoinKey key, List<Field> identity) {
-    return new JoinTable(rows.compilation().nextTable(), rows.wanted().operator(), key, identity);
+    return rows.compilation()
+        .side(number -> new JoinTable(number, rows.wanted().operator(), key, identity));
   }
 
   /** A total of one of their tables, or null if the numbers come only after that. */
