@@ -30,31 +30,22 @@ our own tests had checked that each bug was gone, and seldom that its neighbours
 
 None has a script. *Seen* means once; the others were only read.
 
-**Could lose or double data**
-
-- An append that commits between a backup's note and its snapshot has no segments kept for that backup.
-- A conversion's manifest isn't repaired before its switch, so a late switch may start short of copies.
-- *Seen:* a restore undoes the drains that were ordered since the backup.
-- A late `fetch/begin` names no upload, and lifts the mark of a refused fetch.
-- `Uploads.usedOtherwise` advises another ID and leaves the first upload open.
-- A whole `PUT`'s `VERSION_MISMATCH` closes only its own attempt.
-- `--into` onto its own source with `If-Match: N` reads the latest, not N.
-
 **Could answer wrongly**
 
 - *Seen:* a CSV column of only `3.1` and `3.10` is one group, and so are the folders `v=3.1/` and `v=3.10/`.
 - *Seen:* only the first file's heading is compared with the others. The row `A1,10,20` above numbers passes for a heading.
 - *Seen:* among codes, `a < '5'` holds for 100. A JSON row appended under codes retypes the older rows.
 - *No bug:* 11 random joins on nulls differed from Saxon. Those weren't kept, so 782 new ones were run with Saxon told that nulls don't pair. All agreed, and 30 of them would have differed without that rule.
-- After a restore, `--as-of` a time after the backup answers from the backup's version.
+- After a restore of a backup from before 0.5.0, `--as-of` a time after the backup answers from the backup's version.
 
 **Could fail or hang**
 
 - *Seen:* grouping over a collection is refused if only one member's column has text. `(items/_/id, items[not(_)]/id)` is `MISLEADING_PATH`. 0.4.0 answered both.
 - *Seen:* addresses such as `10.100.200.100` count as amounts, so sorting them is refused.
 - *Seen:* Python's `frame` raises a bare `ValueError` for a number of over 4,300 digits. A grouped result's Arrow bytes differ each time that it is computed.
-- After a restore, one machine with several workers down counts as several.
 
 **Disproved**
 
+- A conversion's manifest isn't repaired before its switch. But by reading, the catalog refuses a switch unless each group has three live machines then.
+- After a restore, one machine with several workers down counts once (`RestoredCatalogTest.theWorkersOfOneMachineCountOnce`).
 - `WorkerShelf.put` accepts one copy of a round of `nest`, but only if every other machine refuses it. Losing that copy gives a retryable error, and no version (`StoredResultsTest.theLossOfARoundsOnlyCopyCostsARetryAndNoRows`).

@@ -1,9 +1,11 @@
-# access9/01: a valid token gets the 401 of a revoked one (open)
+# access9/01: a valid token got the 401 of a revoked one
 
-**Found by** a model testing the fix of operator9/06, which caused it.
+**Found by** a model testing the fix of operator9/06, which caused it. A user's second token got `TOKEN_INVALID` for a `nest` that a revoked one began. A `nest` of one request was dropped if its token expired.
 
-**Symptom.** Over HTTP, a user's second token gets `TOKEN_INVALID` when it goes on with a `nest` that a revoked one began. A `nest` of one request is dropped if its token expires while it runs.
+**Cause.** The token's error was recorded as the upload's refusal.
 
-**Cause.** `Assembly.renew` stops the job with the token's error, which is recorded as the upload's refusal.
+**Fix.** The refusal is `UPLOAD_CLOSED`, and a valid request that names no upload starts anew. Work without a key ends only at a revocation.
 
-**Not fixed,** and it has no test. The first fix stays, since its bug could delete a newer version. To try: stop the job for a retryable reason, and not while its request waits.
+**Cost.** The work is done again.
+
+**Test.** `LateDeletionsTest.workThatOutlastsItsRequestEndsWithItsToken`, which had required the 401. The expiry has no test.

@@ -2,12 +2,12 @@
 
 **Found by** a model reading the code for restores. Nearly every append merges its base's newest small segments. The retention then removes the base, and those segments go with its manifest. A restore lists only that version.
 
-**Fix, in part.** A backup is noted in the log. The first append after it keeps its base's newest segments, up to 32 MiB, for the last two backups (`BackedUpVersions`). The larger segments stay anyway while later versions share them. All that is kept is also in the latest version, and it goes with `rm` or a new ingest.
+**Fix.** A backup is noted in the log. The first append after it marks its base, which keeps all of its segments when a retention removes it (`BackedUpVersions`). That holds for the last two backups, and ends with `rm` or a new ingest.
 
-**Rejected.** Holding the whole version: a retention would then free nothing until two more backups, so space could double or treble, against the promise of a third. Listing the newer version from its files: a manifest doesn't say its document, its number or whether it committed, and a sender who repeats the lost appends would store them twice.
+**Rejected.** At first only the newest 32 MiB were kept, to save space. Appends that replaced a quarter of a larger segment then spoiled the backup after all. Listing the newer version from its files: a manifest doesn't say its document, its number or whether it committed, and a sender who repeats the lost appends would store them twice.
 
-**Still open.** Appends that replace over a quarter of a larger segment have it freed, and an earlier backup's version is then unreadable. So is that of a backup before the last two, or one whose small segments had an older format of chunks. `status` names the version, and appends to it are refused.
+**Still open.** A backup before the last two. The catalog can't know which files an operator still has, and to keep a version for each would end what a retention is for.
 
-**Cost.** Up to 64 MiB for each appended document, three times over.
+**Cost.** Up to three more copies of a document, if appends replace all of it between backups. Chunks of an older format are kept too.
 
-**Tests.** `RestoredCatalogTest.underKeepOneTheLastTwoBackupsStayReadable` and `whatIsKeptForABackup…`. The test between them is expected to fail.
+**Tests.** `RestoredCatalogTest.underKeepOneTheLastTwoBackupsStayReadable` and the three after it, of which `andSoDoesAnEarlierOne` is expected to fail.

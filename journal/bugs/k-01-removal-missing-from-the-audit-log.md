@@ -8,6 +8,6 @@
 
 **Fix.** A request that may change something has a line before it starts too. That has the status 102, so every line keeps the same fields.
 
-**Cost.** Twice the lines for changes; none for queries. Lines still aren't synced, so a power cut can lose the last, and a hung disk doesn't hold a change back.
+**Cost.** Twice the lines for changes; none for queries. A change waits up to half a second for its first line to be synced (`AuditLogTest`, which cuts no power). A power cut can lose the lines after that, and a hung disk doesn't hold a change back.
 
 **Test.** `ClusterAccessTest.theAuditLogSaysWhoDidWhatAndNoFileHoldsAToken`. It checks the lines, and kills nothing.

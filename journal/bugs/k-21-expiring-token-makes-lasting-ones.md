@@ -10,6 +10,6 @@
 
 **Cost.** Such tokens now expire. Those made earlier stay.
 
-**Still open.** Expiry goes by the asked coordinator's clock, so one that is set back serves a token for longer.
+**The clock.** Expiry went by the asked coordinator's clock alone, so one that was set back served a token for longer. A timer on the catalog's clock now marks it too (`TokenExpiryTest`). The leader's wall clock was rejected, since one jump ahead would end every token. Tokens from before format 6 have no timer.
 
 **Test.** `ClusterAccessTest.noTokenOutlastsTheOneThatMadeIt`.

@@ -6,7 +6,7 @@
 
 **Cause.** The header names only the files, and each use holds them for another minute.
 
-**Fix.** `ResumeHeader` signs the files, the user, the query and an end: 2 minutes, plus a second for each MiB. A reply from a removed version gives back the header that it got, so nothing moves the end.
+**Fix.** `ResumeHeader` signs the files, the user, the query and an end: 2 minutes, plus a second for each MiB up to a day (`ResumeHeaderTest`). A reply from a removed version gives back the header that it got, so nothing moves the end.
 The key is the manifest's file name and the commit's revision, which no reply shows. Node keys are renewed, and would have needed wiring.
 
 **Not chosen.** A record in the catalog for each export costs two writes an export and a new format. Ending the header when its export ends whole can't work: a coordinator doesn't know what a client got.

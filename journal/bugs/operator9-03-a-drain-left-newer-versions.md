@@ -6,7 +6,7 @@
 
 **Fix.** `UnplacedFiles` lists what a restore has forgotten, and what that shares. The healer copies it off a draining worker, and `drained` and `forget` wait for that.
 
-**What is left.** Such files are not copied again when a worker dies.
+For a worker that dies, see [restores](restores-forgotten-files-were-not-repaired.md).
 
 **Cost.** In a restored cluster a drain also moves files that nobody may want.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Only format 6 notes a backup.
 
-**Fix.** The raise to format 6 counts as one. Segments with an older format of chunks are now never kept, or their conversion wouldn't free them.
+**Fix.** The raise to format 6 counts as one.
 
 **What is left.** An append between that backup and the raise, as while a voter is down, still frees its base.
 

@@ -9,7 +9,7 @@
 **Fix.** `UnplacedFiles` reads the manifests of the uploads that a restored catalog doesn't know, and the sweeper keeps each segment that one names. While three machines haven't said what they hold, or such a manifest can't be read, it keeps everything from before the restore.
 Workers that the backup lacks can't be asked until they register. So no compaction of a restored version begins until its retention is set again.
 
-**What is left.** An `rm` or a `keep` before those workers have started can still free what a version that lies only on them shares.
+For an `rm` or a `keep` before those workers have started, see [restores](restores-workers-and-drains-after-the-backup.md).
 
 **Cost.** Space, until the operator deletes the forgotten folders. The healer of a restored cluster lists each such folder once.
 

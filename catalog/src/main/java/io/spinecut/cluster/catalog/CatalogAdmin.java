@@ -221,8 +221,18 @@ public final class CatalogAdmin {
 
   /** Saves everything acknowledged before this call. The file appears whole or not at all. */
   public void backup(Path file) throws IOException {
+    backupUnconfirmed(file);
+    confirmBackup();
+  }
+
+  /** The same for a file that has yet to reach the operator. */
+  public void backupUnconfirmed(Path file) throws IOException {
     Refusals.orThrow(tick());
     save(file, CatalogVoterGrpc.newBlockingStub(channels.apply(calls.leader())).backup(NONE));
+  }
+
+  /** The last backup is safe, so what is kept for an earlier one may go. */
+  public void confirmBackup() {
     Refusals.orThrow(tick(Command.newBuilder().setBackedUp(true)));
   }
 

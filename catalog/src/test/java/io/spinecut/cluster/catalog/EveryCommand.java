@@ -188,7 +188,9 @@ final class EveryCommand {
   private void addLimitedToken() {
     var grant = Token.newBuilder().setUser(USER).setRole(Token.Role.READ).setDocuments("d*");
     long end = StoredLogWriter.WALL + Duration.ofDays(12).toMillis();
-    catalog.addToken(grant.setExpiresAt(end).build(), Tokens.hash("limited" + requests++));
+    catalog.addToken(
+        grant.setExpiresAt(end).setLifetimeMillis(LEASE.toMillis()).build(),
+        Tokens.hash("limited" + requests++));
   }
 
   private long latest(String document) {

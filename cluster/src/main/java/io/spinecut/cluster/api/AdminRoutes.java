@@ -12,6 +12,7 @@ import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Health;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -133,8 +134,11 @@ public final class AdminRoutes {
   private void backup(Context context) throws IOException {
     Path file = scratch.resolve("backup-" + UUID.randomUUID());
     try {
-      voters.backup(file);
-      Files.copy(file, ApiServer.stream(context, "application/octet-stream"));
+      voters.backupUnconfirmed(file);
+      OutputStream reply = ApiServer.stream(context, "application/octet-stream");
+      Files.copy(file, reply);
+      reply.flush();
+      voters.confirmBackup();
     } finally {
       Files.deleteIfExists(file);
     }

@@ -125,7 +125,12 @@ public final class Guard {
         // It may take effect though this process doesn't live to write its last line.
         Map<String, Object> begun = new LinkedHashMap<>(fields);
         begun.put("status", HttpStatus.PROCESSING.getCode());
-        log.record(begun);
+        // A range changes nothing until its upload commits.
+        if (route.method().equals(HandlerType.PUT) && route.path().startsWith("/v1/uploads/")) {
+          log.record(begun);
+        } else {
+          log.recordDurably(begun);
+        }
       }
       route.handler().handle(context, caller);
     } catch (IOException | RuntimeException | Error e) {

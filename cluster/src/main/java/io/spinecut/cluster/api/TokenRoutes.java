@@ -38,7 +38,7 @@ public final class TokenRoutes {
   /** Refuses with {@code TOKEN_EXPIRED}. */
   public static Caller holderOf(Token token, Instant now) {
     Instant end = Instant.ofEpochMilli(token.getExpiresAt());
-    if (token.getExpiresAt() != 0 && !now.isBefore(end)) {
+    if (token.getExpired() || (token.getExpiresAt() != 0 && !now.isBefore(end))) {
       throw new SpinecutException(
           SpinecutException.Kind.UNAUTHENTICATED, "TOKEN_EXPIRED", "the token expired at " + end);
     }
@@ -55,7 +55,7 @@ public final class TokenRoutes {
     Token asked = grant(Requests.body(context, "user", "role", "documents", "expiresInSeconds"));
     long end = caller.expiresAt();
     boolean outlastsMaker = end != 0 && (asked.getExpiresAt() == 0 || asked.getExpiresAt() > end);
-    Token grant = outlastsMaker ? asked.toBuilder().setExpiresAt(end).build() : asked;
+    Token grant = withLifetime(outlastsMaker ? asked.toBuilder().setExpiresAt(end).build() : asked);
     if (!grant.getDocuments().isEmpty() || grant.getExpiresAt() != 0) {
       // A coordinator of an earlier release would admit the token and pass over its limits.
       Backlog.requireUpgraded(view, "tokens with limits");
@@ -64,6 +64,11 @@ public final class TokenRoutes {
     Token token = tickets.carryOut(context, it -> it.addToken(grant, Tokens.hash(secret)));
     Guard.audit(context, "token", describe(token));
     Json.reply(context, 201, describe(token).put("token", secret));
+  }
+
+  private static Token withLifetime(Token grant) {
+    long left = Math.max(1, grant.getExpiresAt() - Instant.now().toEpochMilli());
+    return grant.getExpiresAt() == 0 ? grant : grant.toBuilder().setLifetimeMillis(left).build();
   }
 
   private static Token grant(JsonNode body) {

@@ -2,6 +2,7 @@ package io.spinecut.cluster.security;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.spinecut.cluster.io.DurableFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,11 +19,15 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -45,18 +50,39 @@ public final class AuditLog implements AutoCloseable {
 
   private final Path dir;
   private final InstantSource clock;
+  private final Sync sync;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("audit").factory());
+
+  /** Its one thread ends when idle. A sync that nobody waits for any more is skipped. */
+  private final Executor syncer =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().name("audit-sync").factory());
+
   private final Semaphore room = new Semaphore(BACKLOG_BYTES);
   private final AtomicLong failures = new AtomicLong();
 
   /** Set from a wait in vain until the writer gets on. Meanwhile nobody waits. */
   private volatile boolean stalled;
 
-  private @Nullable LocalDate day;
+  private volatile @Nullable LocalDate day;
   private @Nullable OutputStream out;
 
+  interface Sync {
+    void of(Path path) throws IOException;
+  }
+
   public AuditLog(Path dir, InstantSource clock) {
+    this(dir, clock, DurableFiles::sync);
+  }
+
+  AuditLog(Path dir, InstantSource clock, Sync sync) {
+    this.sync = sync;
     this.dir = dir;
     this.clock = clock;
   }
@@ -68,6 +94,31 @@ public final class AuditLog implements AutoCloseable {
     if (!room.tryAcquire(line.length) || !perform(() -> write(now, line))) {
       failures.incrementAndGet();
     }
+  }
+
+  /** The same for a line that must outlast a power cut. Other lines don't wait for its sync. */
+  public void recordDurably(Map<String, Object> fields) {
+    record(fields);
+    if (!stalled && day instanceof LocalDate today) {
+      CompletableFuture.runAsync(() -> sync(today), syncer)
+          .completeOnTimeout(null, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+    }
+  }
+
+  private void sync(LocalDate today) {
+    try {
+      if (Files.isRegularFile(fileOf(today))) {
+        sync.of(fileOf(today));
+        sync.of(dir);
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot sync the audit log in {}: {}", dir, e.toString());
+    }
+  }
+
+  private Path fileOf(LocalDate date) {
+    return dir.resolve(date + ".jsonl");
   }
 
   public long failures() {
@@ -125,7 +176,7 @@ public final class AuditLog implements AutoCloseable {
       closeFile();
       Files.createDirectories(
           dir, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-      Path file = dir.resolve(today + ".jsonl");
+      Path file = fileOf(today);
       if (Files.isRegularFile(file)) {
         dropTornLine(file);
       }

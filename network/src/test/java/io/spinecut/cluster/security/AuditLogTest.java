@@ -12,7 +12,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +36,19 @@ class AuditLogTest {
       await(() -> Files.readString(file).contains("bo") || log.failures() > 1);
     }
     assertThat(file).hasContent(whole + "{\"time\":\"1970-01-01T00:00:00Z\",\"user\":\"bo\"}\n");
+  }
+
+  @Test
+  void aChangesLineIsSyncedWithItsFolder(@TempDir Path dir) {
+    Set<String> synced = ConcurrentHashMap.newKeySet();
+    AuditLog.Sync noting = path -> synced.add(path.equals(dir) ? "folder" : Files.readString(path));
+    try (AuditLog log = new AuditLog(dir, InstantSource.fixed(Instant.EPOCH), noting)) {
+      await(() -> {
+        log.recordDurably(Map.of("user", "ada"));
+        return synced.contains("folder");
+      });
+    }
+    assertThat(synced).anyMatch(it -> it.contains("ada"));
   }
 
   /** A request waits only briefly for its line, and this machine may be busy. */

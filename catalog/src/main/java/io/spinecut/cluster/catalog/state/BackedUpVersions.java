@@ -1,6 +1,7 @@
 package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.Int64Value;
+import io.spinecut.cluster.catalog.proto.BackedUpVersion;
 import io.spinecut.cluster.catalog.proto.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,18 +20,18 @@ final class BackedUpVersions {
   /** The revision of the last backup that was begun. */
   private final Table<Int64Value> lastBegun;
 
-  /** The same for the last whose file was written. */
-  private final Table<Int64Value> lastSaved;
+  /** The revision of each whose file was written. */
+  private final Table<Int64Value> saved;
 
-  /** The number and revision of each version to keep, by document and number. */
-  private final Table<Version> kept;
+  /** By document and number. */
+  private final Table<BackedUpVersion> kept;
 
   BackedUpVersions(Store store, Timeline timeline, Segments segments) {
     this.timeline = timeline;
     this.segments = segments;
     lastBegun = new Table<>(store, "last-backup", Int64Value.parser());
-    lastSaved = new Table<>(store, "saved-backup", Int64Value.parser());
-    kept = new Table<>(store, "backed-up", Version.parser());
+    saved = new Table<>(store, "saved-backups", Int64Value.parser());
+    kept = new Table<>(store, "backed-up", BackedUpVersion.parser());
   }
 
   void noteBegun() {
@@ -40,29 +41,42 @@ final class BackedUpVersions {
   }
 
   void noteSaved() {
-    lastBegun.get().ifPresent(lastSaved::put);
+    lastBegun.get().ifPresent(at -> saved.put(at, Table.ordered(at.getValue())));
   }
 
   /** Call it when an append commits. A backup that failed displaces none that was saved. */
   void noteAppendTo(Version base) {
     String name = base.getDocument();
-    if (!covers(lastBegun, base) || isKept(name, base.getNumber())) {
+    long backup = lastBegun.get().map(Int64Value::getValue).orElse(-1L);
+    if (backup < base.getCommittedRevision() || isKept(name, base.getNumber())) {
       return;
     }
-    List<Version> earlier = kept.values(name);
-    if (earlier.size() == KEPT_BACKUPS) {
-      Version spare = covers(lastSaved, earlier.getLast()) ? earlier.getFirst() : earlier.getLast();
-      release(name, spare.getNumber());
-    }
-    var brief =
-        Version.newBuilder()
+    var newest =
+        BackedUpVersion.newBuilder()
             .setNumber(base.getNumber())
-            .setCommittedRevision(base.getCommittedRevision());
-    kept.put(brief.build(), name, Table.ordered(base.getNumber()));
+            .setFirst(base.getCommittedRevision())
+            .setLast(backup)
+            .build();
+    int room = KEPT_BACKUPS - (isSaved(newest) ? 1 : 0);
+    for (BackedUpVersion earlier : kept.values(name).reversed()) {
+      if (room > 0 && isSaved(earlier)) {
+        room--;
+      } else {
+        release(name, earlier.getNumber());
+      }
+    }
+    kept.put(newest, name, Table.ordered(base.getNumber()));
   }
 
-  private static boolean covers(Table<Int64Value> backup, Version version) {
-    return backup.get().filter(at -> at.getValue() >= version.getCommittedRevision()).isPresent();
+  private boolean isSaved(BackedUpVersion version) {
+    boolean[] found = {false};
+    saved.scanFrom(
+        Table.ordered(version.getFirst()),
+        (_, at) -> {
+          found[0] = at.getValue() <= version.getLast();
+          return false;
+        });
+    return found[0];
   }
 
   private boolean isKept(String name, long number) {

@@ -22,7 +22,8 @@ final class Timeline {
     HOLD,
     ANSWER,
     REQUEST,
-    SWEEP
+    SWEEP,
+    TOKEN
   }
 
   /** A timer that is due. */

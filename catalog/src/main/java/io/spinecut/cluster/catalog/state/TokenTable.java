@@ -98,8 +98,16 @@ public final class TokenTable {
   Token add(Token token) {
     Limits.checkPresent("user's name", token.getUser());
     String id = id(token.getHash());
+    if (timeline.isFormat6() && token.getLifetimeMillis() > 0 && get(id).isEmpty()) {
+      timeline.schedule(timeline.now() + token.getLifetimeMillis(), Timeline.Purpose.TOKEN, id);
+    }
     return get(id)
         .orElseGet(() -> save(token.toBuilder().setId(id).setCreatedAt(timeline.wallMillis())));
+  }
+
+  /** From now on, no coordinator's wrong clock can admit it. */
+  void expire(String id) {
+    get(id).ifPresent(token -> save(token.toBuilder().setExpired(true)));
   }
 
   Token revoke(String id) {

@@ -42,17 +42,20 @@ class BackedUpVersionsTest {
     catalog.setRetention("doc", 1);
     state.apply(Command.newBuilder().setRaiseFormat(6).build());
     var tick = Command.newBuilder().setTick(Command.None.getDefaultInstance()).build();
-    String latest = saved;
+    String second = commit(new Catalog.Sharing(saved, List.of()));
+    state.apply(tick.toBuilder().setBacksUp(true).build());
+    state.apply(tick.toBuilder().setBackedUp(true).build());
+    String latest = second;
     for (int night = 0; night < 4; night++) {
       latest = commit(new Catalog.Sharing(latest, List.of()));
       state.apply(tick.toBuilder().setBacksUp(true).build());
     }
-    assertThat(catalog.uploadStates(List.of(saved))).containsExactly(Upload.State.SHARED);
+    assertThat(catalog.uploadStates(List.of(saved, second))).containsOnly(Upload.State.SHARED);
 
     state.apply(tick.toBuilder().setBackedUp(true).build());
     commit(new Catalog.Sharing(latest, List.of()));
-    assertThat(catalog.uploadStates(List.of(saved, latest)))
-        .containsExactly(Upload.State.DELETED, Upload.State.SHARED);
+    assertThat(catalog.uploadStates(List.of(saved, second, latest)))
+        .containsExactly(Upload.State.DELETED, Upload.State.SHARED, Upload.State.SHARED);
   }
 
   private String commit(Catalog.Sharing sharing) {

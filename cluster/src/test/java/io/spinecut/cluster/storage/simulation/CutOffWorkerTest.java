@@ -73,6 +73,32 @@ final class CutOffWorkerTest {
   }
 
   @Test
+  void aDeadServerDoesNotTieTheNextFetchToOneWorker() {
+    stage.addWorkers(3);
+    var file = RemoteFile.newBuilder().setUrl("s3://data/a.xml").setTag("e").setBytes(4);
+    List<String> readers = new ArrayList<>();
+    FetchService onlyLists =
+        (address, task, replies) -> {
+          if (!task.hasList()) {
+            readers.add(address);
+            throw SpinecutException.unavailable(RemoteFiles.UNAVAILABLE, "no route");
+          }
+          replies.accept(FetchReply.newBuilder().addFiles(file).build());
+        };
+    Fetches fetches = stage.coordinator.uploads().fetches(onlyLists);
+    for (String key : List.of("first", "second")) {
+      readers.clear();
+      var request = new Uploads.Request("ada", "d", key, OptionalLong.empty(), Format.XML, 0);
+      var order =
+          new Fetches.Order(
+              request, "", List.of(file.getUrl()), Optional.empty(), false, null, () -> {});
+      assertThatThrownBy(() -> stage.coordinator.run(() -> fetches.fetch(order)))
+          .hasMessageContaining("no route");
+      assertThat(readers.stream().distinct()).hasSize(3);
+    }
+  }
+
+  @Test
   void aFileThatWasBegunWholeIsNotResumedInRanges() {
     stage.addWorkers(3);
     var file = RemoteFile.newBuilder().setUrl("s3://data/a.xml").setTag("e").setBytes(4);

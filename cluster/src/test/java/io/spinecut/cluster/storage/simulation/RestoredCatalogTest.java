@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore does to versions that share files, and to those that it has forgotten. */
 final class RestoredCatalogTest {
@@ -380,6 +381,21 @@ final class RestoredCatalogTest {
       assertThat(document.health().underReplicated()).isZero();
       document.assertExact(document.latest());
     }
+  }
+
+  @Test
+  @ExpectedToFail("backups/01: nothing is kept for a backup before the last two")
+  void andSoDoesAnEarlierOne() {
+    document.ingest("<a/>", "<b/>");
+    catalog.setRetention(NAME, 1);
+    Runnable oldest = document.backUp();
+    for (int day = 0; day < 3; day++) {
+      document.append(RECORDS);
+      var _ = document.backUp();
+    }
+    document.settle();
+    oldest.run();
+    document.assertExact(document.latest());
   }
 
   @Test

@@ -1,0 +1,11 @@
+# operator10/08: a dead worker's replacement was never filled
+
+**Found by** a model testing the operator's tools. The fix of upgrade/06 caused it.
+
+**Cause.** `forget` drains a dead worker, and a new disk under that name inherited the drain.
+
+**Fix.** From format 6, a drain that was ordered while its worker was dead ends with that disk.
+
+**Cost.** An operator who wants the new disk drained too must say so again.
+
+**Test.** `MandatesTest.theDrainOfADeadWorkerEndsWithItsDisk`.

@@ -1,0 +1,13 @@
+# restores: a restore forgot the later workers and drains
+
+**Found by** a model testing the operator's tools. Drained workers took copies again. An `rm` or `keep` freed chunks that a newer version shared, if that lay on workers that had not started yet.
+
+**Cause.** Only the catalog knew the workers, so it couldn't wait for those that its backup lacked.
+
+**Fix.** The healer has workers on eight machines keep the list (`WorkerListKeepers`), and hands it back before it deletes anything. The catalog lists the missing workers as dead, and orders the drains again (`WorkerLists`). An operator's order since the restore stands.
+
+At first every drain came back. With one in the backup that had since been undone, two machines were left, and `ClusterDrainTest` hung. No drain that would leave fewer than three is ordered now.
+
+**Cost.** Eight small synced writes when a worker joins, drains or leaves. A change in the last seconds before the loss may be missed.
+
+**Test.** `RestoredCatalogTest.itWaitsForWorkersThatJoinedAfterTheBackup` and `aDrainOutlastsARestoreUntilItIsUndone`.
