@@ -12,6 +12,8 @@ The next had 94 waiting for the tokens, since the catalog's calls need those car
 - `Planning` runs a few at a time on platform threads. A query takes its place first, so one that overload sheds is never planned.
 - `wait` counts from the request's arrival. It bounds the wait for the catalog too, though to no less than 5 s (`CallerDeadline`). Large pins are exempt: one that is given up is sent again.
 
+The check then passed twice, and both earlier runs had also failed their quiet user. His first answer still took 11 and 15 s of the 20 allowed, behind what the rush had started. The first refusals took up to 5 s.
+
 **Cost.** Two more changes of thread for each query. A text that is refused holds a place while it is planned.
 
 **Left.** Exports by path, appends' targets, `--into` and `nest` still plan on their own threads.

@@ -14,4 +14,4 @@ First come, first served would drop the work of a long query after a short pause
 
 **Left.** A later page, or a storing after the answer, still runs on each coordinator that is asked for it.
 
-**Test.** `RivalsTest`. On five cores the script's query is too short for it to tell.
+**Test.** `RivalsTest`. The script holds on two cores. On five, its query was too short for it to tell.

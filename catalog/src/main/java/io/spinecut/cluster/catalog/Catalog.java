@@ -255,10 +255,10 @@ public interface Catalog extends AutoCloseable {
    * The same for a query whose other rows are about to be wanted. From format 6, {@link
    * #resolveAgain} finds these versions for that long, unless a user removes one.
    */
-  void holdForRows(QueryVersions pinned, Duration hold);
+  void holdForRows(String user, QueryVersions pinned, Duration hold);
 
-  /** Does {@link #resolve} for the same names and numbers, in one entry. */
-  QueryVersions resolveAgain(QueryVersions pinned, Duration hold);
+  /** Does {@link #resolve} for the same names and numbers, in one entry. Users take turns. */
+  QueryVersions resolveAgain(String user, QueryVersions pinned, Duration hold);
 
   /** Removes every version and aborts the document's open uploads. Returns their numbers. */
   List<Version> removeDocument(String document);

@@ -288,13 +288,13 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
-  public void holdForRows(QueryVersions pinned, Duration hold) {
-    readers.holdForRows(pinned, hold);
+  public void holdForRows(String user, QueryVersions pinned, Duration hold) {
+    readers.holdForRows(user, pinned, hold);
   }
 
   @Override
-  public QueryVersions resolveAgain(QueryVersions pinned, Duration hold) {
-    return readers.resolveAgain(pinned, hold);
+  public QueryVersions resolveAgain(String user, QueryVersions pinned, Duration hold) {
+    return readers.resolveAgain(user, pinned, hold);
   }
 
   @Override

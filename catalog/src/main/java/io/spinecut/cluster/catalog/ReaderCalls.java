@@ -95,7 +95,7 @@ final class ReaderCalls {
           Version.newBuilder()
               .setDocument(asked.getDocument())
               .setNumber(asked.getRequestedVersion());
-      return resolveAgain(QueryVersions.of(only.build()), hold);
+      return resolveAgain(asked.getUser(), QueryVersions.of(only.build()), hold);
     }
     if (!hasFormat(QueryVersions.HOLDING_FORMAT)) {
       return resolveByPin(asked, hold);
@@ -119,23 +119,19 @@ final class ReaderCalls {
     }
   }
 
-  QueryVersions resolveAgain(QueryVersions pinned, Duration hold) {
+  QueryVersions resolveAgain(String user, QueryVersions pinned, Duration hold) {
     return pinned.with(
-        resolveAll(
-            pinned.all(), Command.VersionName.Builder::setPinnedUploadId, hold, "later pages"));
+        resolveAll(pinned.all(), Command.VersionName.Builder::setPinnedUploadId, hold, user));
   }
 
   List<Version> holdAll(List<Version> versions, Duration hold) {
     return resolveAll(versions, Command.VersionName.Builder::setUploadId, hold, "renewed holds");
   }
 
-  void holdForRows(QueryVersions pinned, Duration hold) {
+  void holdForRows(String user, QueryVersions pinned, Duration hold) {
     var _ =
         resolveAll(
-            pinned.all(),
-            (name, files) -> name.setUploadId(files).setForRows(true),
-            hold,
-            "wanted rows");
+            pinned.all(), (name, files) -> name.setUploadId(files).setForRows(true), hold, user);
   }
 
   private List<Version> resolveAll(

@@ -9,9 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.MemoryStore;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -58,5 +60,36 @@ class WideCommandsTest {
       each.join();
     }
     assertThat(catalog.recentQueries(USER)).hasSize(20);
+  }
+
+  @Test
+  void norDoOneReadersPages() throws InterruptedException {
+    CatalogState state = new CatalogState(new MemoryStore());
+    Thread test = Thread.currentThread();
+    CountDownLatch inTheLog = new CountDownLatch(2);
+    CompletableFuture<Boolean> applied = new CompletableFuture<>();
+    Catalog catalog =
+        InProcessCatalog.create(
+            () -> 0,
+            1,
+            command -> {
+              if (!Thread.currentThread().equals(test)) {
+                inTheLog.countDown();
+                applied.join();
+              }
+              return state.apply(command);
+            });
+    registerWorkers(catalog, 3);
+    IntStream.range(0, 20).forEach(at -> ingest(catalog, "a" + at));
+    QueryVersions wide = QueryVersions.of(catalog.pin(onCollection("q", "a0", "*"), LEASE));
+    try {
+      for (int page = 0; page < 20; page++) {
+        Thread.startVirtualThread(() -> catalog.resolveAgain(USER, wide, LEASE));
+      }
+      inTheLog.await();
+      assertThat(catalog.resolveAgain("bob", wide, LEASE).all()).hasSize(20);
+    } finally {
+      applied.complete(true);
+    }
   }
 }

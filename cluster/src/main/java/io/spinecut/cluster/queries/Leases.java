@@ -23,7 +23,7 @@ final class Leases implements AutoCloseable {
   static final Duration KEEP_ANSWER = Duration.ofHours(24);
 
   /** Time for a client that has a first page to ask for the other rows, on any coordinator. */
-  private static final Duration UNTIL_ROWS_ARE_WANTED = Duration.ofSeconds(30);
+  static final Duration UNTIL_ROWS_ARE_WANTED = Duration.ofSeconds(30);
 
   /** A renewal is also how a coordinator learns that another has cancelled or answered the ID. */
   private static final Duration RENEW_RUNNING = Duration.ofSeconds(1);
@@ -110,12 +110,13 @@ final class Leases implements AutoCloseable {
 
   /**
    * Keeps the versions of a table past its record, since all of its rows are about to be wanted.
+   * The ledger does that too, but not before format 6, or for an answer that comes with its pin.
    */
-  Evaluation.Shortcut holdingForRows(Evaluation.Shortcut inner) {
+  Evaluation.Shortcut holdingForRows(String user, Evaluation.Shortcut inner) {
     return (versions, compute, stopped) -> {
       QueryOutcome outcome = inner.get(versions, compute, stopped);
       try {
-        catalog.holdForRows(versions, UNTIL_ROWS_ARE_WANTED);
+        catalog.holdForRows(user, versions, UNTIL_ROWS_ARE_WANTED);
       } catch (SpinecutException removedOrUnreachable) {
         // The pin or the record, which comes next, decides what that means.
       }
@@ -126,12 +127,15 @@ final class Leases implements AutoCloseable {
   /** Throws {@code NOT_FOUND} instead if no later page could be computed any more. */
   void renewForRows(QueryEntry entry) {
     var _ = hold(entry);
-    catalog.holdForRows(QueryVersions.of(entry), UNTIL_ROWS_ARE_WANTED);
+    catalog.holdForRows(entry.getUser(), QueryVersions.of(entry), UNTIL_ROWS_ARE_WANTED);
   }
 
   /** Holds the versions of a query that has its answer, for a later page. */
   QueryEntry hold(QueryEntry entry) {
-    return catalog.resolveAgain(QueryVersions.of(entry), LEASE).putInto(entry.toBuilder()).build();
+    return catalog
+        .resolveAgain(entry.getUser(), QueryVersions.of(entry), LEASE)
+        .putInto(entry.toBuilder())
+        .build();
   }
 
   /**

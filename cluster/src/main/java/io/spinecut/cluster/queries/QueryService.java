@@ -313,6 +313,7 @@ public final class QueryService implements AutoCloseable {
 
   private QueryState begin(Start start, QueryEntry unnamed, Request request, Duration wait) {
     Query query = start.query;
+    boolean holdsRows = (request.storing() != null || request.hold()) && !query.givesScalar();
     QueryEntry asked = NamedDocuments.addTo(unnamed, query);
     Duration timeout = request.timeout();
     boolean needsAllRows = request.storing() != null && !query.givesScalar();
@@ -320,10 +321,7 @@ public final class QueryService implements AutoCloseable {
         reuse != null && request.reuse()
             ? reuse.shortcut(asked, start.key.label(), needsAllRows)
             : Evaluation.Shortcut.NONE;
-    start.shortcut =
-        needsAllRows || (request.hold() && !query.givesScalar())
-            ? leases.holdingForRows(reusing)
-            : reusing;
+    start.shortcut = holdsRows ? leases.holdingForRows(asked.getUser(), reusing) : reusing;
     start.awaitTurn(start.leftOf(Collections.min(List.of(LONGEST_UNPINNED, timeout, wait))));
     Duration patience = Collections.min(List.of(Speculation.LONGEST, timeout, wait));
     Speculation.Early early =
@@ -332,7 +330,8 @@ public final class QueryService implements AutoCloseable {
             .filter(_ -> asked.getOptions().size() <= MOST_SPECULATED_OPTION_BYTES)
             .flatMap(version -> start.tryOn(version, patience))
             .orElse(null);
-    Speculation.Pinned pinned = speculation.pin(asked, early);
+    Speculation.Pinned pinned =
+        speculation.pin(asked, early, holdsRows ? Leases.UNTIL_ROWS_ARE_WANTED : Duration.ZERO);
     return early != null && pinned.recorded()
         ? executions.answered(start.key, pinned.entry(), early.outcome(), start.nanos)
         : start.run(pinned.entry(), request.storing(), timeout, wait);

@@ -62,7 +62,7 @@ final class Recorder {
       if (failure.kind() != Kind.NOT_FOUND) {
         throw failure;
       }
-      var _ = catalog.resolveAgain(QueryVersions.of(entry), Leases.LEASE);
+      var _ = catalog.resolveAgain(entry.getUser(), QueryVersions.of(entry), Leases.LEASE);
       throw outdated(failure);
     }
   }

@@ -91,8 +91,13 @@ final class Speculation {
 
   /** Pins the query, and offers the outcome that it already has, if any. */
   Pinned pin(QueryEntry asked, @Nullable Early early) {
+    return pin(asked, early, Duration.ZERO);
+  }
+
+  /** The same, and has a later answer hold its versions for that long. */
+  Pinned pin(QueryEntry asked, @Nullable Early early, Duration forRows) {
     ByteString answer = early == null ? ByteString.EMPTY : Outcomes.encode(early.outcome);
-    Proposal.Builder proposal = Proposal.newBuilder();
+    Proposal.Builder proposal = Proposal.newBuilder().setRowsMillis(forRows.toMillis());
     if (early != null && answer.size() <= Conventions.MAX_ANSWER_BYTES) {
       proposal
           .setUploadId(early.versions.own().getUploadId())

@@ -29,7 +29,7 @@ final class Documents implements QueryVersions.Source {
   private static final String ANYONE = "anyone";
 
   /** The same, for a table whose other rows may yet be asked for. */
-  private static final String ROWS = "rows";
+  static final String ROWS = "rows";
 
   /** Queries that started before their pin may be reading the files that a conversion retires. */
   private static final long RETIRED_MILLIS = 10_000;

@@ -2,6 +2,7 @@ package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Proposal;
@@ -40,11 +41,15 @@ final class Ledger {
   /** The IDs that have not expired, by user, newest first. */
   private final Table<StringValue> history;
 
+  /** For a running query whose other rows will be wanted, how long its answer is to hold them. */
+  private final Table<Int64Value> wantedRows;
+
   Ledger(Store store, Timeline timeline, Documents documents) {
     this.timeline = timeline;
     this.documents = documents;
     entries = new Table<>(store, "query", QueryEntry.parser());
     options = new Table<>(store, "options", BytesValue.parser());
+    wantedRows = new Table<>(store, "wanted-rows", Int64Value.parser());
     history = new Table<>(store, "history", StringValue.parser());
   }
 
@@ -130,6 +135,10 @@ final class Ledger {
     }
     if (entry.getDormant() && !isDoubtful(entry) && listed(entry) instanceof QueryVersions same) {
       entry = create(asked, request, fingerprint, () -> same);
+    }
+    long rowsMillis = pin.getProposal().getRowsMillis();
+    if (timeline.isFormat6() && rowsMillis > 0 && entry.getState() == QueryEntry.State.RUNNING) {
+      wantedRows.put(Int64Value.of(rowsMillis), entry.getUser(), entry.getId());
     }
     return renew(entry, pin.getLeaseMillis());
   }
@@ -284,6 +293,7 @@ final class Ledger {
     if (entry.getOptionsApart()) {
       options.delete(entry.getUser(), entry.getId());
     }
+    var _ = takeRowsMillis(entry);
     history.delete(historyKey(entry));
     timeline.cancel(entry.getKeptUntil(), Timeline.Purpose.ANSWER, entry.getUser(), entry.getId());
     release(entry);
@@ -334,6 +344,12 @@ final class Ledger {
     if (entry.getState() != QueryEntry.State.RUNNING) {
       return entry;
     }
+    long rowsMillis = takeRowsMillis(entry);
+    if (state == QueryEntry.State.DONE && rowsMillis > 0) {
+      heldIds(entry).stream()
+          .filter(id -> documents.holdGoesOn(id, holder(entry)))
+          .forEach(id -> documents.hold(id, Documents.ROWS, rowsMillis));
+    }
     release(entry);
     return save(withExpiry(entry, keepMillis).setState(state).setAnswer(answer));
   }
@@ -345,6 +361,12 @@ final class Ledger {
   private QueryEntry expireIfRestored(QueryEntry entry) {
     boolean running = entry.getState() == QueryEntry.State.RUNNING;
     return running && isDoubtful(entry) ? expire(entry) : entry;
+  }
+
+  private long takeRowsMillis(QueryEntry entry) {
+    Optional<Int64Value> millis = wantedRows.get(entry.getUser(), entry.getId());
+    millis.ifPresent(_ -> wantedRows.delete(entry.getUser(), entry.getId()));
+    return millis.map(Int64Value::getValue).orElse(0L);
   }
 
   private boolean isDoubtful(QueryEntry entry) {

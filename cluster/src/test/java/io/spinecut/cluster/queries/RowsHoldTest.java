@@ -1,0 +1,83 @@
+package io.spinecut.cluster.queries;
+
+import static io.spinecut.cluster.catalog.Samples.LEASE;
+import static io.spinecut.cluster.catalog.Samples.USER;
+import static io.spinecut.cluster.catalog.Samples.bytes;
+import static io.spinecut.cluster.catalog.Samples.ingest;
+import static io.spinecut.cluster.catalog.Samples.placement;
+import static io.spinecut.cluster.catalog.Samples.registerWorkers;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.Catalog;
+import io.spinecut.cluster.catalog.InProcessCatalog;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.QueryVersions;
+import io.spinecut.query.syntax.Parameters;
+import io.spinecut.tree.error.SpinecutException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A table is asked for with a hold, and a coordinator that never saw that request answers it. */
+class RowsHoldTest {
+  private final AtomicLong millis = new AtomicLong();
+  private final Catalog catalog = InProcessCatalog.create(millis::get);
+
+  @ParameterizedTest
+  @CsvSource({"//a, false", "//a, true", "collection('*')//a, false", "collection('*')//a, true"})
+  void itsVersionOutlastsRetentionForAWhile(String text, boolean converted) {
+    registerWorkers(catalog, 3);
+    ingest(catalog, "doc");
+    ingest(catalog, "other");
+    catalog.setRetention("doc", 1);
+    QueryEntry pinned = askAndLoseTheCoordinator(text);
+    if (converted) {
+      catalog.convert(pinned.getVersion().getUploadId(), placement(), ByteString.EMPTY);
+      catalog.renew(pinned, LEASE);
+    }
+    ingest(catalog, "doc");
+    QueryVersions read =
+        QueryVersions.of(catalog.record(USER, "q", bytes("rows"), Leases.KEEP_ANSWER));
+
+    assertThat(catalog.resolveAgain(USER, read, Duration.ZERO).own().getNumber()).isOne();
+
+    for (int second = 0; second < 60; second++) {
+      millis.addAndGet(1_000);
+      var _ = catalog.members();
+    }
+    assertThatThrownBy(() -> catalog.resolveAgain(USER, read, LEASE))
+        .isInstanceOf(SpinecutException.class);
+    assertThat(catalog.upload(read.own().getUploadId()).orElseThrow().getState())
+        .isEqualTo(Upload.State.DELETED);
+  }
+
+  private QueryEntry askAndLoseTheCoordinator(String text) {
+    var request =
+        new QueryService.Request(
+            "doc",
+            Conventions.LATEST,
+            OptionalLong.empty(),
+            text,
+            Parameters.NONE,
+            10,
+            QueryService.DEFAULT_TIMEOUT,
+            null,
+            true,
+            false,
+            0,
+            "");
+    CompletableFuture<Evaluator.Opened> opened = new CompletableFuture<>();
+    try (var queries = new QueryService(catalog, (_, _) -> opened.join(), (_, _, _) -> {}, 4, 4)) {
+      return queries.submit(USER, "q", request, Duration.ZERO).entry();
+    } finally {
+      opened.cancel(false);
+    }
+  }
+}
