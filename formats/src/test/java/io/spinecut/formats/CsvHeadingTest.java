@@ -69,6 +69,10 @@ class CsvHeadingTest {
           a,1,2/b,3,4 ~ needs a heading
           ida,2000/max,350 ~ needs a heading
           K4,10/1001,20 ~ needs a heading
+          1,User/2,Admin ~ needs a heading
+          user,0/admin,1 ~ needs a heading
+          1,Ann,Product,Berlin/2,Bob,Sales,Bern ~ needs a heading
+          Product,2000/Sales,312.50/Legal,1.5/Other,2.5 ~ needs a heading
           A1,10,20/1001,30,40 ~ needs a heading
           Ida,2000/Max,350/Eva,20 ~ needs a heading
           Ida,2023/Max,1350/Eva,2500 ~ needs a heading

@@ -132,7 +132,8 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
                   && wordsAboveData().allMatch(it -> it.matches("[A-Z0-9-]+"))));
     }
     if (areYears
-        && (columns().anyMatch(this::isNameOfWords)
+        && suspects.stream().allMatch(CsvSample::isRecentYear)
+        && (isNameOfWords(0)
             || columns().filter(this::isLikeItsCells).allMatch(this::isYearAboveOtherSizes))) {
       return false;
     }
@@ -152,15 +153,30 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
     return name.matches("[\\p{Ll}_]+");
   }
 
+  /** But for 2000, which is as often an amount. */
+  private static boolean isRecentYear(String name) {
+    return name.strip().matches("199\\d|200[1-9]|20[1-3]\\d");
+  }
+
+  /**
+   * Whether the last column may be the sizes of groups, which pandas heads with 0, and doesn't
+   * count on from that.
+   */
+  private boolean isAboveCounts() {
+    return names.getLast().equals("0")
+        && isInSmallLetters(names.getFirst())
+        && !fitting().isEmpty()
+        && !fitting().getFirst().getLast().equals("1")
+        && fitting().stream().allMatch(row -> row.getLast().matches("[1-9]\\d*"));
+  }
+
   /** A first row seldom has just a recent year where most others have far more or far less. */
   private boolean isYearAboveOtherSizes(int column) {
     long near =
         fitting().stream()
             .filter(row -> row.get(column).strip().matches("[123]\\d{3}(\\.\\d*)?"))
             .count();
-    return names.get(column).strip().matches("199\\d|200[1-9]|20[1-3]\\d")
-        && fitting().size() > 1
-        && 2 * near < fitting().size();
+    return fitting().size() > 1 && 2 * near < fitting().size();
   }
 
   private static boolean isSeries(List<BigDecimal> numbers) {
@@ -174,7 +190,7 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
     int first = !numbers.isEmpty() && numbers.getFirst().signum() == 0 ? 0 : 1;
     return (numbers.size() < names.size() || first == 0)
         && (numbers.size() >= SHORTEST_COUNT
-            || columns().anyMatch(this::isNameOfWords)
+            || (isNameOfWords(0) && (numbers.size() > 2 || (first == 0 && isAboveCounts())))
             || (first == 0 && names.getFirst().isBlank()))
         && IntStream.range(0, numbers.size())
             .allMatch(at -> numbers.get(at).compareTo(BigDecimal.valueOf((long) first + at)) == 0);
