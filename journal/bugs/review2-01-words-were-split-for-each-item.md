@@ -14,5 +14,6 @@ For a comparison with each item, a text of over 4 KiB has its words sorted once 
 **Cost.** Those two take an exchange.
 
 **Still open** (shared texts). `contains($p/t, $x)` searches the whole text for each item: 15,000 items and 105 KB took 1.6 s. That needs an index of the text's suffixes, which wasn't tried.
+A model testing the fix found two more (queries10/09). `$w[$i]` in a loop over children is now looked up. A test of the words on a join's pairs still carries the text to each pair.
 
 **Tests.** `QuadraticWorkTest` counts how often the text is read. `of-words` in `loops.grammar`.

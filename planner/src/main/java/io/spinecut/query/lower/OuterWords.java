@@ -70,6 +70,18 @@ final class OuterWords {
         : null;
   }
 
+  /** Whether it may take one of a node's words by a position that a row inside that node gives. */
+  static boolean mayIndex(Context context, Expr.Filter filter) {
+    return context.isInDocument()
+        && givesWords(context, filter.base())
+        && (filter.predicate() instanceof Expr.Variable
+            || filter.predicate() instanceof Expr.Arithmetic)
+        && context.isUsedBy(filter.predicate())
+        && context.ownerOf(filter.base()) instanceof Context owner
+        && owner.isInDocument()
+        && !context.isOnRowsOf(owner);
+  }
+
   private static boolean givesWords(Context context, Expr expr) {
     return switch (expr) {
       case Expr.Call call -> call.name().equals("tokenize");

@@ -216,6 +216,10 @@ final class Translator implements Translation {
   }
 
   private Value filter(Context context, Expr.Filter filter, Predicates series) {
+    if (OuterWords.mayIndex(context, filter)
+        && indexing.item(context, filter.base(), filter.predicate()) instanceof Value word) {
+      return word;
+    }
     return context
         .compilation()
         .orElse(

@@ -143,6 +143,24 @@ class QuadraticWorkTest {
         .isLessThan(WORDS / 10);
   }
 
+  @Test
+  void soAreWordsThatEachItemTakesByItsPosition() {
+    assertThat(readingsOfTheText("for $x at $i in $p/others/_ where $w[$i] = $x"))
+        .isLessThan(WORDS / 10);
+  }
+
+  @Test
+  @ExpectedToFail("shared texts: a text goes along with each of a join's pairs")
+  void soAreWordsBesideThePairsOfAJoin() {
+    String join = "for $x in $p/others/_, $y in $p/others/_ where $x = $y";
+    var _ = readingsOfTheText(join); // It loads the classes.
+    long start = Heap.allocatedByThisThread();
+    var _ = readingsOfTheText(join);
+    long between = Heap.allocatedByThisThread();
+    var _ = readingsOfTheText(join + " and substring(concat($x, $y), 7) = $w");
+    assertThat(Heap.allocatedByThisThread() - between).isLessThan(between - start + 5_000L * WORDS);
+  }
+
   /** A task asks whether it is cancelled each time that it reads a long value. */
   private static int readingsOfTheText(String clauses) {
     LocalDocument document =
