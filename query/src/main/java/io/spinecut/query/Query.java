@@ -9,6 +9,7 @@ import io.spinecut.query.engine.Explanation;
 import io.spinecut.query.engine.KeptOutputs;
 import io.spinecut.query.engine.Plan;
 import io.spinecut.query.engine.WantedRows;
+import io.spinecut.query.group.CarefulPairs;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Lazier;
 import io.spinecut.query.logical.Program;
@@ -23,7 +24,6 @@ import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Reading;
 import io.spinecut.query.model.StoredCells;
 import io.spinecut.query.model.SuperstepExecutor;
-import io.spinecut.query.operator.sink.KeySlices;
 import io.spinecut.query.operator.sink.Vocabulary;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Assumptions;
@@ -323,7 +323,7 @@ public final class Query {
   /** Throws the error, unless it may be only that of a plan which the query can do without. */
   private Attempt afterError(Attempt attempt, SpinecutException error, Layout layout, Page page) {
     // A hot key's rows may fill a holder's heap before their partition sees them.
-    if (error.code().equals(KeySlices.MISSED)
+    if (error.code().equals(CarefulPairs.NEEDED)
         || (Heap.isTooLarge(error)
             && sets != sets.withCarefulPairs()
             && prepare(layout, page, attempt.general, false).plan.listsPairs())) {

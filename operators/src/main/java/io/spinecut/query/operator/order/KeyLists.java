@@ -1,11 +1,11 @@
 package io.spinecut.query.operator.order;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.group.CarefulPairs;
 import io.spinecut.query.group.Threshold;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.scan.Carrying;
-import io.spinecut.query.operator.sink.KeySlices;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
 import io.spinecut.tree.bits.Bits;
@@ -49,7 +49,7 @@ public final class KeyLists {
         List.of(),
         (own, _) -> {
           if (isWide(own)) {
-            throw KeySlices.needForCare("a row has too many keys");
+            throw CarefulPairs.needed("a row has too many keys");
           }
           return combinations("", own);
         });

@@ -1,5 +1,6 @@
 package io.spinecut.query.operator.sink;
 
+import io.spinecut.query.group.CarefulPairs;
 import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.group.HotKeys;
 import io.spinecut.query.group.Threshold;
@@ -10,7 +11,6 @@ import io.spinecut.query.physical.Sink;
 import io.spinecut.query.physical.Support;
 import io.spinecut.query.rows.Buckets;
 import io.spinecut.query.wire.Wire;
-import io.spinecut.tree.error.SpinecutException;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -28,12 +28,6 @@ import java.util.Set;
  * <p>A slice's number is 0 for a key that isn't cut. Otherwise it is odd if the left side is cut.
  */
 public final class KeySlices extends Sink<KeySlices.Cuts> {
-  /**
-   * The code of the error by which a task says that the sample has missed a hot key, or that a row
-   * has many keys.
-   */
-  public static final String MISSED = "MISSED_HOT_KEY";
-
   /** A partition is crowded if it takes much heap, and has so many times its share of the rows. */
   private static final long CROWDED_SHARES = 4;
 
@@ -100,13 +94,8 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
         && partition.size()
             > Math.max(2L * Threshold.COUNTED_SLICE_ROWS.get(), CROWDED_SHARES * expected)
         && partition.footprint() > Threshold.CROWDED_BYTES.get()) {
-      throw needForCare("too many of a join's rows share a key");
+      throw CarefulPairs.needed("too many of a join's rows share a key");
     }
-  }
-
-  /** The error that has the query run again with careful pairs. */
-  public static SpinecutException needForCare(String reason) {
-    return SpinecutException.invalid(MISSED, reason);
   }
 
   /** Whether a row of one side that is in this slice is in others too. */

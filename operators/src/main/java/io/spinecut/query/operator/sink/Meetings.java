@@ -1,6 +1,7 @@
 package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.group.CarefulPairs;
 import io.spinecut.query.group.Threshold;
 import io.spinecut.query.operator.order.KeyLists;
 import io.spinecut.query.operator.scan.Carrying;
@@ -57,7 +58,7 @@ public final class Meetings {
                 .equals(key);
           }
           if (!isCareful) {
-            throw KeySlices.needForCare("rows with many keys meet");
+            throw CarefulPairs.needed("rows with many keys meet");
           }
           return false;
         });
