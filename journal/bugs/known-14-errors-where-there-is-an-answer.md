@@ -18,6 +18,7 @@ A `let` whose variable is never mentioned raises no error of the document's: its
 A `let` also raised its errors for tuples that never reached its use, and an `order by` though nothing saw its order. A query that fails now runs once more in a `Lazier` form, if it has one.
 There each `let` stands behind the conditions that don't need it, and a sort that is only counted or summed is gone. The evaluator shares that rewrite, and also comes to it only after an error.
 Rewriting every query was considered, but a value that waits for a condition can take a further pass. So only queries that fail pay, with a second run.
+A model testing this found that guards inside a `where`, another `let` or a call were missed (language10/01); they now count.
 A `let` doesn't move into a loop, which could be quadratic, nor in a query with `random()`. The manual states the rule.
 
 **Tests.** `composed.xml.xq` in `ExamplesTest`, and the rule `with-nan` in `composed.grammar`. `OpenBugsTest` has the `let` and the sort.

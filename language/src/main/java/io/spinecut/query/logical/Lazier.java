@@ -56,6 +56,9 @@ public final class Lazier {
           && place == later.size()
           && behindAGuard(let, result) instanceof Expr guarded) {
         result = guarded;
+      } else if (clause instanceof Clause.Let let
+          && inOnlyUser(let, later.subList(place, later.size()), result) instanceof Clause user) {
+        later.set(place, user);
       } else {
         // Behind only other bindings, it would gain nothing.
         later.add(
@@ -91,6 +94,25 @@ public final class Lazier {
     return clauses.size();
   }
 
+  /**
+   * The first of the clauses with the binding behind a guard, or null unless nothing else uses it.
+   */
+  private static @Nullable Clause inOnlyUser(Clause.Let let, List<Clause> clauses, Expr result) {
+    if (clauses.isEmpty()
+        || Exprs.usedVariables(
+                new Expr.Flwor(let.position(), clauses.subList(1, clauses.size()), result))
+            .contains(let.variable())) {
+      return null;
+    }
+    Expr guarded =
+        switch (clauses.getFirst()) {
+          case Clause.Where where -> behindAGuard(let, where.condition());
+          case Clause.Let other -> behindAGuard(let, other.value());
+          default -> null;
+        };
+    return guarded == null ? null : clauses.getFirst().map(_ -> guarded);
+  }
+
   private static Expr firstTest(Expr test) {
     return test instanceof Expr.And both ? firstTest(both.left()) : test;
   }
@@ -104,6 +126,9 @@ public final class Lazier {
         || !(guards
             || expr instanceof Expr.ArrayConstructor
             || expr instanceof Expr.Sequence
+            || expr instanceof Expr.Call
+            || expr instanceof Expr.Comparison
+            || expr instanceof Expr.Negation
             || expr instanceof Expr.Arithmetic)) {
       return null;
     }

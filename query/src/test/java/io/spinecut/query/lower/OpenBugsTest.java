@@ -34,6 +34,9 @@ class OpenBugsTest {
           return [$n + 0, if ($n = 0) then 9 else $r] => 2, 3; 0, 9; 3, 2
           return $n = 0 or $r = 3 => true; true; false
           where $n != 0 let $n := 1 where $n = 1 return $r => 3; 2
+          where $n = 0 or $r > 2 return $n + 0 => 2; 0
+          return round(if ($n = 0) then 0 else $r) => 3; 0; 2
+          let $s := if ($n = 0) then 0 else $r return $s => 3; 0; 2
           where $n != 2 return $r => error DIVISION_BY_ZERO
           where $r > 2 and $n != 0 return 1 => error DIVISION_BY_ZERO
           """)
