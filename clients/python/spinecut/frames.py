@@ -92,7 +92,16 @@ def _has_nan(column: pa.ChunkedArray) -> bool:
 
 
 def _value(text: str | None, decimals: bool) -> object:
-    return json.loads(text or "null", parse_float=read_number if decimals else float)
+    return json.loads(
+        text or "null", parse_float=read_number if decimals else float, parse_int=_whole
+    )
+
+
+def _whole(digits: str) -> int | Decimal:
+    try:
+        return int(digits)
+    except ValueError:  # Python neither reads nor prints an int of thousands of digits.
+        return Decimal(digits)
 
 
 def _member(values: list[object]) -> pd.Series:

@@ -76,6 +76,31 @@ class SourcesTest(unittest.TestCase):
             self.assertEqual(self.stored(waits.astype(kind)), [90, None], kind)
         self.assertEqual(self.stored([[dt.timedelta(milliseconds=5)]]), [[0.005]])
 
+    def test_objects_keep_their_nanoseconds(self) -> None:
+        at = pd.Timestamp("2021-03-01 12:00:00.000000001")
+        for value in at, at.tz_localize("Europe/Paris"), pd.Timedelta(1001):
+            (text,) = self.stored([value])
+            self.assertEqual(self.stored(pd.Series([value, pd.NaT], dtype=object)), [text, None])
+            self.assertEqual(self.stored([{"n": 1, "at": [value]}]), [{"n": 1, "at": [text]}])
+        far = pd.Series([at, dt.datetime(9999, 1, 1)], dtype=object)
+        self.assertRaisesRegex(TypeError, "'x'.*astype", self.stored, far)
+        self.assertRegex(str(self.stored(far[1:])), "9999-01-01")
+
+    def test_an_interval_is_its_name(self) -> None:
+        bins = pd.cut(pd.Series([1, 7, 99]), [0, 5, 10])
+        for column in bins, bins.astype(object):
+            self.assertEqual(self.stored(column), ["(0, 5]", "(5, 10]", None])
+
+    def test_a_column_that_arrow_refuses_is_named(self) -> None:
+        for column in [1j], [object()], [2**70], pd.Categorical([1, "a"]), [{}]:
+            self.assertRaisesRegex(TypeError, "'x'.*astype", self.stored, column)
+
+    def test_a_frame_takes_a_number_of_thousands_of_digits(self) -> None:
+        digits = "7" * 5000
+        self.client.ingest("long", f'{{"n":{digits},"m":1}}'.encode(), format="jsonl")
+        frame = self.client.frame("long", "/json/_")
+        self.assertEqual((str(frame["n"][0]), frame["m"].dtype), (digits, "int64"))
+
     def test_values_that_parquet_would_change_are_refused(self) -> None:
         day, noon = dt.date(2021, 3, 1), dt.datetime(2021, 3, 1, 12)
         zoned = noon.replace(tzinfo=dt.timezone(dt.timedelta(hours=2)))
