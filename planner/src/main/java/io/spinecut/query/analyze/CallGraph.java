@@ -25,6 +25,11 @@ public final class CallGraph {
     return reachedFrom(function).contains(function);
   }
 
+  /** Whether one calls the other, directly or not. */
+  public boolean reaches(FunctionDeclaration caller, FunctionDeclaration callee) {
+    return reachedFrom(caller).contains(callee);
+  }
+
   /** The functions that both call this one and are called by it, in the order declared. */
   public List<FunctionDeclaration> cycleOf(FunctionDeclaration function) {
     return program.functions().stream()

@@ -14,7 +14,6 @@ import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.lower.value.CodeColumns;
-import io.spinecut.query.rewrite.Correlations;
 import io.spinecut.results.rows.Column;
 import io.spinecut.results.rows.ColumnSurvey;
 import io.spinecut.tree.JsonType;
@@ -32,6 +31,8 @@ import java.util.Set;
  * don't depend on which rows pass. The rows can only widen them, so no guess here loses a value.
  */
 public final class ColumnTypes {
+  public static final int CORRELATION_PLACES = 13;
+
   private static final int QUOTIENT_PLACES = 18;
   private static final String CONTEXT = ".";
 
@@ -153,7 +154,7 @@ public final class ColumnTypes {
       case "random" -> ItemKinds.number(QUOTIENT_PLACES);
       case "variance", "variance-pop", "stddev", "stddev-pop" ->
           ItemKinds.number(Math.max(2 * places, QUOTIENT_PLACES));
-      case "corr" -> ItemKinds.number(Correlations.PLACES);
+      case "corr" -> ItemKinds.number(CORRELATION_PLACES);
       case "median" -> ItemKinds.number(places + 1);
       case "avg", "math:sqrt", "math:log", "math:log10", "math:exp", "math:pow" ->
           ItemKinds.number(Math.max(places, QUOTIENT_PLACES));

@@ -12,10 +12,8 @@ import io.spinecut.query.lower.value.Compilation;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.ItemTypes;
 import io.spinecut.query.lower.value.Mapping;
-import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Nodes;
-import io.spinecut.query.rewrite.AnalyzedStrings;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
@@ -30,9 +28,6 @@ final class Conditions {
 
   /** Fails the query on each member that is false, unless the expression plainly asks for nodes. */
   static Value checked(Context context, Expr expr, Value value) {
-    if (AnalyzedStrings.givesCaptures(expr)) {
-      return Truth.of(Sequences.exists(context, value));
-    }
     if (!ItemTypes.isAtoms(value) && !asksForNodes(expr) && mayHaveBooleans(context)) {
       var _ =
           Mapping.map(

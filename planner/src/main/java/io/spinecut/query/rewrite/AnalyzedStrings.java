@@ -29,24 +29,13 @@ public final class AnalyzedStrings {
     return inner instanceof Expr.Path path ? fuse(path) : inner;
   }
 
-  /**
-   * Whether it gives matches or groups. Like nodes, they are true as a condition if there are any.
-   */
-  public static boolean givesCaptures(Expr expr) {
-    return switch (expr) {
-      case Expr.Call call -> call.name().equals(FUNCTION) || call.name().equals(OUTERMOST);
-      case Expr.Path path -> givesCaptures(path.right());
-      case Expr.SimpleMap map -> givesCaptures(map.right());
-      case Expr.Filter filter -> givesCaptures(filter.base());
-      default -> false;
-    };
+  static boolean isFused(Expr expr) {
+    return expr instanceof Expr.Call(_, String name, _)
+        && (name.equals(FUNCTION) || name.equals(OUTERMOST));
   }
 
   /** Any other path is given back. */
   private static Expr fuse(Expr.Path path) {
-    if (path.right() instanceof Expr.Call next && givesCaptures(path.left())) {
-      return new Expr.SimpleMap(next.position(), path.left(), next);
-    }
     Expr start = Exprs.beforeDoubleSlash(path);
     Expr left = start == null ? path.left() : start;
     Expr last = left instanceof Expr.Path(_, _, Expr right) ? right : left;

@@ -20,9 +20,6 @@ public final class Correlations {
   /** It takes a sequence of arrays that have two members each. */
   public static final String FUNCTION = "correlation of";
 
-  /** The places of its result. */
-  public static final int PLACES = 13;
-
   private Correlations() {}
 
   static Expr apply(Expr written, Arguments.Pointer pointer) {

@@ -6,7 +6,6 @@ import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.physical.Arguments;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,10 +23,14 @@ public final class RandomCalls {
   /** The positions of the calls, in the order written. */
   private final List<Integer> calls = new ArrayList<>();
 
+  /** How many of them are in declared functions. */
+  private final int inFunctions;
+
   /** For a plan as it was written, so that no rewrite changes a call's number. */
   RandomCalls(Program written, Arguments.Pointer pointer) {
     this.pointer = pointer;
     written.functions().forEach(function -> find(function.body()));
+    inFunctions = calls.size();
     find(written.body());
   }
 
@@ -38,7 +41,7 @@ public final class RandomCalls {
     Exprs.operands(expr).forEach(this::find);
   }
 
-  private static boolean isRandom(Expr expr) {
+  static boolean isRandom(Expr expr) {
     return expr instanceof Expr.Call call
         && call.name().equals("random")
         && call.arguments().isEmpty();
@@ -99,7 +102,8 @@ public final class RandomCalls {
               "random() draws a number for each element of a loop, as in //a[random() < 0.01]. To sample groups, write hash($key) mod 100 = 0")
           .at(pointer.pointAt(at));
     }
-    Expr number = new Expr.NumberLiteral(at, BigDecimal.valueOf(calls.indexOf(at)));
+    int own = calls.indexOf(at);
+    Expr number = RandomCallers.number(at, own, own < inFunctions);
     return new Expr.Call(at, FUNCTION, Stream.concat(Stream.of(number), inHand.stream()).toList());
   }
 }

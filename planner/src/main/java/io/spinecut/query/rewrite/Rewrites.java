@@ -22,12 +22,13 @@ public final class Rewrites {
 
   /** For a query as it is parsed, since these read its literals: it then makes no nodes. */
   public static Program withoutNewNodes(Source source, Program parsed) {
-    return NewElements.apply(source, parsed).map(AnalyzedStrings::apply);
+    return UsesOfMatches.apply(
+        source, NewElements.apply(source, parsed).map(AnalyzedStrings::apply));
   }
 
   public static Program apply(Program plan, Arguments.Pointer pointer) {
     Program paired = plan.map(body -> Correlations.apply(body, pointer));
-    Program drawn = new RandomCalls(plan, pointer).bind(paired);
+    Program drawn = new RandomCalls(plan, pointer).bind(RandomCallers.apply(plan, paired));
     return RootsOfItems.apply(drawn).map(ArithmeticOnPairs::apply).map(Rewrites::rewrite);
   }
 

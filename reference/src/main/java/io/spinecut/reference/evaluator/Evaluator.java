@@ -43,7 +43,7 @@ public final class Evaluator {
   private long workLeft;
   private @Nullable Peaks peaks;
 
-  private record Invocation(String name, List<List<Object>> arguments) {}
+  private record Invocation(String name, List<List<Object>> arguments, long callers) {}
 
   /** Unwinds the stack, so that a call can be made from the top and its callers tried again. */
   private static final class PutOff extends RuntimeException {
@@ -132,7 +132,7 @@ public final class Evaluator {
       }
       FunctionDeclaration function =
           program.function(call.name, call.arguments.size()).orElseThrow();
-      Scope scope = Scope.EMPTY;
+      Scope scope = Draws.inside(function, call.callers);
       for (int i = 0; i < call.arguments.size(); i++) {
         scope = scope.with(function.parameters().get(i), call.arguments.get(i));
       }
@@ -303,7 +303,10 @@ public final class Evaluator {
         .function(call.name(), call.arguments().size())
         .map(function ->
             invoke(
-                new Invocation(call.name(), values(function.converted(call.arguments()), scope))))
+                new Invocation(
+                    call.name(),
+                    values(function.converted(call.arguments()), scope),
+                    draws.callers(call, function, scope))))
         .orElseGet(() -> builtIn(call, scope));
   }
 
@@ -311,7 +314,7 @@ public final class Evaluator {
     List<Expr> written = call.arguments();
     return switch (call.name()) {
       case "corr" -> Statistics.correlation(this, written.getFirst(), written.getLast(), scope);
-      case "random" -> List.of(draws.draw(call, scope.inHand()));
+      case "random" -> List.of(draws.draw(call, scope));
       case Constructors.ELEMENT -> List.of(NewElement.of(call, part -> value(part, scope)));
       case "analyze-string" ->
           List.of(new Functions(values(written, scope), scope).analyze(() -> analyzedNodes++));

@@ -127,6 +127,7 @@ class SeveralDocumentsTest {
           count(doc('a')//k | collection('*')//k | //k) => 9
           sum(doc('b-2')//k[. = /r/k[1]]) => 4
           sum(collection('*')//k[. = /*/k[1]]) => 4
+          count(distinct-values(collection('*')//k/random())) => 7
           sum(collection('b-*') ! count(//k)) => 5
           count(collection('*')//k/following::k) || count(doc('a')//k/preceding::k) => 41
           string(root((doc('b-2')//k)[1])/*/name()) => r

@@ -16,6 +16,7 @@ import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Words;
 import io.spinecut.query.rewrite.AnalyzedStrings;
+import io.spinecut.query.rewrite.RandomCallers;
 import io.spinecut.query.rewrite.RandomCalls;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,6 +79,7 @@ public final class Library {
     SequenceFunctions.register(library);
     NodeFunctions.register(library);
     library.add("has-position", 2, 2, Positioned::test);
+    library.add(RandomCallers.FUNCTION, 2, 2, (_, all) -> RandomNumbers.through(all));
     library.add(RandomCalls.FUNCTION, 2, Integer.MAX_VALUE, RandomNumbers::draw);
     library.add(
         AnalyzedStrings.FUNCTION, 3, 4, (context, all) -> Regexes.captures(context, all, false));
@@ -226,12 +228,13 @@ public final class Library {
     }
     List<String> declared = program.functions().stream().map(FunctionDeclaration::name).toList();
     if (function != null || declared.contains(name)) {
+      int written = RandomCallers.writtenArity(program, name, arity);
       throw new Refusal(
           "UNKNOWN_FUNCTION",
           name
               + " doesn't take "
-              + arity
-              + (arity == 1 ? " argument" : " arguments")
+              + written
+              + (written == 1 ? " argument" : " arguments")
               + arities(function));
     }
     Stream<String> names = Stream.concat(STANDARD.functions.keySet().stream(), declared.stream());

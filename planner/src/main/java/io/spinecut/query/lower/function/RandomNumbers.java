@@ -12,7 +12,9 @@ import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.rewrite.RandomCalls;
 import io.spinecut.tree.DocumentList;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /** {@code random()}, once {@link RandomCalls} has given it its arguments. */
 final class RandomNumbers {
@@ -22,13 +24,24 @@ final class RandomNumbers {
   private RandomNumbers() {}
 
   static Value draw(Context context, List<Value> arguments) {
-    Amounts state = Amounts.of(mix(NumberFunctions.wholeLiteral(arguments.getFirst(), "random")));
+    Amounts state = Amounts.of(mix(number(arguments.getFirst())));
     for (Value node : arguments.subList(1, arguments.size())) {
       Value places = Mapping.map(context, node, (rows, item, _) -> place(rows, item));
       Amounts place = Atoms.operand(context, Singles.anyOne(context, places).here()).amounts();
       state = state.plus(place).ofFloor("random", STEPS, RandomNumbers::mix);
     }
     return Atom.Numeric.of(state.times(Amounts.of(BigDecimal.valueOf(1, PLACES))));
+  }
+
+  /** One number for a function's callers and a call in it. The first caller, 0, changes nothing. */
+  static Value through(List<Value> numbers) {
+    long callers = number(numbers.getFirst());
+    return Atom.Numeric.of(
+        Amounts.of((callers == 0 ? 0 : mix(callers)) + number(numbers.getLast())));
+  }
+
+  private static long number(Value constant) {
+    return Objects.requireNonNull(((Atom.Numeric) constant).amounts().literal()).longValueExact();
   }
 
   private static Atom place(Context rows, Value item) {
@@ -40,10 +53,27 @@ final class RandomNumbers {
         elements.not(),
         "TYPE_ERROR",
         "random() draws a number for each element. To sample other items, write hash(.) mod 100 = 0");
+    long[] offsets = offsets(rows.compilation().profile().documents());
     return Atom.Numeric.of(
         Amounts.RANK
-            .ofFloor("within its document", STEPS, DocumentList::withinDocument)
+            .ofFloor(
+                "within its document, offset by "
+                    + Arrays.stream(offsets).reduce(0, (all, it) -> mix(all + it)),
+                2 * STEPS,
+                at -> offsets[DocumentList.documentAt(at)] + DocumentList.withinDocument(at))
             .where(elements));
+  }
+
+  /** Each follows from the document's name, and so not from what else the query reads. */
+  private static long[] offsets(DocumentList documents) {
+    String own = documents.entries().get(documents.own()).name();
+    return documents.entries().stream()
+        .map(DocumentList.Entry::name)
+        .mapToLong(name ->
+            name.equals(own)
+                ? 0
+                : name.chars().asLongStream().reduce(0, (all, it) -> mix(all + it)))
+        .toArray();
   }
 
   /** One step of SplitMix64. */

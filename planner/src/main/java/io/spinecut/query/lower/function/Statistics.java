@@ -1,5 +1,6 @@
 package io.spinecut.query.lower.function;
 
+import io.spinecut.query.analyze.ColumnTypes;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Mask;
@@ -91,7 +92,7 @@ final class Statistics {
             && y.signum() > 0
         ? both.divide(
             x.multiply(y, WORKING_DIGITS).sqrt(WORKING_DIGITS),
-            Correlations.PLACES,
+            ColumnTypes.CORRELATION_PLACES,
             RoundingMode.HALF_EVEN)
         : null;
   }
