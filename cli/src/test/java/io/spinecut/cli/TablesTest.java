@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tables that grow by appends, and that go on into other documents and files. */
 @Timeout(600)
@@ -136,6 +137,38 @@ class TablesTest {
     shell().output("ingest", "one", file);
     assertThat(shell().run("query", "one", none, "-o", "csv").out()).isEqualTo("k,n\n");
     assertThat(shell().run("eval", file, none, "-o", "csv").out()).isEqualTo("k,n\n");
+  }
+
+  @Test
+  void anEmptyListOfNodesIsHeadedAsAFullOne() throws IOException {
+    String file = file("a.xml", "<r><a/></r>");
+    String heading = "position,depth,kind,name,attributes,text\n";
+    shell().output("ingest", "listed", file);
+    assertThat(shell().run("query", "listed", "//a", "-o", "csv").out()).startsWith(heading);
+    assertThat(shell().run("query", "listed", "//a[*]", "-o", "csv").out()).isEqualTo(heading);
+    assertThat(shell().run("eval", file, "//a[*]", "-o", "csv").out()).isEqualTo(heading);
+  }
+
+  @Test
+  @ExpectedToFail("k/10: an append leaves out the attributes of its source's root")
+  void anAppendKeepsTheAttributesOfItsRoot() throws IOException {
+    shell().output("ingest", "wrapped", file("a.xml", "<r><a/></r>"));
+    shell().output("ingest", "wrapped", file("b.xml", "<r day='2'><a/></r>"), "--append");
+    assertThat(shell().run("query", "wrapped", "count(//@day)").out()).isEqualTo("1\n");
+  }
+
+  @Test
+  @ExpectedToFail("k/10: a damaged line is left out with the whole records on it")
+  void aRecordAfterTheDamageOnItsLineIsKept() throws IOException {
+    String file = file("a.jsonl", "{'n':1}\n{'n':2,{'n':3}\n".replace('\'', '"'));
+    assertThat(shell().run("eval", file, "sum(//n)", "--skip-bad-lines").out()).isEqualTo("4\n");
+  }
+
+  @Test
+  @ExpectedToFail("k/10: serialize leaves out namespace declarations")
+  void aSerializedElementDeclaresItsPrefix() throws IOException {
+    String file = file("a.xml", "<r xmlns:k='u'><k:a/></r>");
+    assertThat(shell().run("eval", file, "serialize(/r/*)").out()).contains("xmlns:k=\"u\"");
   }
 
   @Test

@@ -94,7 +94,8 @@ record LocalAnswer(Terminal terminal, RowOptions rows, Function<Page, Query.Resu
   }
 
   private void printText(StoredTable table, Shelf shelf) throws IOException {
-    RowPrinter printer = new RowPrinter(terminal, rows.format, table.columns());
+    RowPrinter printer =
+        new RowPrinter(terminal, rows.format, Column.forHeading(table.columns(), table.rows() > 0));
     printer.print(Batch.of(List.<List<Answer.Cell>>of(), StoredCells::write));
     Iterator<Batch> batches = table.read(shelf, rows.offset, rows.limit, batch -> batch);
     while (batches.hasNext()) {

@@ -123,7 +123,7 @@ public final class ResultRoutes {
 
   private static Function<StoredTable, TableFormat> format(Context context) {
     return switch (Requests.parameter(context, "format").orElse("csv")) {
-      case "csv" -> table -> new CsvFormat(table.columns());
+      case "csv" -> table -> new CsvFormat(Column.forHeading(table.columns(), table.rows() > 0));
       case "jsonl" -> table -> new JsonLinesFormat(table.columns());
       case "arrow", "parquet" -> table -> new ArrowFormat(table.columns());
       case CellsFormat.NAME -> _ -> new CellsFormat();

@@ -53,9 +53,18 @@ public record Column(String name, Type type, int digits, int places, boolean has
         }
       }
     }
-    return IntStream.range(0, types.length)
-        .mapToObj(at -> new Column(names.get(at), types[at], 0, 0, hasNodes))
-        .toList();
+    return forHeading(
+        IntStream.range(0, types.length)
+            .mapToObj(at -> new Column(names.get(at), types[at], 0, 0, hasNodes))
+            .toList(),
+        some.rows().hasNext());
+  }
+
+  /** Without rows, only its name shows that a table is a list of nodes. */
+  public static List<Column> forHeading(List<Column> columns, boolean hasRows) {
+    return !hasRows && names(columns).equals(List.of("node"))
+        ? List.of(new Column("node", Type.NODE, 0, 0, true))
+        : columns;
   }
 
   public static List<String> names(List<Column> columns) {

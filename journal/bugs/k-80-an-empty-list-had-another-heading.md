@@ -1,0 +1,11 @@
+# k/80: CSV headed an empty list of nodes with `node`
+
+**Found** by a model testing the clients. A full list has six columns, so a script that read one of them failed when nothing matched.
+
+**Cause.** Only the rows said that a table lists nodes.
+
+**Fix.** A table with no rows and the one column `node` gets the six. It costs nothing.
+
+**Left.** So does an empty table whose one column was given that name, as by `[$r/node]`. A page of mixed items still takes its columns from its own rows. Both need the answer to say whether it may list nodes.
+
+**Test.** `TablesTest.anEmptyListOfNodesIsHeadedAsAFullOne`.
