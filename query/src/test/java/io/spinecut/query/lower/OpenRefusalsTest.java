@@ -137,6 +137,13 @@ class OpenRefusalsTest {
   }
 
   @Test
+  @ExpectedToFail("language10/02: NaN can't go among a shared step's values as a JSON number")
+  void soIsOneWhoseDefaultIsNaN() {
+    assertThat(Answers.of("for $p in //p return data($p/../p/(../@n, number(@v))[1])", PARAGRAPHS))
+        .isEqualTo("1; 1; NaN");
+  }
+
+  @Test
   void anEarlyTestOfWholeValuesGuardsThatOfAChild() {
     assertThat(lastReplyAfter(2, "p")).isEqualTo("1");
     assertThat(lastReplyAfter(2, "*[4]")).isEqualTo("1");
