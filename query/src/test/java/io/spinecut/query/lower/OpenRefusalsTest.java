@@ -144,6 +144,15 @@ class OpenRefusalsTest {
   }
 
   @Test
+  void filteredWordsOnAJoinsPairsAreRefusedWithAReason() {
+    String query =
+        "for $g in /r/g let $w := tokenize($g/t)[. != 'b'] for $q in /r/q where $q/@n = $g/@n"
+            + " return some $y in $w satisfies $y = $q/@k";
+    assertThat(Answers.of(query, xml("<r><g n='1'><t>a b</t></g><q n='1' k='a'/></r>")))
+        .isEqualTo("error UNSUPPORTED");
+  }
+
+  @Test
   void anEarlyTestOfWholeValuesGuardsThatOfAChild() {
     assertThat(lastReplyAfter(2, "p")).isEqualTo("1");
     assertThat(lastReplyAfter(2, "*[4]")).isEqualTo("1");

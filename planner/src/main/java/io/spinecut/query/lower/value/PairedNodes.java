@@ -156,7 +156,8 @@ public final class PairedNodes {
                     each.via(pairs.node().route()),
                     (inner, item, _) -> body.map(inner, item, Mapping.UNKNOWN_PLACE)));
       }
-      if (over.route().isFunctional()) {
+      // Parts stay with their owner, so carrying them would give the same items again.
+      if (over.route().isFunctional() && !(each instanceof Value.Parted)) {
         return bind(context, each.via(over.route()), body);
       }
     }
