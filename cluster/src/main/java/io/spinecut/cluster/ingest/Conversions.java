@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,6 +48,9 @@ public final class Conversions implements AutoCloseable {
   private static final int BUSY_PASSES = 6;
 
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(10);
+
+  /** How much longer appends are left alone after a pause that was too short. */
+  private static final int PASSES_AFTER_OVERRUN = 120;
 
   /** How much source each worker writes again in such a pause. */
   private static final long PAUSE_BYTES = 16 << 20;
@@ -229,7 +233,10 @@ public final class Conversions implements AutoCloseable {
       for (String upload : laterUploads(placement)) {
         attempt(
             placement,
-            () -> conversion(placement, upload, found).filter(Conversion::adopt).isPresent());
+            () ->
+                conversion(placement, upload, found, () -> false)
+                    .filter(Conversion::adopt)
+                    .isPresent());
         if (switched.contains(placement.getUploadId())) {
           // It may have been compacted again.
           peers
@@ -343,18 +350,24 @@ public final class Conversions implements AutoCloseable {
 
   private boolean compactInTurn(String document, Aim aim) {
     Pending<Boolean> work;
+    var isOver = new AtomicBoolean();
     try (var _ = new Turns(peers).take(document, LEASE + " " + node, () -> {})) {
-      work = peers.concurrency().fork(() -> compactLatest(document, aim));
+      work = peers.concurrency().fork(() -> compactLatest(document, aim, isOver::get));
       peers.concurrency().awaitAny(List.of(work), LONGEST_PAUSE);
+    }
+    if (!work.isDone()) {
+      // The next append names the old chunks, so more new ones would only take space.
+      isOver.set(true);
+      busyPasses.put(document, -PASSES_AFTER_OVERRUN);
     }
     return work.join();
   }
 
-  private boolean compactLatest(String document, Aim aim) {
+  private boolean compactLatest(String document, Aim aim, BooleanSupplier isOver) {
     Version latest = peers.catalog().resolve(document, Conventions.LATEST, Duration.ZERO);
     return !Restores.isRestored(peers.view(), latest)
         && compactable(latest.getUploadId())
-            .flatMap(it -> shortPlan(it, aim).filter(chunks -> write(it, chunks)))
+            .flatMap(it -> shortPlan(it, aim).filter(chunks -> write(it, chunks, isOver)))
             .isPresent();
   }
 
@@ -413,8 +426,12 @@ public final class Conversions implements AutoCloseable {
   }
 
   private boolean write(Placement placement, NewChunks chunks) {
+    return write(placement, chunks, () -> false);
+  }
+
+  private boolean write(Placement placement, NewChunks chunks, BooleanSupplier isOver) {
     ConvertedFiles found = ConvertedFiles.survey(peers, List.of(placement));
-    return conversion(placement, Backlog.laterUploads(placement).getFirst(), found)
+    return conversion(placement, Backlog.laterUploads(placement).getFirst(), found, isOver)
         .filter(it -> it.run(chunks))
         .isPresent();
   }
@@ -423,10 +440,17 @@ public final class Conversions implements AutoCloseable {
    * The catalog is asked after the survey, so what that found was not placed by a rival's switch.
    */
   private Optional<Conversion> conversion(
-      Placement placement, String upload, ConvertedFiles found) {
+      Placement placement, String upload, ConvertedFiles found, BooleanSupplier isOver) {
     return version(placement)
-        .map(
-            it -> new Conversion(services, manifests, it, placement, upload, found, () -> stopped));
+        .map(it ->
+            new Conversion(
+                services,
+                manifests,
+                it,
+                placement,
+                upload,
+                found,
+                () -> stopped || isOver.getAsBoolean()));
   }
 
   /** The version that stored a segment, if the segment can still be switched. */

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -173,5 +174,31 @@ final class SharedFilesTest {
     document.settle();
 
     assertThat(document.holders(first, "")).isEmpty();
+  }
+
+  @Test
+  void aCompactionThatOutlastsItsTurnIsGivenUpAndNotSoonRepeated() {
+    Version first = document.growWasteful();
+    document.catalog.setRetention(NAME, 1);
+    var stalls = new AtomicInteger();
+
+    document.cluster.afterCatalogCall =
+        call -> {
+          if (call.equals("noteConversion") && stalls.compareAndSet(0, 1)) {
+            document.coordinator.peers().concurrency().sleep(Duration.ofSeconds(11));
+          }
+        };
+
+    for (int pass = 0; pass < 20; pass++) {
+      document.append("<x/>");
+      document.convert();
+    }
+
+    assertThat(stalls).hasValue(1);
+    assertThat(document.catalog.sharedBy(document.latest().getUploadId()))
+        .contains(first.getUploadId());
+    document.settle();
+    document.invariants.healed(document.cluster.workers);
+    document.assertExact(document.latest());
   }
 }
