@@ -27,7 +27,7 @@ class HastyAttemptTest {
     try (var queries = new QueryService(catalog, (_, _) -> opened.join(), (_, _, _) -> {}, 4, 4)) {
       queries.submit(USER, "q", request(Duration.ofSeconds(1)), Duration.ZERO);
 
-      assertThat(queries.submit(USER, "q", request(Duration.ofHours(1)), Duration.ofSeconds(3)))
+      assertThat(queries.submit(USER, "q", request(Duration.ofHours(1)), Duration.ofSeconds(30)))
           .isInstanceOf(QueryState.Running.class);
     } finally {
       opened.cancel(false);

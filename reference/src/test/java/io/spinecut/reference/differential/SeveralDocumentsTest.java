@@ -191,7 +191,7 @@ class SeveralDocumentsTest {
         TreeReader.read(twice.document().getBytes(StandardCharsets.UTF_8), twice.notation);
     documents.add(1, new Trial(again, documents.get(1).cuts(), Cases.MAX_WORK));
     int own = random.nextInt(VERSIONS.size());
-    Trial trial = together(documents, own, at -> at == 0 ? 0 : random.nextInt(6), 3);
+    Trial trial = together(documents, own, at -> at == 0 ? 0 : random.nextInt(6), 4);
     for (int at = 0; at < Cases.QUERIES; at++) {
       String query = spread(cases.get(at % cases.size()).queries.get(at).toString(), random);
       note(
