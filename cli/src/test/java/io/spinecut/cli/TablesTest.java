@@ -84,7 +84,10 @@ class TablesTest {
   @Test
   void anAppendOfJsonLeavesOlderCodesAlone() throws IOException {
     shell().output("ingest", "coded", file("a.csv", "k\n3.10\nx\n"));
-    shell().output("ingest", "coded", file("b.jsonl", "{\"k\":7}"), "--append");
+    assertThat(
+            shell().error(WRONG_INPUT, "ingest", "coded", file("b.jsonl", "{\"k\":7}"), "--append"))
+        .contains("write them as strings");
+    shell().output("ingest", "coded", file("b.jsonl", "{\"k\":\"7\",\"n\":1}"), "--append");
     assertThat(shell().output("export", "coded")).startsWith("{\"k\":\"3.10\"}");
   }
 
@@ -128,6 +131,39 @@ class TablesTest {
           .contains("heading");
     }
     assertThat(shell().output("query", "people", "count(/json/_)").strip()).isEqualTo("1");
+  }
+
+  @Test
+  void aStoredAnswerKeepsTheNumbersThatItTookFromJson() throws IOException {
+    shell().output("ingest", "cells", file("a.csv", "k,p\n1,1\n"));
+    shell().output("ingest", "records", file("a.jsonl", "{\"k\":1,\"p\":2.50}"));
+    shell()
+        .output(
+            "query",
+            "cells",
+            "for $a in /json/_, $b in doc('records')/json/_ where $a/k = $b/k return $b",
+            "--into",
+            "both");
+    shell().output("ingest", "both", file("b.csv", "k,p\n2,free\n"), "--append");
+    assertThat(shell().output("export", "both")).contains("\"p\":2.50");
+  }
+
+  @Test
+  void anIdKnowsATableByItsConvertedText() throws IOException {
+    repeatAsCsv("alike", "x");
+  }
+
+  @Test
+  @ExpectedToFail("operator10/04: 0.4.0 converted a cell of spaces to other bytes")
+  void andByTheTextThatTheLastReleaseMadeOfIt() throws IOException {
+    repeatAsCsv("spaces", " ");
+  }
+
+  private void repeatAsCsv(String name, String cell) throws IOException {
+    String converted = "\n{\"k\":1,\"v\":\"" + cell + "\"}\n";
+    shell().output("ingest", name, file("a.jsonl", converted), "--id", name);
+    shell().output("ingest", name, file("a.csv", "k,v\n1," + cell + "\n"), "--id", name);
+    assertThat(shell().output("query", name, "count(/json/_)").strip()).isEqualTo("1");
   }
 
   @Test

@@ -213,11 +213,21 @@ public final class Assembly {
     }
   }
 
-  /** What some versions know of their columns of CSV. */
+  /**
+   * What some versions know of their columns of CSV, less those of numbers that another has with
+   * types.
+   */
   public CsvColumns columnsOf(List<Version> sources) {
-    return sources.stream()
-        .map(it -> manifests.load(it).csvColumns())
-        .reduce(CsvColumns.NONE, CsvColumns::plus);
+    CsvColumns all =
+        sources.stream()
+            .map(it -> manifests.load(it).csvColumns())
+            .reduce(CsvColumns.NONE, CsvColumns::plus);
+    CsvColumns untyped = all;
+    for (Version source : all.isEmpty() ? List.<Version>of() : sources) {
+      Manifest manifest = manifests.load(source);
+      untyped = untyped.withoutTypedIn(manifest.profile(), manifest.csvColumns());
+    }
+    return untyped.plus(all.only(CsvColumns.Content::hasText));
   }
 
   /**

@@ -25,6 +25,7 @@ record AppendedColumns(Manifest base, Manifest source) {
    * another table.
    */
   void requireFit(boolean atRoot) {
+    requireCodesToStay();
     if (source.csvColumns().isEmpty()) {
       return;
     }
@@ -42,6 +43,21 @@ record AppendedColumns(Manifest base, Manifest source) {
     }
     if (cause.isPresent()) {
       throw SpinecutException.invalid("MALFORMED_CSV", "Line 1: " + cause.get());
+    }
+  }
+
+  /** Codes go by their name, so either they or the new numbers would change their type. */
+  private void requireCodesToStay() {
+    CsvColumns codes = base.csvColumns().only(it -> it.hasText() && it.hasNumbers());
+    CsvColumns after = codes.isEmpty() ? codes : merged().only(CsvColumns.Content::hasText);
+    for (String name : codes.byName().keySet()) {
+      if (!after.byName().containsKey(name)) {
+        throw SpinecutException.invalid(
+            "MISLEADING_STRING",
+            ("the document's column '%s' holds codes, which are strings, and the new rows have numbers or Booleans"
+                    + " of that name: write them as strings, or append the rows as CSV")
+                .formatted(name));
+      }
     }
   }
 
@@ -69,12 +85,10 @@ record AppendedColumns(Manifest base, Manifest source) {
             Collectors.toCollection(() -> new TreeSet<>(table.csvColumns().byName().keySet())));
   }
 
-  /** Codes that the base has stay codes, whatever is appended. */
   CsvColumns merged() {
-    CsvColumns codes = base.csvColumns().only(it -> it.hasText() && it.hasNumbers());
     return base.csvColumns()
         .plus(source.csvColumns())
         .withoutTypedIn(base.profile(), base.csvColumns())
-        .withoutTypedIn(source.profile(), source.csvColumns().plus(codes));
+        .withoutTypedIn(source.profile(), source.csvColumns());
   }
 }
