@@ -32,16 +32,13 @@ None has a script. *Seen* means once; the others were only read.
 
 **Could answer wrongly**
 
-- *Seen:* a CSV column of only `3.1` and `3.10` is one group, and so are the folders `v=3.1/` and `v=3.10/`.
-- *Seen:* only the first file's heading is compared with the others. The row `A1,10,20` above numbers passes for a heading.
-- *Seen:* among codes, `a < '5'` holds for 100. A JSON row appended under codes retypes the older rows.
+- The leads on tables were all bugs: see [tables/02](bugs/tables-02-leads-on-tables.md).
 - *No bug:* 11 random joins on nulls differed from Saxon. Those weren't kept, so 782 new ones were run with Saxon told that nulls don't pair. All agreed, and 30 of them would have differed without that rule.
 - After a restore of a backup from before 0.5.0, `--as-of` a time after the backup answers from the backup's version.
 
 **Could fail or hang**
 
-- *Seen:* grouping over a collection is refused if only one member's column has text. `(items/_/id, items[not(_)]/id)` is `MISLEADING_PATH`. 0.4.0 answered both.
-- *Seen:* addresses such as `10.100.200.100` count as amounts, so sorting them is refused.
+- Three needless refusals were bugs, which tables/02 has too.
 - *Seen:* Python's `frame` raises a bare `ValueError` for a number of over 4,300 digits. A grouped result's Arrow bytes differ each time that it is computed.
 
 **Disproved**

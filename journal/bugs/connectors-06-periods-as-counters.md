@@ -7,7 +7,7 @@
 **Fix.** The first plan was to mend the client alone. But a file from `to_parquet` has the same integers, so the reader now looks at Arrow's schema (`ArrowHint`): a duration becomes seconds, and a period is refused.
 The client turns periods into their names, and refuses objects of several types, in lists and dicts too.
 
-A model testing the fix appended seconds to the nanoseconds that 0.4.0 had stored (answers9/04). The manifest now notes columns of durations, and an append to numbers without that note is refused. Durations inside lists and structs have no note.
+A model testing the fix appended seconds to the nanoseconds that 0.4.0 had stored (answers9/04). The manifest now notes columns of durations, and an append to numbers without that note is refused. Durations inside lists and structs had no note at first. Their column now has it, and the check covers arrays and objects (`TablesTest.secondsInsideAStructAreNotAppendedToCounters`).
 
 **Cost.** Two small libraries that the release already had. The client looks at each value of a column of objects, unless pandas knows them all to be strings or numbers.
 

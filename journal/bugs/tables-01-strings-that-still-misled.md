@@ -22,8 +22,7 @@ At first any word switched these rules off, as it does for quoted numbers. One `
 **Not done.** Storing infinity as `1e999` would sort rightly, but plus and minus would then cancel in a sum. Exact decimals have no infinity.
 Refusing the JSON string `"true"` beside `true()` was tried and taken back: the data model says that a value of another type is unequal, and a test holds it to that.
 
-**Open (answers9/06).** Keys still go by spelling. So one instant that is written in two ways is two keys, and a look-up by each now finds the rows of both.
-A check that counted the keys by clock and by spelling was taken back: it can't be planned inside a group, and leaving it out where the census knows nothing made answers depend on the cut.
+Keys still went by spelling, which was [answers9/06](answers9-06-one-instant-was-two-keys.md).
 
 **Cost.** Sorts and conditions on the strings of older versions read values that they skipped. An equality between dates and a computed string looks at that string's form on each row. Neither was timed.
 
