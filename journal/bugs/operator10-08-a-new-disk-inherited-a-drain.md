@@ -4,7 +4,7 @@
 
 **Cause.** `forget` drains a dead worker, and a new disk under that name inherited the drain.
 
-**Fix.** From format 6, a drain that was ordered while its worker was dead ends with that disk.
+**Fix.** From format 6, the drain that `forget` orders ends with that disk. The first fix did so for any drain of a dead worker, and `StorageSimulationTest` failed in three schedules: an operator's own drain was dropped by a wipe.
 
 **Cost.** An operator who wants the new disk drained too must say so again.
 

@@ -57,6 +57,9 @@ public interface Catalog extends AutoCloseable {
   /** Lets a draining member take copies again. Refuses as {@link #setMemberState} does. */
   Member undoDrain(String id, long diskId);
 
+  /** Drains a member whose disk is gone for good. Another disk under its name takes copies. */
+  Member drainLostDisk(String id, long diskId);
+
   /** Forgets a member. Copies on its disk stop counting. */
   void removeMember(String id);
 

@@ -87,6 +87,12 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
+  public Member drainLostDisk(String id, long diskId) {
+    var change = Command.SetMemberState.newBuilder().setId(id).setDiskId(diskId).setDiskLost(true);
+    return send(once().setSetMemberState(change.setState(Member.State.DRAINING))).getMembers(0);
+  }
+
+  @Override
   public void removeMember(String id) {
     send(once().setRemoveMember(id));
   }

@@ -111,8 +111,7 @@ public final class AdminRoutes {
 
   /** The operator has said that it won't return, so a drain ends the healer's wait for that. */
   private void repairFirst(Context context, Member dead) {
-    tickets.run(
-        context, it -> it.setMemberState(dead.getId(), dead.getDiskId(), Member.State.DRAINING));
+    tickets.run(context, it -> it.drainLostDisk(dead.getId(), dead.getDiskId()));
     throw Refusals.conflict(
         "WORKER_IN_USE",
         "the worker is down, and had copies. It is now draining, so they are made anew at once."

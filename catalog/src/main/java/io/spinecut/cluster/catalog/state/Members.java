@@ -118,7 +118,7 @@ final class Members {
     Member.Builder next = member.toBuilder();
     if (ordered) {
       noteOrder(member.getId());
-      if (timeline.isFormat6() && draining && MemberStates.isDead(member)) {
+      if (timeline.isFormat6() && draining && change.getDiskLost()) {
         lostDisks.put(Int64Value.of(member.getDiskId()), member.getId());
       }
       next.setOrderedRevision(timeline.nextRevision());

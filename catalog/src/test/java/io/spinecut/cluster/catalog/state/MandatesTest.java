@@ -158,11 +158,12 @@ class MandatesTest {
   void theDrainOfADeadWorkerEndsWithItsDisk() {
     Member worker = catalog.members().getFirst();
     catalog.setMemberState(worker.getId(), worker.getDiskId(), Member.State.DEAD);
-    catalog.setMemberState(worker.getId(), worker.getDiskId(), Member.State.DRAINING);
+    catalog.drainLostDisk(worker.getId(), worker.getDiskId());
     assertThat(catalog.register(worker).getState()).isEqualTo(Member.State.DRAINING);
     assertThat(catalog.register(worker.toBuilder().setDiskId(77).build()).getState())
         .isEqualTo(Member.State.ACTIVE);
 
+    catalog.setMemberState(worker.getId(), 77, Member.State.DEAD);
     catalog.setMemberState(worker.getId(), 77, Member.State.DRAINING);
     assertThat(catalog.register(worker.toBuilder().setDiskId(78).build()).getState())
         .isEqualTo(Member.State.DRAINING);
