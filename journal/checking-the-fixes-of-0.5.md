@@ -46,3 +46,29 @@ None has a script. *Seen* means once; the others were only read.
 - A conversion's manifest isn't repaired before its switch. But by reading, the catalog refuses a switch unless each group has three live machines then.
 - After a restore, one machine with several workers down counts once (`RestoredCatalogTest.theWorkersOfOneMachineCountOnce`).
 - `WorkerShelf.put` accepts one copy of a round of `nest`, but only if every other machine refuses it. Losing that copy gives a retryable error, and no version (`StoredResultsTest.theLossOfARoundsOnlyCopyCostsARetryAndNoRows`).
+
+## Later tests
+
+Three models tested 5bd58ead for an hour, and made 17 finds (record10, clients10, operator10). Three more tried the next fixes for about half an hour each, and made 14 (queries10, cluster10, language10).
+Again most of those were in the fixes themselves. Their recorded loads broke no promise. These are their leads, without scripts:
+
+**Could lose data**
+
+- `noteSaved` confirms the last backup that was begun, which may not be the one that was saved. `CatalogAdmin.backup` can report failure after it has replaced its file.
+- An append that is made while a voter holds the upgrade back spoils the backup from before the upgrade.
+- A leader whose clock jumps back erases history that `--as-of` needs (`PastVersions.note`).
+- *Seen:* Parquet loses a named `RangeIndex` of pandas, and polars' `Int128` becomes Base64.
+
+**Could answer wrongly**
+
+- *Seen:* a JSON timestamp beside `tokenize(…)` or an XML attribute goes by its text, and misses other zones.
+- *Seen:* looking rows up by `distinct-values(…/string(t))` counted 39 for 9 rows.
+- *Seen:* a column `version` sorts as 3.10, 3.1, 3.11, 3.9.
+
+**Could fail or hang**
+
+- *Seen:* one append took 77 s while later ones took 8 to 27, and the catalog's log reached 16,000 entries in four minutes. An append polls for its turn every 25 ms.
+- *Seen:* with two of three coordinators cut off, Python's `rows` under `keep 1` ended with `NO_SUCH_VERSION`.
+- A compaction's manifest that is left without its chunks may block appends to a restored version (`requireNoForgottenSwitch`).
+- Under a partial cut, the healer may undo the repair that an append waits for.
+- A worker can take a stopped coordinator's name. `format-date(…, '[H]:[m]')` gives `0:00`, where the standard has an error.

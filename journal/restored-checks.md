@@ -13,3 +13,12 @@ A model read the history for tests that had lost cases or sizes, and listed them
 | k/85 | `check restore` takes its backup while twelve documents are appended to under `keep 1` | It fails on 0.4.0, where it did not end in its 360 s. It passed once on a build that had operator10/01, which takes a race |
 
 Turning reuse on for every query of the cluster's tests was the first plan. A test that kills a worker and asks again would then pass without running a task, and nothing would say so.
+
+## Still weaker
+
+A model that wrote none of these changes read them, and confirmed k/05, k/06, k/56 and k/59. It found three newer tests eased, which were mended. It lists these as still weaker:
+
+- k/50 counts requests without a reply, but not answers within 1 s. k/51 wants a compaction only of the client that is built for one.
+- k/52, k/54, k/55, k/58 and k/65 are as they were. The long tests of consensus passed on an earlier build of 0.5.0, before the fixes of k/27 and k/75.
+- After an error, the reference evaluator tries again with the engine's own rewrite, `Lazier`. So the random tests can't see a fault in that rewrite.
+- `loops.grammar` has gained forms and no cases, so its older forms get about 70% of their draws.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `StoredResultsTest.aFormThatWasNeverStoredCostsItsDeletionOneCall`.
+
+**Run again** with the same options on 5bd58ead, it passed, and the files were freed. The host was busy, so it had 56 faults and stored 457 results, where the failed run had 70 faults and had deleted 1,137.

@@ -61,6 +61,7 @@ final class EveryCommand {
     send(
         "recall { revision: 1000000 workers { id: 'w9' machine: 'm9' disk_id: 9 state: DRAINING }"
             + " retired { id: 'w8' disk_id: 8 } }");
+    send("set_member_state { id: 'w9' disk_id: 9 state: DRAINING disk_lost: true }");
     takeTicket();
     ask("remove { document: 'conditional%s' number: 1 }", round);
     askAgainAfterAWeek("conditional" + round);
