@@ -17,7 +17,17 @@ Commit 3a1fd000 beside 0.4.0, three runs each in turn, on a host of 32 cores. Th
 | median append anywhere, ms | 319, 348, 344 | 380, 358, 335 | 1.19, 1.03, 0.97 |
 | a new cluster's first append, ms | 6,213, 4,622, 5,465 | 6,653, 6,362, 6,405 | 1.07, 1.38, 1.17 |
 
-Not timed: a busy hour, reading CSV and Parquet, `math:pow`, `path()`, and the hold that a listing now takes.
+Commit 6ac7151b was timed in the same way, with `bench reuse --size 100MB --seed 7` and the same `bench appends`, on 16 cores each.
+
+| Figure | 0.4.0 | 0.5.0 | Ratio of each pair |
+|---|---|---|---|
+| a new query, median ms | 22.8, 17.9, 17.7 | 22.8, 18.3, 21.3 | 1.00, 1.02, 1.20 |
+| the same, 90th percentile | | | 1.12, 1.08, 1.08 |
+| a repeated query, median | | | 0.96, 0.96, 1.34 |
+| median append of lines, ms | 685, 429, 427 | 757, 486, 588 | 1.11, 1.13, 1.38 |
+| median append anywhere, ms | 325, 344, 342 | 327, 385, 396 | 1.01, 1.12, 1.16 |
+
+Not timed: a busy hour, reading CSV and Parquet, `--into`, the extra pass for grouping timestamps, `math:pow` and `path()`.
 
 ## What testing found
 

@@ -14,3 +14,5 @@ Grouping all meetings would need no second run, but would cost every join on a f
 **Cost.** That second run. Its work follows the meetings, which for such wide rows include those by only one of the equalities. While a query looks for the source of an error in a third step, it still makes every combination of the first two.
 
 **Tests.** `QuadraticWorkTest`. The random joins lower both thresholds.
+
+**The finder's script is wrong in one figure.** It wants 2 pairs of its two records, each with itself. But their random lists share 133 authors and 157 references, as sets in Python show with the script's seed, so there are 4, which the engine gives. The script exits 1 for that alone.
