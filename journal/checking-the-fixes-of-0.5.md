@@ -67,7 +67,6 @@ Again most of those were in the fixes themselves. Their recorded loads broke no 
 - `noteSaved` confirms the last backup that was begun, which may not be the one that was saved. `CatalogAdmin.backup` can report failure after it has replaced its file.
 - An append that is made while a voter holds the upgrade back spoils the backup from before the upgrade.
 - A leader whose clock jumps back erases history that `--as-of` needs (`PastVersions.note`).
-- *Seen:* Parquet loses a named `RangeIndex` of pandas, and polars' `Int128` becomes Base64.
 
 **Could answer wrongly**
 

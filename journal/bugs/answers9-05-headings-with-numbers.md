@@ -4,10 +4,16 @@
 
 **Cause.** By the kinds of their cells alone, they are rows, or a title.
 
-**Fix.** `CsvSample` weighs more signs: a first name that is a usual one, or is in small letters above capitals, and a recent year above numbers of other sizes.
+**Fix.** `CsvSample` weighs more signs: a first name that is a usual one, or is in small letters above capitals, and a series of years.
 
 Two guesses were wrong, as a model testing the queries showed. A usual word in any column let `1,User` pass for a heading, which lost a row (queries10/06). And refusing a first line whose word recurs below it refused lists of words (queries10/07). Both were taken back.
 
-**Cost.** A file without a heading whose first row is `ida,2023`, above much smaller numbers, loses that row, as in 0.4.0. `species,0` is still refused: no rule can tell it from a row.
+A third guess took a recent year above numbers of other sizes for a heading, and so lost the row `ida,2023`. It was taken back too.
 
-**Tests.** `CsvHeadingTest`.
+**The rule.** A first row must never be lost, and a refusal has a remedy. So a line that could well be a row is refused.
+
+**Why no fix is possible for the rest.** `species,0` above `setosa,50` has the same form as the row `setosa,0` above `virginica,50`, and `Fruit,2023` as `Ida,2023`. Only the meaning of a word tells them apart, so whatever reads one loses the other's row.
+
+**Cost.** Such headings need `sep=,` above them, which 0.4.0 didn't. Two cases of the test, `Fruit,2023` and `Crop,2023`, moved from the read to the refused.
+
+**Tests.** `CsvHeadingTest`, of which `aHeadingThatCouldBeARowIsRead` is expected to fail.

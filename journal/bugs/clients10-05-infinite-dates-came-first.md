@@ -5,7 +5,8 @@
 **Cause.** Signed years were refused only if all values had one.
 
 **Fix.** One among plain dates is refused too, with a `replace` that orders it rightly.
+That left every query on such a file refused. So an infinity is now read as the end of 9999-12-31, or the start of 0001-01-01, as DuckDB's own Python client gives it. The word `infinity` would sort rightly too, but no date function reads it.
 
-**Cost.** Such columns are surveyed.
+**Cost.** Such columns are surveyed. An infinity equals a real 9999-12-31.
 
-**Tests.** `lookalikes.jsonl.xq`, and a palette of `strings.grammar`.
+**Tests.** `ParquetTest.anInfiniteTimeIsTheLastOrTheFirst`, `lookalikes.jsonl.xq`, and a palette of `strings.grammar`.

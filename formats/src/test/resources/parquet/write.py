@@ -1,4 +1,4 @@
-"""Writes ParquetTest's files with pyarrow, so that the reader is checked against another writer."""
+"""Writes ParquetTest's files with other programs, so that the reader is checked against them."""
 
 import datetime as dt
 import io
@@ -6,6 +6,8 @@ import lzma
 from decimal import Decimal
 from pathlib import Path
 
+import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -47,6 +49,21 @@ pq.write_table(pa.table(waits), "durations.parquet")
 period = pa.field("month", pa.int64(), metadata={"ARROW:extension:name": "pandas.period"})
 pq.write_table(pa.table([[648]], schema=pa.schema([period])), "periods.parquet")
 pq.write_table(pa.table([[1], [2]], names=["n", "n"]), "repeated.parquet", store_schema=False)
+
+indexed = pd.DataFrame({"v": [1, 2]}, pd.RangeIndex(10, 6, -2, name="id"))
+indexed.to_parquet("index.parquet")
+indexed.rename_axis("v").to_parquet("index-of-a-taken-name.parquet")
+indexed.rename_axis(None).to_parquet("index-without-a-name.parquet")
+pq.write_table(pa.table(indexed).slice(1), "index-of-other-rows.parquet")
+huge = {"i": pl.Int128, "u": pl.List(pl.UInt128), "b": pl.Binary}
+pl.DataFrame([[-(2**127) + 1], [[2**128 - 2]], [bytes(16)]], huge).write_parquet("huge.parquet")
+# The infinities as DuckDB writes them.
+ends = {
+    "day": pa.array([2**31 - 1, 1 - 2**31], pa.date32()),
+    "local": pa.array([2**63 - 1, 1 - 2**63], pa.timestamp("ms")),
+    "utc": pa.array([2**63 - 1, 1 - 2**63], pa.timestamp("us", "UTC")),
+}
+pq.write_table(pa.table(ends), "ends.parquet", store_schema=False)
 
 for part, key in (1, "Host"), (2, "host"):
     headers = pa.array([[(key, "a")]], pa.map_(pa.string(), pa.string()))

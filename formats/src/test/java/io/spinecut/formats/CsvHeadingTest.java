@@ -9,6 +9,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the first line of a CSV file is taken for. In these sources a slash ends a line. */
 class CsvHeadingTest {
@@ -40,13 +41,16 @@ class CsvHeadingTest {
           country,2023/Peru,5/Chad,6 ~ {'country':'Peru','2023':5}{'country':'Chad','2023':6}
           Country Name,2023/Peru,5 ~ {'Country Name':'Peru','2023':5}
           river,2023/Aare,5/Inn,6 ~ {'river':'Aare','2023':5}{'river':'Inn','2023':6}
-          Crop,2023/a,1.5/b,2.5/c,0.1 ~ {'Crop':'a','2023':1.5}{'Crop':'b','2023':2.5}{'Crop':'c','2023':0.1}
           tags/a;b/c;d ~ {'tags':'a;b'}{'tags':'c;d'}
           city,0/bern,5/oslo,2 ~ {'city':'bern','0':5}{'city':'oslo','0':2}
           region,1,2,3/n,5,6,7 ~ {'region':'n','1':5,'2':6,'3':7}
           0,1,2,3/5,6,7,8 ~ {'0':5,'1':6,'2':7,'3':8}
           cast/a|b/c|d ~ {'cast':'a|b'}{'cast':'c|d'}
-          Fruit,2023/Fig,5/Pear,7 ~ {'Fruit':'Fig','2023':5}{'Fruit':'Pear','2023':7}
+          sep=,/Fruit,2023/Fig,5/Pear,7 ~ {'Fruit':'Fig','2023':5}{'Fruit':'Pear','2023':7}
+          sep=,/species,0/setosa,50 ~ {'species':'setosa','0':50}
+          Fruit,2022,2023/Fig,5,6 ~ {'Fruit':'Fig','2022':5,'2023':6}
+          Fruit,1990,2005,2020/Fig,5,6,7 ~ {'Fruit':'Fig','1990':5,'2005':6,'2020':7}
+          country,1950,2020/Peru,5,6 ~ {'country':'Peru','1950':5,'2020':6}
           co2,10,20/1,2,3 ~ {'co2':1,'10':2,'20':3}
           word,sort/word,noun ~ {'word':'word','sort':'noun'}
           sep=,/land,2020/x,5 ~ {'land':'x','2020':5}
@@ -68,6 +72,11 @@ class CsvHeadingTest {
           1,2,3/4,5,6 ~ needs a heading
           a,1,2/b,3,4 ~ needs a heading
           ida,2000/max,350 ~ needs a heading
+          ida,2023/max,5/eva,7 ~ needs a heading
+          Fruit,2023/Fig,5/Pear,7 ~ needs a heading
+          Crop,2023/a,1.5/b,2.5/c,0.1 ~ needs a heading
+          ida,1900,2100/max,350,420 ~ needs a heading
+          setosa,0/virginica,50 ~ needs a heading
           K4,10/1001,20 ~ needs a heading
           1,User/2,Admin ~ needs a heading
           user,0/admin,1 ~ needs a heading
@@ -98,6 +107,24 @@ class CsvHeadingTest {
           .startsWith("!MALFORMED_CSV f1: Line 1: ")
           .contains(cause, "sep=");
     }
+  }
+
+  @Test
+  @ExpectedToFail("k/13: a row of nothing but words looks just like a heading")
+  void aFirstRowOfWordsIsNotTakenForTheHeading() {
+    assertThat(Converted.of(CSV, false, "ida,Bern\nmax,Oslo\n").outcome()).contains("heading");
+  }
+
+  @Test
+  @ExpectedToFail("k/13: totals under an unknown label look just like a row")
+  void totalsAreNoRowUnderAnyLabel() {
+    assertThat(Converted.of(CSV, false, "k,n\nx,5\ny,7\nboth,12\n").outcome()).contains("totals");
+  }
+
+  @Test
+  @ExpectedToFail("answers9/05: this heading looks just like the row setosa,0")
+  void aHeadingThatCouldBeARowIsRead() {
+    assertThat(Converted.of(CSV, false, "species,0\nsetosa,50\n").outcome()).doesNotStartWith("!");
   }
 
   @Test

@@ -75,6 +75,44 @@ class ParquetTest {
         .contains("'month'", "astype(str)");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          index ~ {'v':1,'id':10}{'v':2,'id':8}
+          index-of-a-taken-name ~ {'v':1,'v_2':10}{'v':2,'v_2':8}
+          index-without-a-name ~ {'v':1}{'v':2}
+          index-of-other-rows ~ {'v':2}
+          """)
+  void aNamedRangeOfPandasIsAColumn(String name, String json) throws IOException {
+    assertThat(Converted.of(PARQUET, file(name)).outcome()).isEqualTo(rows(json));
+  }
+
+  @Test
+  void integersOf128BitsAreNumbers() throws IOException {
+    assertThat(Converted.of(PARQUET, file("huge")).outcome())
+        .isEqualTo(
+            rows(
+                """
+                {'i':-170141183460469231731687303715884105727,
+                 'u':[340282366920938463463374607431768211454],'b':'AAAAAAAAAAAAAAAAAAAAAA=='}
+                """));
+  }
+
+  @Test
+  void anInfiniteTimeIsTheLastOrTheFirst() throws IOException {
+    assertThat(Converted.of(PARQUET, file("ends")).outcome())
+        .isEqualTo(
+            rows(
+                """
+                {'day':'9999-12-31','local':'9999-12-31T23:59:59.999999',
+                 'utc':'9999-12-31T23:59:59.999999Z'}
+                {'day':'0001-01-01','local':'0001-01-01T00:00:00','utc':'0001-01-01T00:00:00Z'}
+                """));
+  }
+
   @Test
   void twoColumnsOfOneNameStayApart() throws IOException {
     assertThat(Converted.of(PARQUET, file("repeated")).outcome())

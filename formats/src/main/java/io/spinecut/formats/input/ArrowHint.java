@@ -7,18 +7,26 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Int;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
 
 /**
  * What Arrow's schema in a Parquet file says of a column. Durations and periods are written as
- * plain integers, with their meaning only there.
+ * plain integers, and wide integers as bytes, with their meaning only there.
  *
  * @param placesOfSeconds for a duration, the decimals of a second that it counts; otherwise -1
+ * @param isInteger whether it has integers of any width, and {@code isSigned} whether with a sign
  */
-record ArrowHint(int placesOfSeconds, boolean isPeriod, int width, IntFunction<Field> children) {
-  private static final ArrowHint NONE = new ArrowHint(-1, false, 0, _ -> new Field());
+record ArrowHint(
+    int placesOfSeconds,
+    boolean isPeriod,
+    boolean isInteger,
+    boolean isSigned,
+    int width,
+    IntFunction<Field> children) {
+  private static final ArrowHint NONE = new ArrowHint(-1, false, false, false, 0, _ -> new Field());
   private static final int CONTINUATION = -1;
 
   /** That of the root, from the file's metadata. */
@@ -29,7 +37,7 @@ record ArrowHint(int placesOfSeconds, boolean isPeriod, int width, IntFunction<F
     ByteBuffer bytes = ByteBuffer.wrap(Base64.getMimeDecoder().decode(encoded));
     bytes.position(bytes.getInt(0) == CONTINUATION ? 2 * Integer.BYTES : Integer.BYTES);
     var schema = (Schema) Message.getRootAsMessage(bytes).header(new Schema());
-    return new ArrowHint(-1, false, schema.fieldsLength(), schema::fields);
+    return new ArrowHint(-1, false, false, false, schema.fieldsLength(), schema::fields);
   }
 
   /** Whether it is a duration, or has one at any depth. */
@@ -48,6 +56,8 @@ record ArrowHint(int placesOfSeconds, boolean isPeriod, int width, IntFunction<F
     boolean period =
         IntStream.range(0, field.customMetadataLength())
             .anyMatch(at -> "pandas.period".equals(field.customMetadata(at).value()));
-    return new ArrowHint(places, period, field.childrenLength(), field::children);
+    boolean integer = field.typeType() == Type.Int;
+    boolean signed = integer && ((Int) field.type(new Int())).isSigned();
+    return new ArrowHint(places, period, integer, signed, field.childrenLength(), field::children);
   }
 }

@@ -131,13 +131,18 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
               || (!countsColumns(numbers)
                   && wordsAboveData().allMatch(it -> it.matches("[A-Z0-9-]+"))));
     }
-    if (areYears
-        && suspects.stream().allMatch(CsvSample::isRecentYear)
-        && (isNameOfWords(0)
-            || columns().filter(this::isLikeItsCells).allMatch(this::isYearAboveOtherSizes))) {
-      return false;
-    }
-    return !(areYears && isSeries(numbers)) && !countsColumns(numbers);
+    return !(areYears && namesYears(numbers)) && !countsColumns(numbers);
+  }
+
+  /**
+   * The size of the numbers below shows nothing, since a first row may have 2023 above 5 and 7. So
+   * it takes a name before the years, or a series of them.
+   */
+  private boolean namesYears(List<BigDecimal> years) {
+    long recent = years.stream().filter(it -> isRecentYear(it.toString())).count();
+    return isSeries(years)
+        ? isNameOfWords(0) || recent > 0
+        : isNameOfWords(0) && recent == years.size();
   }
 
   /** Whether a word is a usual name, or is in small letters above cells that all have capitals. */
@@ -155,7 +160,7 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
 
   /** But for 2000, which is as often an amount. */
   private static boolean isRecentYear(String name) {
-    return name.strip().matches("199\\d|200[1-9]|20[1-3]\\d");
+    return name.matches("199\\d|200[1-9]|20[1-3]\\d");
   }
 
   /**
@@ -168,15 +173,6 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
         && !fitting().isEmpty()
         && !fitting().getFirst().getLast().equals("1")
         && fitting().stream().allMatch(row -> row.getLast().matches("[1-9]\\d*"));
-  }
-
-  /** A first row seldom has just a recent year where most others have far more or far less. */
-  private boolean isYearAboveOtherSizes(int column) {
-    long near =
-        fitting().stream()
-            .filter(row -> row.get(column).strip().matches("[123]\\d{3}(\\.\\d*)?"))
-            .count();
-    return fitting().size() > 1 && 2 * near < fitting().size();
   }
 
   private static boolean isSeries(List<BigDecimal> numbers) {

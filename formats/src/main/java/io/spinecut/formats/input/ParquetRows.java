@@ -1,5 +1,6 @@
 package io.spinecut.formats.input;
 
+import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.SchemaNode;
 import io.spinecut.formats.source.ValueBuffer;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ final class ParquetRows implements TableRows {
   private final ValueBuffer line = new ValueBuffer(this::holdForRow);
   private long fileHeap;
   private long rowHeap;
+  private long written;
   private @Nullable ParquetCursor rows;
   private ArrowHint hint = ArrowHint.of(Map.of());
   private List<String> names = List.of();
@@ -112,6 +115,7 @@ final class ParquetRows implements TableRows {
       names = root.children().stream().map(SchemaNode::name).toList();
       hint = ArrowHint.of(rows.file().footer().keyValueMetadata());
       writer = ParquetValues.writer(root, hint, typedMembers);
+      addIndex(rows.file().footer());
     }
     RowReader row = rows.next();
     if (row == null) {
@@ -119,8 +123,24 @@ final class ParquetRows implements TableRows {
     }
     line.truncate(0);
     writer.write(row, line);
+    written++;
     text.append(line.bytes(), 0, line.length());
     return true;
+  }
+
+  private void addIndex(FileMetaData footer) throws IOException {
+    PandasIndex.of(footer.keyValueMetadata(), footer.numRows())
+        .ifPresent(index -> {
+          names = Stream.concat(names.stream(), Stream.of(index.name())).toList();
+          String key = ColumnNames.distinct(names).getLast();
+          typedMembers.accept(key);
+          ParquetValues.Writer columns = writer;
+          writer =
+              (row, text) -> {
+                columns.write(row, text);
+                index.addTo(text, key, written);
+              };
+        });
   }
 
   private void holdForFile(long heapBytes) {

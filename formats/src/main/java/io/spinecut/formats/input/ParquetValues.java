@@ -2,6 +2,7 @@ package io.spinecut.formats.input;
 
 import static io.spinecut.formats.json.JsonText.ascii;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.ZoneOffset.UTC;
 
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.RepetitionType;
@@ -13,6 +14,7 @@ import io.spinecut.formats.json.JsonText;
 import io.spinecut.formats.source.ValueBuffer;
 import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 /** Parquet's types as JSON. */
 final class ParquetValues {
   private static final byte[] NULL = {'n', 'u', 'l', 'l'};
+  private static final Instant FIRST_TIME = Instant.parse("0001-01-01T00:00:00Z");
+  private static final Instant LAST_TIME = Instant.parse("9999-12-31T23:59:59.999999Z");
 
   interface Writer {
     void write(Object value, ValueBuffer text);
@@ -181,13 +185,46 @@ final class ParquetValues {
         case Long _, Integer _, Short _, Byte _, Boolean _ -> ascii(value.toString(), text);
         case BigDecimal exact -> ascii(exact.toPlainString(), text);
         case Number real when Double.isFinite(real.doubleValue()) -> ascii(real.toString(), text);
-        case Number _, Instant _, LocalDate _, UUID _ -> string(value.toString(), text);
-        case LocalDateTime time -> string(DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time), text);
+        case Number _, UUID _ -> string(value.toString(), text);
+        case LocalDate day -> string(finite(day).toString(), text);
+        case Instant time -> string(finite(time).toString(), text);
+        case LocalDateTime time ->
+            string(
+                DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(
+                    finite(time.toInstant(UTC)).atOffset(UTC)),
+                text);
         case LocalTime time -> string(DateTimeFormatter.ISO_LOCAL_TIME.format(time), text);
+        case byte[] bytes when hint.isInteger() ->
+            ascii(littleEndian(bytes, hint.isSigned()).toString(), text);
         case byte[] bytes -> string(Base64.getEncoder().encodeToString(bytes), text);
         default -> throw unsupported(leaf);
       }
     };
+  }
+
+  private static BigInteger littleEndian(byte[] bytes, boolean isSigned) {
+    byte[] reversed = new byte[bytes.length];
+    for (int at = 0; at < bytes.length; at++) {
+      reversed[at] = bytes[bytes.length - 1 - at];
+    }
+    return isSigned ? new BigInteger(reversed) : new BigInteger(1, reversed);
+  }
+
+  /**
+   * Writers store an infinity as the end of the type's range, whose year is in no order as text.
+   */
+  private static LocalDate finite(LocalDate day) {
+    long days = day.toEpochDay();
+    return Math.abs(days) < Integer.MAX_VALUE ? day : LocalDate.ofInstant(end(days), UTC);
+  }
+
+  private static Instant finite(Instant time) {
+    long seconds = time.getEpochSecond();
+    return Math.abs(seconds) < Long.MAX_VALUE / 1_000_000 ? time : end(seconds);
+  }
+
+  private static Instant end(long sign) {
+    return sign < 0 ? FIRST_TIME : LAST_TIME;
   }
 
   /** It was decoded from UTF-8, so it has no half of a character. */
