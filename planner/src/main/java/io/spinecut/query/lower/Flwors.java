@@ -10,6 +10,7 @@ import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Context;
+import io.spinecut.query.lower.value.DistinctValues;
 import io.spinecut.query.lower.value.Equijoin;
 import io.spinecut.query.lower.value.Groups;
 import io.spinecut.query.lower.value.InstantKeys;
@@ -187,8 +188,8 @@ final class Flwors {
         && distinct.kind() == Value.Arranged.Kind.DISTINCT
         && sortsByItem(each, clauses.get(1))
         && Keys.sortAsSpelled(source)) {
-      Keys.checkAsSorted(outer, distinct);
-      Value sorted = sort.keys().getFirst().descending() ? Tables.reverse(source) : source;
+      Value ascending = DistinctValues.sorted(outer, distinct);
+      Value sorted = sort.keys().getFirst().descending() ? Tables.reverse(ascending) : ascending;
       List<Clause> rest = clauses.subList(2, clauses.size());
       return rest.isEmpty() && isItem(each, result)
           ? sorted

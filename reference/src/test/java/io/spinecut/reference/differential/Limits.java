@@ -42,23 +42,8 @@ record Limits(String query, TreeNode document) {
           !failure.message().contains(" in the document)")
               && !failure.message().contains(" in the document '")
               && nodes().anyMatch(this::misleads);
-      case "MISLEADING_STRING" ->
-          failure.message().startsWith("timestamps of one minute")
-              && query.contains("sort(distinct-values(")
-              && hasTwoSpellingsOfAMinute();
       default -> false;
     };
-  }
-
-  private boolean hasTwoSpellingsOfAMinute() {
-    List<String> times =
-        nodes()
-            .filter(it -> it.jsonType() == JsonType.STRING)
-            .map(TreeNode::stringValue)
-            .filter(it -> it.matches(".{13}:\\d\\d.*"))
-            .distinct()
-            .toList();
-    return times.stream().map(it -> it.substring(0, 16)).distinct().count() < times.size();
   }
 
   private Peaks peaks() {

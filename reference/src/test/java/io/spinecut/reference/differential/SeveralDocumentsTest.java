@@ -106,7 +106,7 @@ class SeveralDocumentsTest {
 
   @Test
   void stringsThatMeanSomethingElseAgree() {
-    check("strings", 200, 0.15, Cases::ofStrings);
+    check("strings", 220, 0.15, Cases::ofStrings);
   }
 
   @Test

@@ -4,9 +4,9 @@ import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.Utf8;
-import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Textual;
+import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.TextUse;
 import io.spinecut.query.physical.Constant;
@@ -57,36 +57,14 @@ final class ClockOrder {
     return new Textual(text, value.present(), true, value.types());
   }
 
-  /** For a row's own distinct values, which can be had only in the order of their text. */
-  static void requireOneLayoutAMinute(Context context, Value atoms) {
-    context.check(
-        minutes(context, atoms, false).compare(Relation.LESS, minutes(context, atoms, true)),
-        StringChecks.CODE,
-        "timestamps of one minute differ in their decimals, and would be ordered as text: sort the"
-            + " distinct values of x/xs:dateTime(.)");
-  }
-
-  private static Amounts minutes(Context context, Value atoms, boolean byLayout) {
-    TextChange minute =
-        text -> {
-          String layout = byLayout ? " " + StringKind.formOf(text) : "";
-          Slice key =
-              Slice.of(isTimestamp(text) ? text.toString().substring(0, MINUTE_END) + layout : "");
-          text.set(key.bytes(), key.start(), key.end());
-        };
-    Value keys =
-        Mapping.map(
-            context,
-            atoms,
-            (there, item, _) ->
-                ((Atom) item).here() instanceof Textual value
-                    ? Textual.of(
-                            Text.of(
-                                Strings.map(
-                                    "minute " + byLayout, value.text().whole(there), minute)))
-                        .where(Coercions.ofType(value, JsonType.STRING).present())
-                    : Textual.of(Text.of("")).where(Mask.NONE));
-    return ValueSets.of(context, keys).size();
+  /** What a value in a set is sorted by. */
+  static Datum key(Datum value) {
+    Slice text = Slice.of(value.text());
+    if (!isTimestamp(text)) {
+      return value;
+    }
+    shorten(text);
+    return new Datum.Plain(value.type(), text.toString());
   }
 
   static boolean isTimestamp(Slice text) {

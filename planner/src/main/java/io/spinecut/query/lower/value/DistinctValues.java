@@ -87,10 +87,36 @@ public final class DistinctValues {
 
   /** The same along any path, for as many as a set holds. */
   static Value asParts(Context context, Value atoms) {
+    return valuesOn(sets(context, atoms).parts(context), context, atoms);
+  }
+
+  /** Each row's own distinct values, sorted. Only timestamps may not come in that order. */
+  public static Value sorted(Context context, Arranged distinct) {
+    if (!InstantKeys.areNeeded(distinct)) {
+      StringChecks.ofSortKey(context, distinct);
+      return distinct;
+    }
+    Value atoms = distinct.items();
+    StringChecks.ofSortKey(context, InstantKeys.shownAmong(context, atoms));
+    if (!(atoms instanceof Members members)) {
+      return valuesOn(sets(context, atoms).partsByClocks(context), context, atoms);
+    }
+    return OwnOrder.sort(
+        context,
+        GroupMembers.distinct(context, members),
+        (rows, item, _, keys) -> {
+          keys.add(SortKey.ascending(ClockOrder.key(rows, (Atom) item)));
+          return item;
+        });
+  }
+
+  private static ItemSets sets(Context context, Value atoms) {
     ItemSets sets =
         ItemSets.of(context, ItemSets.DISTINCT, atoms).checked(context, "distinct-values", ADVICE);
-    PartRows rows =
-        (InstantKeys.areNeeded(atoms) ? InstantKeys.onceEach(sets, false) : sets).parts(context);
+    return InstantKeys.areNeeded(atoms) ? InstantKeys.onceEach(sets, false) : sets;
+  }
+
+  private static Value valuesOn(PartRows rows, Context context, Value atoms) {
     return new Parted(rows, Mask.ALL, rows.value(Keys.model(context, atoms)));
   }
 

@@ -12,6 +12,7 @@ import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 
 /**
@@ -132,6 +133,21 @@ public record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
     return PartRows.of(
         context,
         Carrying.map("items", wanted, set -> set.items().stream().map(List::getLast).toList()));
+  }
+
+  /** The same, with timestamps in the order of their clocks. */
+  PartRows partsByClocks(Context context) {
+    return PartRows.of(
+        context,
+        Carrying.map(
+            "items by clocks",
+            Carrying.where(context.wanted().operator(), cells),
+            set ->
+                set.items().stream()
+                    .map(it -> Map.entry(ClockOrder.key(it.getLast()), it.getLast()))
+                    .sorted(Map.Entry.comparingByKey())
+                    .map(Map.Entry::getValue)
+                    .toList()));
   }
 
   /** The last values of each set's items, one after another. */

@@ -112,17 +112,6 @@ public final class Keys {
     return !distinct.isConstant() || !(strings.forms().mayMixLayouts() || strings.mayBeAmounts());
   }
 
-  /** Fails the query where that order would mislead. */
-  public static void checkAsSorted(Context context, Arranged distinct) {
-    if (InstantKeys.areNeeded(distinct)) {
-      Value shown = InstantKeys.shownAmong(context, distinct.items());
-      StringChecks.ofSortKey(context, shown);
-      ClockOrder.requireOneLayoutAMinute(context, shown);
-    } else {
-      StringChecks.ofSortKey(context, distinct);
-    }
-  }
-
   private static Textual asJson(Context context, Atom atom) {
     Text printed = Atoms.string(atom).text();
     if (!(atom instanceof Atom.Numeric number)) {
