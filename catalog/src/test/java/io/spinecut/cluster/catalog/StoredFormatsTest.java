@@ -3,6 +3,7 @@ package io.spinecut.cluster.catalog;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.BackupPage;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Pins what {@link EveryCommand} gave in each format, by the build that published it. If a change
@@ -134,6 +136,41 @@ class StoredFormatsTest {
     assertThat(restored.versions("conditional1"))
         .extracting(Version::getNumber)
         .containsExactly(2L, 3L);
+  }
+
+  @Test
+  void aLogThatShowsNeitherBuildIsReadByTheReleasedRules() throws IOException {
+    unpack("3-889d63f6");
+    MemoryStore store = new MemoryStore();
+    CatalogState state = new CatalogState(store);
+    for (Entry entry : log("log-1")) {
+      Command upgraded = entry.command.toBuilder().setSenderFormat(CatalogState.FORMAT).build();
+      assertThat(state.apply(upgraded)).as("%s", entry.command).isEqualTo(entry.result);
+    }
+    finish(state, store);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "catalog4/03: nothing after this snapshot shows the build, and version 3 is lost",
+      withExceptions = AssertionError.class)
+  void aLogOfTheUnreleasedRulesLosesNoVersionAfterASnapshotJustBeforeItsFirstUpload()
+      throws IOException {
+    unpack(UNRELEASED);
+    List<Command> log = log("log-1").stream().map(Entry::command).toList();
+    int snapshot = (int) log.stream().takeWhile(it -> !it.hasBeginUpload()).count();
+    int removal = (int) log.stream().takeWhile(it -> !it.hasRemove()).count();
+    MemoryStore store = new MemoryStore();
+    log.subList(0, snapshot).forEach(new CatalogState(store)::apply);
+
+    CatalogState state = new CatalogState(store);
+    Throwable refusal =
+        catchThrowable(() -> log.subList(snapshot, removal + 1).forEach(state::apply));
+    Command list = Command.newBuilder().setListVersions("conditional1").build();
+    assertThat(state.apply(list).getVersionsList().stream().map(Version::getNumber).toList())
+        .satisfiesAnyOf(
+            _ -> assertThat(refusal).hasMessageContaining("d4ca42f7"),
+            numbers -> assertThat(numbers).isEqualTo(List.of(2L, 3L)));
   }
 
   private void unpack(String build) throws IOException {
