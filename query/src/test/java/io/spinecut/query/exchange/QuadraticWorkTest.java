@@ -47,12 +47,9 @@ class QuadraticWorkTest {
                 .formatted(
                     list(AUTHORS / authors, ",", paper),
                     list(AUTHORS, ",", at -> "{'id':" + id.apply(at) + "}")));
-    var settings = new ExchangeSettings(0, 1 << 16, 1 << 16, 1 << 16, 1 << 30, 1 << 30);
-    var workers = new ManyWorkers(4, document.chunks(), settings, dir);
     String query =
         "count(for $p in /json/papers/_, $u in /json/authors/_ where $p/by/_ = $u/id return 1)";
-    assertThat(answer(query, document, workers)).isEqualTo(AUTHORS);
-    return workers.fetchedBytes.sum() + workers.bytesToDriver.sum();
+    return bytesSent(document, query, AUTHORS);
   }
 
   @Test
@@ -152,13 +149,26 @@ class QuadraticWorkTest {
   @Test
   @ExpectedToFail("shared texts: a text goes along with each of a join's pairs")
   void soAreWordsBesideThePairsOfAJoin() {
-    String join = "for $x in $p/others/_, $y in $p/others/_ where $x = $y";
-    var _ = readingsOfTheText(join); // It loads the classes.
-    long start = Heap.allocatedByThisThread();
-    var _ = readingsOfTheText(join);
-    long between = Heap.allocatedByThisThread();
-    var _ = readingsOfTheText(join + " and substring(concat($x, $y), 7) = $w");
-    assertThat(Heap.allocatedByThisThread() - between).isLessThan(between - start + 5_000L * WORDS);
+    assertThat(bytesToJoinInsideANode(" and concat($u/k, $o/z) = $w"))
+        .isLessThan(4 * bytesToJoinInsideANode(""));
+  }
+
+  private long bytesToJoinInsideANode(String further) {
+    int words = 500;
+    IntFunction<String> word = at -> "w%x".formatted(at * 0x9e3779b97f4a7c15L);
+    String items = list(words, ",", at -> "{'k':'" + word.apply(at) + "'}");
+    return bytesSent(
+        json("[{'t':'%s','o':[%s],'u':[%2$s]}]".formatted(list(words, " ", word), items)),
+        "sum(for $h in /json/_ let $w := tokenize($h/t) return count("
+            + ("for $o in $h/o/_, $u in $h/u/_ where $o/k = $u/k" + further + " return 1))"),
+        words);
+  }
+
+  private long bytesSent(LocalDocument document, String query, int answer) {
+    var settings = new ExchangeSettings(0, 1 << 16, 1 << 16, 1 << 16, 1 << 30, 1 << 30);
+    var workers = new ManyWorkers(4, document.chunks(), settings, dir);
+    assertThat(answer(query, document, workers)).isEqualTo(answer);
+    return workers.fetchedBytes.sum() + workers.bytesToDriver.sum();
   }
 
   /** A task asks whether it is cancelled each time that it reads a long value. */
