@@ -8,7 +8,7 @@
 
 **Fix.** `UsesOfMatches` follows them through all of those, and writes `exists` around each condition that has some. A function is copied for each set of parameters that get matches, up to 256 copies.
 
-**Left.** A sequence that mixes matches with other values, or with nodes that are held in a variable, still acts as values.
+**Second fix.** A sequence that mixed matches with other values, or with nodes in a variable, still acted as values, since only its items tell which is which. A match now carries a mark (`Origins`) that conditions heed and atomizing drops.
 
 **Cost.** One more walk over a query that has `analyze-string`.
 

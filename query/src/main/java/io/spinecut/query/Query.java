@@ -13,6 +13,7 @@ import io.spinecut.query.group.CarefulPairs;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Lazier;
 import io.spinecut.query.logical.Program;
+import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.logical.Source;
 import io.spinecut.query.lower.DeepStack;
 import io.spinecut.query.lower.value.Guarding;
@@ -86,7 +87,7 @@ public final class Query {
   }
 
   /** One way to run. Each of its parts only moves on, so a query has few of them. */
-  private record Attempt(SetPlan sets, boolean general, Tactic tactic, boolean lazier) {
+  private record Attempt(SetPlan sets, boolean general, Tactic tactic, @Nullable Query lazier) {
     Attempt with(SetPlan other) {
       return new Attempt(other, general, tactic, lazier);
     }
@@ -229,8 +230,8 @@ public final class Query {
   private Result runAttempts(Layout layout, Page page, SuperstepExecutor executor) {
     Set<Attempt> tried = new HashSet<>();
     int supersteps = 0;
-    for (Attempt attempt = new Attempt(sets, false, Tactic.SETTLING, false); tried.add(attempt); ) {
-      Query query = new Query(attempt.lazier ? lazier() : this, attempt.sets, kept);
+    for (Attempt attempt = new Attempt(sets, false, Tactic.SETTLING, null); tried.add(attempt); ) {
+      Query query = new Query(attempt.lazier == null ? this : attempt.lazier, attempt.sets, kept);
       try {
         Prepared prepared =
             query.prepare(layout, page, attempt.general, attempt.tactic == Tactic.RANKING_FIRST);
@@ -294,8 +295,8 @@ public final class Query {
             instanceof Query other) {
       return attempt.with(other.sets);
     }
-    if (!attempt.lazier && canBeLazier(layout, page, attempt.general)) {
-      return new Attempt(sets, attempt.general, attempt.tactic, true);
+    if (attempt.lazier == null && lazier(layout, page, attempt.general) instanceof Query other) {
+      return new Attempt(sets, attempt.general, attempt.tactic, other);
     }
     // An error about a text node without a row would name its element, and whether it has a row
     // can depend on the cut.
@@ -304,20 +305,22 @@ public final class Query {
         : null;
   }
 
-  private Query lazier() {
-    return new Query(
-        new Query(source, DeepStack.run(isDeep, () -> Lazier.of(written))), sets, kept, inquiries);
-  }
-
-  /** Whether that is another query, and within the limits. */
-  private boolean canBeLazier(Layout layout, Page page, boolean general) {
-    try {
-      Query other = lazier();
-      var _ = other.prepare(layout, page, general, false);
-      return !other.form.bytes().equals(form.bytes());
-    } catch (SpinecutException _) {
-      return false;
+  /** The {@link Lazier} query, or null unless that is another, and within the limits. */
+  private @Nullable Query lazier(Layout layout, Page page, boolean general) {
+    for (boolean copies : List.of(true, false)) {
+      try {
+        Program lazier = DeepStack.run(isDeep, () -> Lazier.of(written, copies));
+        if (lazier == written) {
+          return null;
+        }
+        Query other = new Query(new Query(source, lazier), sets, kept, inquiries);
+        var _ = other.prepare(layout, page, general, false);
+        return other;
+      } catch (Refusal | SpinecutException _) {
+        // With fewer copies it may fit.
+      }
     }
+    return null;
   }
 
   /** Throws the error, unless it may be only that of a plan which the query can do without. */

@@ -2,149 +2,167 @@ package io.spinecut.query.logical;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The same query with fewer ways to fail. Each {@code let} goes behind the conditions that don't
- * need it, and a sort whose order nothing sees is left out. A query comes to this only once it has
- * failed, since values that wait for conditions can take more passes.
+ * The same query with fewer ways to fail. Each {@code let} goes behind the conditions that come
+ * before its uses, and {@linkplain UnseenSorts a sort whose order nothing sees} is left out. A
+ * query comes to this only once it has failed, since values that wait for conditions can take more
+ * passes.
  */
 public final class Lazier {
-  private static final Set<String> BLIND_TO_ORDER =
-      Set.of("count", "sum", "avg", "exists", "empty");
+  /** Copies of copies can double a query at each step. */
+  private static final int MOST_STEPS = 2_000_000;
 
-  private Lazier() {}
+  private final boolean copies;
+  private int steps;
+  private boolean hasMoved;
 
-  public static Program of(Program program) {
-    // Where a call of random() stands decides which numbers it gives.
-    return program.contains(it -> it instanceof Expr.Call call && call.name().equals("random"))
-        ? program
-        : program.map(Lazier::of);
-  }
-
-  private static Expr of(Expr expr) {
-    return switch (Exprs.map(unsorted(expr), Lazier::of)) {
-      case Expr.Flwor flwor -> withLateLets(flwor);
-      case Expr other -> other;
-    };
-  }
-
-  private static Expr unsorted(Expr expr) {
-    if (!(expr instanceof Expr.Call(int at, String name, List<Expr> arguments))
-        || !BLIND_TO_ORDER.contains(name)
-        || arguments.size() != 1
-        || !(arguments.getFirst() instanceof Expr.Flwor flwor)) {
-      return expr;
-    }
-    List<Clause> clauses = new ArrayList<>(flwor.clauses());
-    // A grouping keeps the order of its members.
-    flwor.clauses().reversed().stream()
-        .takeWhile(it -> !(it instanceof Clause.GroupBy))
-        .filter(Clause.OrderBy.class::isInstance)
-        .forEach(clauses::remove);
-    return new Expr.Call(
-        at, name, List.of(new Expr.Flwor(flwor.position(), List.copyOf(clauses), flwor.result())));
-  }
-
-  private static Expr withLateLets(Expr.Flwor flwor) {
-    List<Clause> later = new ArrayList<>();
-    Expr result = flwor.result();
-    for (Clause clause : flwor.clauses().reversed()) {
-      int place = clause instanceof Clause.Let let ? makeRoom(let, later) : 0;
-      if (clause instanceof Clause.Let let
-          && place == later.size()
-          && behindAGuard(let, result) instanceof Expr guarded) {
-        result = guarded;
-      } else if (clause instanceof Clause.Let let
-          && inOnlyUser(let, later.subList(place, later.size()), result) instanceof Clause user) {
-        later.set(place, user);
-      } else {
-        // Behind only other bindings, it would gain nothing.
-        later.add(
-            later.subList(0, place).stream().anyMatch(Clause.Where.class::isInstance) ? place : 0,
-            clause);
-      }
-    }
-    return later.isEmpty() ? result : new Expr.Flwor(flwor.position(), List.copyOf(later), result);
-  }
-
-  /** How many of the clauses it can go behind. A condition may be split for that. */
-  private static int makeRoom(Clause.Let let, List<Clause> clauses) {
-    for (int at = 0; at < clauses.size(); at++) {
-      while (clauses.get(at) instanceof Clause.Where(int position, Expr.And both)
-          && uses(both, let)
-          && !uses(firstTest(both), let)) {
-        clauses.set(at, new Clause.Where(position, both.left()));
-        clauses.add(at + 1, new Clause.Where(position, both.right()));
-      }
-      boolean passes =
-          switch (clauses.get(at)) {
-            case Clause.Where where -> !uses(where.condition(), let);
-            case Clause.Let other ->
-                !uses(other.value(), let)
-                    && !uses(let.value(), other)
-                    && !other.variable().equals(let.variable());
-            default -> false;
-          };
-      if (!passes) {
-        return at;
-      }
-    }
-    return clauses.size();
+  private Lazier(boolean copies) {
+    this.copies = copies;
   }
 
   /**
-   * The first of the clauses with the binding behind a guard, or null unless nothing else uses it.
+   * Throws a {@link Refusal} if it grows too large.
+   *
+   * @param copies whether a {@code let} is bound again for each of several guarded uses
    */
-  private static @Nullable Clause inOnlyUser(Clause.Let let, List<Clause> clauses, Expr result) {
-    if (clauses.isEmpty()
-        || Exprs.usedVariables(
-                new Expr.Flwor(let.position(), clauses.subList(1, clauses.size()), result))
-            .contains(let.variable())) {
-      return null;
+  public static Program of(Program program, boolean copies) {
+    // Where a call of random() stands decides which numbers it gives.
+    if (program.contains(it -> it instanceof Expr.Call call && call.name().equals("random"))) {
+      return program;
     }
-    Expr guarded =
-        switch (clauses.getFirst()) {
-          case Clause.Where where -> behindAGuard(let, where.condition());
-          case Clause.Let other -> behindAGuard(let, other.value());
-          default -> null;
-        };
-    return guarded == null ? null : clauses.getFirst().map(_ -> guarded);
+    Lazier lets = new Lazier(copies);
+    UnseenSorts sorts = new UnseenSorts(lets::spend);
+    Program lazier = program.map(sorts::apply).map(lets::withLateLets);
+    return lets.hasMoved || sorts.hasChanged() ? lazier : program;
   }
 
-  private static Expr firstTest(Expr test) {
-    return test instanceof Expr.And both ? firstTest(both.left()) : test;
-  }
-
-  /** With the binding in the one part that uses it. Null unless a condition guards that part. */
-  private static @Nullable Expr behindAGuard(Clause.Let let, Expr expr) {
-    List<Expr> parts = Exprs.operands(expr);
-    List<Expr> using = parts.stream().filter(it -> uses(it, let)).toList();
-    boolean guards = expr instanceof Expr.If || expr instanceof Expr.And || expr instanceof Expr.Or;
-    if (using.size() != 1
-        || !(guards
-            || expr instanceof Expr.ArrayConstructor
-            || expr instanceof Expr.Sequence
-            || expr instanceof Expr.Call
-            || expr instanceof Expr.Comparison
-            || expr instanceof Expr.Negation
-            || expr instanceof Expr.Arithmetic)) {
-      return null;
+  private void spend() {
+    if (++steps > MOST_STEPS) {
+      throw Refusal.tooComplex("too many variables wait for conditions");
     }
-    Expr part = using.getFirst();
-    Expr bound =
-        guards && part != parts.getFirst()
-            ? withLateLets(around(let, part))
-            : behindAGuard(let, part);
-    return bound == null ? null : Exprs.map(expr, it -> it == part ? bound : it);
   }
 
-  private static Expr.Flwor around(Clause.Let let, Expr expr) {
-    return new Expr.Flwor(let.position(), List.of(let), expr);
+  private Expr withLateLets(Expr expr) {
+    Expr inner = Exprs.map(expr, this::withLateLets);
+    if (!(inner instanceof Expr.Flwor flwor)) {
+      return inner;
+    }
+    Expr.Flwor rest = new Expr.Flwor(flwor.position(), List.of(), flwor.result());
+    for (Clause clause : flwor.clauses().reversed()) {
+      rest = clause instanceof Clause.Let let ? inClauses(let, rest) : after(clause, rest);
+    }
+    return rest.clauses().isEmpty() ? rest.result() : rest;
   }
 
-  private static boolean uses(Expr expr, Clause.Let let) {
-    return Exprs.variables(expr).contains(let.variable());
+  /** The rest of a FLWOR expression, with a binding wherever it is first sure to be read. */
+  private Expr.Flwor inClauses(Clause.Let let, Expr.Flwor rest) {
+    if (reads(rest, let)) {
+      return after(let, rest);
+    }
+    if (!mentions(rest, let)) {
+      // It may have been the only use of another.
+      hasMoved = true;
+      return rest;
+    }
+    if (rest.clauses().isEmpty()) {
+      return new Expr.Flwor(rest.position(), List.of(), inParts(let, rest.result()));
+    }
+    Clause first = rest.clauses().getFirst();
+    Expr.Flwor others = withoutFirst(rest);
+    if (first instanceof Clause.Where(int at, Expr.And(_, Expr left, Expr right))
+        && mentions(right, let)) {
+      return inClauses(
+          let, after(new Clause.Where(at, left), after(new Clause.Where(at, right), others)));
+    }
+    Expr value = Exprs.operands(rest).getFirst();
+    if (!copies && mentions(value, let) && mentions(others, let)) {
+      return after(let, rest);
+    }
+    hasMoved = true;
+    return after(first.map(it -> inParts(let, it)), inClauses(let, others));
+  }
+
+  /** The same for any expression. */
+  private Expr inParts(Clause.Let let, Expr expr) {
+    if (!mentions(expr, let)) {
+      return expr;
+    }
+    if (readsPart(expr, let)
+        || (!copies
+            && !(expr instanceof Expr.Flwor)
+            && Exprs.operands(expr).stream().filter(it -> mentions(it, let)).count() > 1)) {
+      return new Expr.Flwor(let.position(), List.of(let), expr);
+    }
+    hasMoved = true;
+    return expr instanceof Expr.Flwor flwor
+        ? inClauses(let, flwor)
+        : Exprs.map(expr, it -> inParts(let, it));
+  }
+
+  /**
+   * Whether no condition stands before some use. A binding enters no loop, where it would be made
+   * again for each item.
+   */
+  private boolean reads(Expr expr, Clause.Let let) {
+    spend();
+    return switch (expr) {
+      case Expr.If _, Expr.And _, Expr.Or _ -> readsPart(Exprs.operands(expr).getFirst(), let);
+      case Expr.Flwor(_, List<Clause> clauses, Expr result) when clauses.isEmpty() ->
+          readsPart(result, let);
+      case Expr.Flwor flwor ->
+          switch (flwor.clauses().getFirst()) {
+            case Clause.Where where -> readsPart(where.condition(), let);
+            case Clause.Let other ->
+                readsPart(other.value(), let) || reads(withoutFirst(flwor), let);
+            case Clause.For _, Clause.GroupBy _, Clause.OrderBy _ -> mentions(flwor, let);
+          };
+      case Expr.Variable _,
+          Expr.Step _,
+          Expr.Path _,
+          Expr.SimpleMap _,
+          Expr.Filter _,
+          Expr.Quantified _ ->
+          mentions(expr, let);
+      default -> Exprs.operands(expr).stream().anyMatch(it -> readsPart(it, let));
+    };
+  }
+
+  private boolean readsPart(Expr expr, Clause.Let let) {
+    return isGrouping(expr) ? mentions(expr, let) : reads(expr, let);
+  }
+
+  /** It would gather a binding that moved in. */
+  private static boolean isGrouping(Expr expr) {
+    return expr instanceof Expr.Flwor flwor
+        && flwor.clauses().stream().anyMatch(Clause.GroupBy.class::isInstance);
+  }
+
+  private boolean mentions(Expr expr, Clause.Let let) {
+    return Exprs.contains(
+        expr,
+        it -> {
+          spend();
+          return switch (it) {
+            case Expr.Variable(_, String name) -> name.equals(let.variable());
+            case Expr.Flwor flwor ->
+                flwor.clauses().stream()
+                    .anyMatch(clause ->
+                        clause instanceof Clause.GroupBy group
+                            && group.variables().contains(let.variable()));
+            default -> false;
+          };
+        });
+  }
+
+  private static Expr.Flwor after(Clause first, Expr.Flwor rest) {
+    List<Clause> clauses = new ArrayList<>(rest.clauses());
+    clauses.addFirst(first);
+    return new Expr.Flwor(rest.position(), List.copyOf(clauses), rest.result());
+  }
+
+  private static Expr.Flwor withoutFirst(Expr.Flwor flwor) {
+    return new Expr.Flwor(
+        flwor.position(), flwor.clauses().subList(1, flwor.clauses().size()), flwor.result());
   }
 }

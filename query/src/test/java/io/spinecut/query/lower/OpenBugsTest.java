@@ -29,6 +29,24 @@ class OpenBugsTest {
       delimiterString = " => ",
       textBlock =
           """
+          count($s) => 3
+          sum($s, 0) => 5
+          sum(for $n in $s return $n * 2) => 10
+          let $t := $s return avg($t[true()]) => error DIVISION_BY_ZERO
+          if (count($s) > 3) then $s[1] + 0 else 7 => 7
+          $s[1] => error DIVISION_BY_ZERO
+          """)
+  void norDoesItThroughAVariable(String use, String answer) {
+    var numbers = LocalIngest.inMemory("[2,0,3]", IngestOptions.of(Format.JSON));
+    String sort = "let $s := (for $n in /json/_ order by 6 div $n return $n) return ";
+    assertThat(Answers.of(sort + use, numbers)).isEqualTo(answer);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
           where $n != 0 and $r > 2 return $r => 3
           let $s := $r + 1, $m := $n where $m != 0 return $s => 4; 3
           return [$n + 0, if ($n = 0) then 9 else $r] => 2, 3; 0, 9; 3, 2
@@ -37,6 +55,10 @@ class OpenBugsTest {
           where $n = 0 or $r > 2 return $n + 0 => 2; 0
           return round(if ($n = 0) then 0 else $r) => 3; 0; 2
           let $s := if ($n = 0) then 0 else $r return $s => 3; 0; 2
+          return let $m := $n where $m != 0 return $r => 3; 2
+          where $n = 0 or $r > 2 return if ($n = 0) then 0 else $r => 3; 0
+          return if ($n = 2) then $r else if ($n = 3) then $r else 0 => 3; 0; 2
+          let $m := $n, $n := 1 where $m * $n != 0 return $r => 3; 2
           where $n != 2 return $r => error DIVISION_BY_ZERO
           where $r > 2 and $n != 0 return 1 => error DIVISION_BY_ZERO
           """)

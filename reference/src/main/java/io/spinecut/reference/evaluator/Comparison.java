@@ -81,12 +81,12 @@ record Comparison(Relation relation) {
     if (left.type() == JsonType.NUMBER || right.type() == JsonType.NUMBER) {
       return ofConverted(left.asNumber(), right.asNumber());
     }
-    if (!isEquality()) {
-      return ofTyped(StringRule.toOrder(left).text(), StringRule.toOrder(right).text());
+    if (left.type() != JsonType.STRING && right.type() != JsonType.STRING) {
+      return ofTyped(left.text(), right.text());
     }
-    return left.type() == JsonType.STRING && right.type() == JsonType.STRING
+    return isEquality()
         ? ofTyped(StringRule.instant(left.text()), StringRule.instant(right.text()))
-        : ofTyped(left.text(), right.text());
+        : ofTyped(StringRule.clock(left.text()), StringRule.clock(right.text()));
   }
 
   /** Values of different types are unequal, and have no order. */

@@ -73,7 +73,8 @@ final class Draws {
   }
 
   private static Optional<Inside> around(Scope scope) {
-    return Optional.ofNullable(scope.variables().get(INSIDE)).map(it -> (Inside) it.getFirst());
+    return Optional.ofNullable(scope.variables().get(INSIDE))
+        .map(it -> (Inside) it.read(Mentions.Order.SEEN).getFirst());
   }
 
   private static long start(Scope scope) {

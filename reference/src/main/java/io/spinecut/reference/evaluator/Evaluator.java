@@ -1,12 +1,13 @@
 package io.spinecut.reference.evaluator;
 
+import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.FunctionDeclaration;
-import io.spinecut.query.logical.Lazier;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.syntax.Constructors;
 import io.spinecut.query.syntax.Parser;
+import io.spinecut.reference.evaluator.Mentions.Order;
 import io.spinecut.reference.evaluator.Values.Row;
 import io.spinecut.reference.evaluator.Values.Special;
 import io.spinecut.tree.DocumentName;
@@ -25,7 +26,10 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates a query strictly, from left to right, one item at a time. */
+/**
+ * Evaluates a query from left to right, one item at a time. A {@code let} is computed when it is
+ * read, or a loop that mentions it begins, and a sort only if its order is seen.
+ */
 public final class Evaluator {
   public static final String TOO_SLOW = "TOO_SLOW";
 
@@ -36,6 +40,13 @@ public final class Evaluator {
   private final ArrayRule arrays;
   private final Map<Invocation, List<Object>> results = new HashMap<>();
   final StringRule strings = new StringRule();
+  final Mentions mentions = new Mentions();
+
+  /**
+   * Whether each variable that is mentioned is computed where it is bound, and each sort is made.
+   */
+  final boolean isStrict;
+
   private List<TreeNode> documents = List.of();
   private final Draws draws;
   private long analyzedNodes;
@@ -56,7 +67,8 @@ public final class Evaluator {
     }
   }
 
-  private Evaluator(Program program, long maxWork) {
+  private Evaluator(Program program, long maxWork, boolean isStrict) {
+    this.isStrict = isStrict;
     this.workLeft = maxWork;
     this.program = program;
     this.draws = new Draws(program);
@@ -71,28 +83,18 @@ public final class Evaluator {
   /** Fails with {@link #TOO_SLOW} once it has visited {@code maxWork} expressions and nodes. */
   public static Outcome evaluate(String query, TreeNode document, long maxWork) {
     try {
-      return Outcome.ofItems(items(Parser.parse(query), document, maxWork));
+      Program program = Parser.parse(query);
+      boolean draws =
+          program.contains(it -> it instanceof Expr.Call call && call.name().equals("random"));
+      return Outcome.ofItems(new Evaluator(program, maxWork, draws).run(document));
     } catch (SpinecutException e) {
       return Outcome.of(e);
     }
   }
 
-  /** An error counts only if it stays once the bindings wait for their conditions. */
-  private static List<Object> items(Program program, TreeNode document, long maxWork) {
-    try {
-      return new Evaluator(program, maxWork).run(document);
-    } catch (SpinecutException e) {
-      Program lazier = Lazier.of(program);
-      if (e.code().equals(TOO_SLOW) || lazier.equals(program)) {
-        throw e;
-      }
-      return new Evaluator(lazier, maxWork).run(document);
-    }
-  }
-
-  /** What a query meets, as far as it gets before any error. */
+  /** What a query meets if nothing is put off, as far as it gets before any error. */
   public static Peaks measure(String query, TreeNode document) {
-    var evaluator = new Evaluator(Parser.parse(query), Long.MAX_VALUE);
+    var evaluator = new Evaluator(Parser.parse(query), Long.MAX_VALUE, /* isStrict= */ true);
     Peaks peaks = new Peaks();
     evaluator.peaks = peaks;
     try {
@@ -144,8 +146,15 @@ public final class Evaluator {
   }
 
   List<Object> value(Expr expr, Scope scope) {
+    return value(expr, scope, Order.SEEN);
+  }
+
+  List<Object> value(Expr expr, Scope scope, Order order) {
     spend(1);
-    List<Object> value = dispatch(expr, scope);
+    if (isLoop(expr) && !scope.variables().isEmpty()) {
+      scope.read(mentions.of(expr, order));
+    }
+    List<Object> value = dispatch(expr, scope, isStrict ? Order.SEEN : order);
     arrays.checkValue(expr, value);
     if (peaks != null) {
       peaks.noteValue(value);
@@ -153,23 +162,32 @@ public final class Evaluator {
     return value;
   }
 
-  private List<Object> dispatch(Expr expr, Scope scope) {
+  private static boolean isLoop(Expr expr) {
+    return switch (expr) {
+      case Expr.Step _, Expr.Path _, Expr.SimpleMap _, Expr.Filter _, Expr.Quantified _ -> true;
+      case Expr.Flwor flwor -> flwor.clauses().stream().anyMatch(Clause.GroupBy.class::isInstance);
+      default -> false;
+    };
+  }
+
+  private List<Object> dispatch(Expr expr, Scope scope, Order order) {
     return switch (expr) {
       case Expr.NumberLiteral number -> List.of(number.value());
       case Expr.StringLiteral string -> List.of(strings.literal(string));
       case Expr.LongList _, Expr.Parameter _ ->
           throw new IllegalStateException("the evaluator takes no parameters");
       case Expr.UnquotedDate date -> value(date.value(), scope);
-      case Expr.Variable variable -> scope.variable(variable.name());
+      case Expr.Variable variable -> scope.variable(variable.name(), order);
       case Expr.ContextItem _ -> List.of(scope.item());
       case Expr.Root _ -> List.of(Values.node(scope.item()).root());
       case Expr.Documents(_, DocumentName name) -> named(name);
       case Expr.Step step -> step(step, scope);
-      case Expr.Path path -> path(path, scope);
-      case Expr.SimpleMap map -> map(value(map.left(), scope), map.right(), scope);
+      case Expr.Path path -> path(path, scope, order);
+      case Expr.SimpleMap map ->
+          map(value(map.left(), scope, order.ofOperand(map, 0)), map.right(), scope, order);
       case Expr.Filter filter -> filter(value(filter.base(), scope), filter.predicate(), scope);
       case Expr.Sequence sequence ->
-          values(sequence.items(), scope).stream().flatMap(List::stream).toList();
+          sequence.items().stream().flatMap(it -> value(it, scope, order).stream()).toList();
       case Expr.ArrayConstructor array -> List.of(row(array, scope));
       case Expr.Range range -> range(range, scope);
       case Expr.Call call -> call(call, scope);
@@ -187,9 +205,9 @@ public final class Evaluator {
       case Expr.Or or -> List.of(test(or.left(), scope) || test(or.right(), scope));
       case Expr.SetOperation operation -> combine(operation, scope);
       case Expr.If choice ->
-          value(test(choice.condition(), scope) ? choice.then() : choice.otherwise(), scope);
+          value(test(choice.condition(), scope) ? choice.then() : choice.otherwise(), scope, order);
       case Expr.Quantified quantified -> List.of(quantify(quantified, scope));
-      case Expr.Flwor flwor -> new Tuples(this, scope).evaluate(flwor);
+      case Expr.Flwor flwor -> new Tuples(this, scope).evaluate(flwor, order);
     };
   }
 
@@ -239,10 +257,10 @@ public final class Evaluator {
     return step.axis().isReverse() ? nodes.reversed() : nodes;
   }
 
-  private List<Object> path(Expr.Path path, Scope scope) {
-    List<Object> origins = value(path.left(), scope);
+  private List<Object> path(Expr.Path path, Scope scope, Order order) {
+    List<Object> origins = value(path.left(), scope, order.ofOperand(path, 0));
     origins.stream().filter(it -> !(it instanceof Analyzed)).forEach(Values::node);
-    List<Object> items = map(origins, path.right(), scope);
+    List<Object> items = map(origins, path.right(), scope, order);
     if (items.stream().allMatch(Analyzed.class::isInstance)) {
       return Analyzed.inOrder(items);
     }
@@ -251,10 +269,10 @@ public final class Evaluator {
         : items;
   }
 
-  private List<Object> map(List<Object> items, Expr each, Scope scope) {
+  private List<Object> map(List<Object> items, Expr each, Scope scope, Order order) {
     List<Object> result = new ArrayList<>();
     for (int i = 0; i < items.size(); i++) {
-      result.addAll(value(each, scope.at(items, i)));
+      result.addAll(value(each, scope.at(items, i), order));
     }
     return result;
   }
@@ -321,7 +339,9 @@ public final class Evaluator {
       default -> {
         List<List<Object>> arguments = new ArrayList<>();
         Pairs.argument(this, call, scope).ifPresent(arguments::add);
-        arguments.addAll(values(written.subList(arguments.size(), written.size()), scope));
+        for (int at = arguments.size(); at < written.size(); at++) {
+          arguments.add(value(written.get(at), scope, Order.SEEN.ofOperand(call, at)));
+        }
         yield builtIn(call, arguments, scope);
       }
     };
@@ -338,6 +358,11 @@ public final class Evaluator {
     List<Object> result = new Functions(arguments, scope).call(name);
     if (name.equals("concat")) {
       strings.noteJoined(arguments, result.getFirst());
+    }
+    if (name.equals("string")
+        || (name.equals("xs:string")
+            && Values.atomize(arguments.getFirst()).stream().anyMatch(Untyped.class::isInstance))) {
+      return List.of(strings.askingForText((String) result.getFirst()));
     }
     return result;
   }
@@ -403,6 +428,8 @@ public final class Evaluator {
             strings
                     .byClocks(comparison, first, second)
                     .or(() -> strings.byClocks(comparison, second, first).map(order -> -order))
+                    .or(() -> strings.byText(comparison, first, second))
+                    .or(() -> strings.byText(comparison, second, first))
                     .map(pairs::holdsFor)
                     .orElseGet(() -> pairs.holds(first, second))
                 && !strings.isMissing(comparison, first, second)

@@ -36,6 +36,19 @@ final class Functions {
     this.scope = scope;
   }
 
+  /**
+   * A time of day is shown only if there is one, but to format-dateTime a day's text is midnight.
+   */
+  private Optional<Moment> pictured(Object atom, String function) {
+    if (!text(1).matches("(?s).*\\[[HhPms].*")) {
+      return Moment.of(atom);
+    }
+    if (atom instanceof Moment moment && !moment.hasTime()) {
+      throw Values.typeError("a date has no time of day");
+    }
+    return function.equals("format-date") ? Moment.cast(atom, true) : Moment.of(atom);
+  }
+
   List<Object> call(String name) {
     return switch (name) {
       case "sum", "avg", "min", "max", "median", "quantile" -> aggregate(name);
@@ -71,7 +84,7 @@ final class Functions {
           dated(atom ->
               Moment.of(atom).map(it -> BigDecimal.valueOf(it.local().getDayOfWeek().getValue())));
       case "format-date", "format-dateTime" ->
-          dated(atom -> Moment.of(atom).map(moment -> moment.format(text(1))));
+          dated(atom -> pictured(atom, name).map(moment -> moment.format(text(1))));
       case "parse-ietf-date" -> dated(IetfDate::parse);
       case "year-from-date",
           "month-from-date",

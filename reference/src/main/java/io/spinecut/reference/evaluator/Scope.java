@@ -1,9 +1,12 @@
 package io.spinecut.reference.evaluator;
 
+import io.spinecut.reference.evaluator.Mentions.Order;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +18,25 @@ record Scope(
     @Nullable Object focus,
     int position,
     int size,
-    Map<String, List<Object>> variables,
+    Map<String, Binding> variables,
     Map<String, Pairs.Gathered> gathered,
     List<Object> inHand) {
   static final Scope EMPTY = new Scope(null, 0, 0, Map.of(), Map.of(), List.of());
+
+  /** A variable's value, which may be computed only when it is read. */
+  interface Binding {
+    List<Object> read(Order order);
+
+    static Binding onDemand(Binding computation) {
+      Map<Order, List<Object>> known = new EnumMap<>(Order.class);
+      return order -> {
+        if (!known.containsKey(Order.SEEN) && !known.containsKey(order)) {
+          known.put(order, computation.read(order));
+        }
+        return Objects.requireNonNull(known.getOrDefault(Order.SEEN, known.get(order)));
+      };
+    }
+  }
 
   Object item() {
     if (focus == null) {
@@ -33,7 +51,11 @@ record Scope(
   }
 
   Scope with(String name, List<Object> value) {
-    Map<String, List<Object>> extended = new HashMap<>(variables);
+    return with(name, _ -> value);
+  }
+
+  Scope with(String name, Binding value) {
+    Map<String, Binding> extended = new HashMap<>(variables);
     extended.put(name, value);
     Scope bound = new Scope(focus, position, size, extended, gathered, inHand);
     return gathered.containsKey(name) ? bound.gathering(name, null) : bound;
@@ -49,11 +71,24 @@ record Scope(
   }
 
   List<Object> variable(String name) {
-    List<Object> value = variables.get(name);
+    return variable(name, Order.SEEN);
+  }
+
+  /** Reads some variables, for their errors. */
+  void read(Map<String, Order> names) {
+    names.forEach((name, order) -> {
+      if (variables.get(name) instanceof Binding value) {
+        var _ = value.read(order);
+      }
+    });
+  }
+
+  List<Object> variable(String name, Order order) {
+    Binding value = variables.get(name);
     if (value == null) {
       throw SpinecutException.invalid("UNKNOWN_VARIABLE", "$" + name + " is not bound");
     }
-    return value;
+    return value.read(order);
   }
 
   Scope holding(List<Object> items) {

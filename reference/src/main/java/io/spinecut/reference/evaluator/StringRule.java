@@ -58,6 +58,9 @@ final class StringRule {
   /** The very objects that literals gave, which variables pass on. */
   private final Set<Object> literals = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** The same for those that {@code string} gave. */
+  private final Set<Object> askingForText = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private final IdentityHashMap<Object, Use> uses = new IdentityHashMap<>();
 
   /** The JSON strings on one side of an equality, and those with the strings that are no nodes. */
@@ -74,6 +77,10 @@ final class StringRule {
           all.add(value.text());
         } else if (atom instanceof String text && isIso(text)) {
           all.add(text);
+        } else if (atom instanceof Untyped value
+            && value.type() == JsonType.NONE
+            && isIso(value.text())) {
+          all.add(value.text());
         }
       }
     }
@@ -109,6 +116,26 @@ final class StringRule {
     return literal.value();
   }
 
+  /** A copy of what {@code string} gave, which is equal to a timestamp only as text. */
+  String askingForText(String text) {
+    String copy = new StringBuilder(text).toString();
+    askingForText.add(copy);
+    if (literals.contains(text)) {
+      literals.add(copy);
+    }
+    return copy;
+  }
+
+  /** Whether a JSON string is equal to a string that asks for text, if those are the two. */
+  Optional<Integer> byText(Expr.Comparison comparison, Object atom, Object other) {
+    return !isOrder(comparison)
+            && atom instanceof Untyped value
+            && value.type() == JsonType.STRING
+            && askingForText.contains(other)
+        ? Optional.of(value.text().equals(other) ? 0 : 1)
+        : Optional.empty();
+  }
+
   /** Literals that are joined are a literal. */
   void noteJoined(List<List<Object>> parts, Object whole) {
     if (parts.stream().allMatch(part -> !part.isEmpty() && literals.containsAll(part))) {
@@ -132,8 +159,8 @@ final class StringRule {
       noteLiterals(use, right, left);
     } else {
       Use use = uses.computeIfAbsent(comparison, _ -> new Use());
-      use.equatedLeft.add(left);
-      use.equatedRight.add(right);
+      use.equatedLeft.add(left.stream().filter(it -> !askingForText.contains(it)).toList());
+      use.equatedRight.add(right.stream().filter(it -> !askingForText.contains(it)).toList());
     }
   }
 
@@ -178,7 +205,7 @@ final class StringRule {
   }
 
   /** The same for any text, which stays as it is unless it is a timestamp. */
-  private static String clock(String text) {
+  static String clock(String text) {
     return isTimestamp(text)
         ? text.substring(0, 16)
             + text.substring(16).replaceAll("[^0-9:.].*", "").replaceAll("[0:.]*$", "")
@@ -245,6 +272,8 @@ final class StringRule {
           || use.equatedLeft.misleadsBeside(use.equatedRight)
           || use.equatedRight.misleadsBeside(use.equatedLeft)
           || misleadsEitherWay(texts(use.left, JsonType.STRING), texts(use.right, JsonType.STRING))
+          || zonesDiffer(texts(use.left, JsonType.STRING), texts(use.right, JsonType.NONE))
+          || zonesDiffer(texts(use.left, JsonType.NONE), texts(use.right, JsonType.STRING))
           || use.byLiteral.entrySet().stream()
               .anyMatch(it -> misleadsAgainst(it.getValue(), it.getKey()))) {
         throw SpinecutException.invalid("MISLEADING_STRING", "strings that mean something else");

@@ -3,6 +3,8 @@ package io.spinecut.reference.evaluator;
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
+import io.spinecut.reference.evaluator.Mentions.Order;
+import io.spinecut.reference.evaluator.Scope.Binding;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,31 +33,48 @@ final class Tuples {
     this.tuples = List.of(outer);
   }
 
-  List<Object> evaluate(Expr.Flwor flwor) {
-    for (Clause clause : flwor.clauses()) {
+  List<Object> evaluate(Expr.Flwor flwor, Order order) {
+    for (List<Clause> rest = flwor.clauses();
+        !rest.isEmpty();
+        rest = rest.subList(1, rest.size())) {
+      Clause clause = rest.getFirst();
+      Order ofTuples = order.ofTuples(rest);
+      if (clause instanceof Clause.OrderBy && ofTuples == Order.UNSEEN) {
+        continue;
+      }
+      if (!(clause instanceof Clause.Let || clause instanceof Clause.Where)) {
+        Map<String, Order> needed = evaluator.mentions.of(rest, flwor.result(), order);
+        tuples.forEach(tuple -> tuple.read(needed));
+      }
       tuples =
           switch (clause) {
-            case Clause.For each -> tuples.stream().flatMap(tuple -> expand(each, tuple)).toList();
+            case Clause.For each ->
+                tuples.stream().flatMap(tuple -> expand(each, tuple, ofTuples)).toList();
             case Clause.Let let when !Exprs.usedVariables(flwor).contains(let.variable()) -> tuples;
-            case Clause.Let let ->
-                tuples.stream()
-                    .map(tuple -> bind(tuple, let.variable(), evaluator.value(let.value(), tuple)))
-                    .toList();
+            case Clause.Let let -> tuples.stream().map(tuple -> bind(tuple, let)).toList();
             case Clause.Where where ->
                 tuples.stream().filter(tuple -> evaluator.test(where.condition(), tuple)).toList();
             case Clause.GroupBy group -> group(group.variables());
-            case Clause.OrderBy order -> sorted(order.keys());
+            case Clause.OrderBy sort -> sorted(sort.keys());
           };
       lineages.note(clause);
       hasLooped |= clause instanceof Clause.For;
     }
     return tuples.stream()
-        .flatMap(tuple -> evaluator.value(flwor.result(), tuple).stream())
+        .flatMap(tuple -> evaluator.value(flwor.result(), tuple, order).stream())
         .toList();
   }
 
-  private Stream<Scope> expand(Clause.For each, Scope tuple) {
-    List<Object> items = evaluator.value(each.source(), tuple);
+  private Scope bind(Scope tuple, Clause.Let let) {
+    bound.add(let.variable());
+    return evaluator.isStrict
+        ? tuple.with(let.variable(), evaluator.value(let.value(), tuple))
+        : tuple.with(
+            let.variable(), Binding.onDemand(order -> evaluator.value(let.value(), tuple, order)));
+  }
+
+  private Stream<Scope> expand(Clause.For each, Scope tuple, Order order) {
+    List<Object> items = evaluator.value(each.source(), tuple, order.ofSource(each));
     return IntStream.range(0, items.size())
         .mapToObj(at -> {
           List<Object> inHand = new ArrayList<>(hasLooped ? tuple.inHand() : List.of());
@@ -91,12 +110,13 @@ final class Tuples {
     for (List<Scope> members : groups.values()) {
       Scope tuple = members.getFirst().holding(List.of());
       for (String name : bound) {
-        List<Object> all = members.stream().flatMap(each -> each.variable(name).stream()).toList();
+        Binding all =
+            Binding.onDemand(order ->
+                members.stream().flatMap(each -> each.variable(name, order).stream()).toList());
         tuple =
-            tuple.with(name, keyNames.contains(name) ? Values.distinct(Values.atomize(all)) : all);
-        if (!keyNames.contains(name)) {
-          tuple = tuple.gathering(name, lineages.gather(name, members));
-        }
+            keyNames.contains(name)
+                ? tuple.with(name, Values.distinct(Values.atomize(all.read(Order.SEEN))))
+                : tuple.with(name, all).gathering(name, lineages.gather(name, members));
       }
       merged.add(tuple);
     }

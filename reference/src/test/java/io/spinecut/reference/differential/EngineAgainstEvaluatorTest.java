@@ -43,7 +43,7 @@ class EngineAgainstEvaluatorTest {
 
   @Test
   void stringsThatMeanSomethingElseAgree() {
-    check("strings", 1_100, 0.06, Cases::ofStrings);
+    check("strings", 1_220, 0.06, Cases::ofStrings);
   }
 
   @Test
@@ -53,7 +53,7 @@ class EngineAgainstEvaluatorTest {
 
   @Test
   void innerLoopsAgree() {
-    check("inner loops", 300, 0.03, Cases::ofInnerLoops);
+    check("inner loops", 335, 0.03, Cases::ofInnerLoops);
   }
 
   @Test

@@ -2,10 +2,12 @@ package io.spinecut.reference.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.spinecut.query.Query;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.reference.differential.Trial.Verdict;
 import io.spinecut.reference.evaluator.Evaluator;
+import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.reference.evaluator.TreeNode;
 import io.spinecut.reference.evaluator.TreeReader;
 import io.spinecut.synthetic.Notation;
@@ -106,7 +108,7 @@ class SeveralDocumentsTest {
 
   @Test
   void stringsThatMeanSomethingElseAgree() {
-    check("strings", 220, 0.15, Cases::ofStrings);
+    check("strings", 245, 0.15, Cases::ofStrings);
   }
 
   @Test
@@ -150,6 +152,40 @@ class SeveralDocumentsTest {
     Trial trial = together(documents, 1, at -> at, 5);
     assertThat(Evaluator.evaluate(query, trial.tree())).hasToString(answer);
     assertThat(trial.judge(query)).isEqualTo(new Verdict(Trial.ANSWERED, ""));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          count(for $a in /json/_, $b in doc('b-2')//e where $a/t = $b/@t return 1) => 5
+          count(for $b in doc('b-2')//e, $a in /json/_ where $b/@t = $a/t return 1) => 5
+          count(for $a in doc('b-2')//e, $b in doc('b-2')//e where $a/@t = $b/@t return 1) => 3
+          count(//_[t != doc('b-2')//e[1]/@t]) => 1
+          count(//_[utc >= doc('b-2')//e[2]/@t]) => 2
+          count(//_[t = string(doc('b-2')//e[2]/@t)]) => 1
+          count(//_[t >= doc('b-2')//e[2]/@t]) => MISLEADING_STRING
+          count(//_[t = doc('b-2')/r/@day]) => MISLEADING_STRING
+          """)
+  void aTimestampMeansTheSameBesideXml(String query, String answer) {
+    String json =
+        """
+        [{"t": "2023-06-01T07:00:00Z", "utc": "2023-06-01T07:00:00Z"},
+         {"t": "2023-06-01T09:00:00+02:00", "utc": "2023-06-01T07:00:00.000Z"}, {"t": "soon"}]\
+        """;
+    String xml =
+        "<r day='2023-06-01'><e t='2023-06-01T08:00:00+01:00'/><e t='2023-06-01T07:00:00Z'/><e t='soon'/></r>";
+    List<Trial> documents =
+        Stream.of(json, json, json, xml)
+            .map(it -> Trial.of(it, it.equals(xml) ? Notation.XML : Notation.JSON, IntStream.of(9)))
+            .toList();
+    Trial trial = together(documents, 1, at -> at, 5);
+    Outcome outcome = trial.cuts().getFirst().run(Query.parse(query));
+    assertThat(outcome instanceof Outcome.Failure failure ? failure.code() : outcome.toString())
+        .isEqualTo(answer);
+    assertThat(trial.judge(query).name()).startsWith(Trial.EQUAL);
   }
 
   private static Trial together(List<Trial> documents, int own, IntUnaryOperator cutOf, int cuts) {

@@ -2,15 +2,18 @@ package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.column.StoredTexts;
 import io.spinecut.query.column.Texts;
+import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.scalar.SummarizedTexts;
 import io.spinecut.query.operator.sink.Sightings.Sighting;
+import io.spinecut.query.operator.text.WordParts;
 import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Sink;
 import io.spinecut.query.physical.Support;
+import io.spinecut.query.regex.Regex;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringKind;
@@ -63,6 +66,9 @@ public final class StringSurvey extends Sink<Sightings> {
   private final Operator<Texts> values;
   private final @Nullable Operator<Texts> names;
 
+  /** Null unless the values' words are surveyed. */
+  private final @Nullable Regex separator;
+
   /**
    * @param expected a form whose values need not be found
    * @param values of which {@link StringKind#MOST_BYTES} will do
@@ -74,8 +80,25 @@ public final class StringSurvey extends Sink<Sightings> {
       Operator<long[]> rows,
       Operator<Texts> values,
       @Nullable Operator<Texts> names) {
+    this(aim, expected, rows, values, names, null);
+  }
+
+  /** The same for the words of whole values. */
+  public static StringSurvey ofDatesAmongWords(
+      Operator<long[]> rows, Operator<Texts> values, Regex separator) {
+    return new StringSurvey(
+        Aim.DATES, Constant.of(StringKind.BLANK.form()), rows, values, null, separator);
+  }
+
+  private StringSurvey(
+      Aim aim,
+      Constant<Integer> expected,
+      Operator<long[]> rows,
+      Operator<Texts> values,
+      @Nullable Operator<Texts> names,
+      @Nullable Regex separator) {
     super(
-        "what strings mean",
+        separator == null ? "what strings mean" : "what words mean by " + separator,
         List.of(aim, expected),
         names == null ? List.of(rows, values) : List.of(rows, values, names, Nodes.POSITION));
     this.aim = aim;
@@ -83,6 +106,7 @@ public final class StringSurvey extends Sink<Sightings> {
     this.rows = rows;
     this.values = values;
     this.names = names;
+    this.separator = separator;
   }
 
   @Override
@@ -138,6 +162,10 @@ public final class StringSurvey extends Sink<Sightings> {
 
   @Override
   public Sightings collect(Sightings partial, Frame frame) {
+    if (separator != null) {
+      noteWords(partial, frame, separator);
+      return partial;
+    }
     long from = names == null ? 0 : frame.origin().start();
     int usual = expected.in(frame);
     if ((aim == Aim.NUMBERS && partial.covers(StringKind.NUMBER.form(), from))
@@ -195,6 +223,30 @@ public final class StringSurvey extends Sink<Sightings> {
     }
     note(partial, frame, left);
     return partial;
+  }
+
+  private void noteWords(Sightings partial, Frame frame, Regex between) {
+    long[] chosen = frame.among(frame.real(), rows);
+    Scratch scratch = frame.scratch();
+    Slice text = new Slice();
+    for (int row = scratch.next(chosen, 0); row >= 0; row = scratch.next(chosen, row + 1)) {
+      frame.get(values).read(row, text);
+      Cancellation.pollIfLong(text.length());
+      var _ =
+          WordParts.find(
+              between,
+              text,
+              new Slice(),
+              (_, word) -> {
+                int form = formOf(word);
+                if (isSought(form, expected.in(frame))) {
+                  word.set(
+                      word.bytes(), word.start(), Math.min(word.end(), word.start() + KEPT_BYTES));
+                  partial.add(new Sighting(form, Sightings.NOWHERE, "", word.toString()));
+                }
+                return false;
+              });
+    }
   }
 
   /** Beside words, only numerals and timestamps can still matter. */

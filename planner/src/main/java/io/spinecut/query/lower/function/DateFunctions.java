@@ -49,8 +49,9 @@ final class DateFunctions {
         "day-of-week",
         (context, atom) ->
             Numeric.of(Dates.local(context, atom).ofFloor("weekday", 7, DateFunctions::weekday)));
-    library.addOfAtoms("format-date", 2, 2, DateFunctions::format);
-    library.addOfAtoms("format-dateTime", 2, 2, DateFunctions::format);
+    library.addOfAtoms("format-date", 2, 2, (context, both) -> format(context, both, Unit.DATE));
+    library.addOfAtoms(
+        "format-dateTime", 2, 2, (context, both) -> format(context, both, Unit.DATE_TIME));
     add(library, "seconds-from-dateTime", DateFunctions::secondsOfMinute);
     add(library, "to-unix-time", (context, atom) -> Numeric.of(Dates.instant(context, atom)));
     add(library, "from-unix-time", DateFunctions::fromUnixTime);
@@ -108,7 +109,7 @@ final class DateFunctions {
   }
 
   /** Times within one step of the picture share a number, which is printed once for each tile. */
-  private static Atom format(Context context, List<Atom> both) {
+  private static Atom format(Context context, List<Atom> both, Unit unit) {
     if (!(both.getLast() instanceof Atom.Textual text
         && text.text().literal() instanceof String written)) {
       throw Refusal.unsupported("a date's picture has to be written in the query");
@@ -118,8 +119,14 @@ final class DateFunctions {
     }
     DatePicture picture = new DatePicture(written);
     long step = picture.step();
+    Atom date = both.getFirst();
+    if (step < Dates.DAY && date instanceof Numeric day && day.unit() == Unit.DATE) {
+      throw Refusal.type(
+          "a date has no time of day to show: leave out [H] [h] [P] [m] [s], or use xs:dateTime");
+    }
+    boolean needsTime = step < Dates.DAY && unit == Unit.DATE;
     Amounts steps =
-        Dates.local(context, both.getFirst())
+        Dates.local(context, needsTime ? Dates.cast(context, date, Unit.DATE_TIME) : date)
             .ofFloor(
                 "steps of " + step, Dates.LARGEST_SECOND / step, it -> Math.floorDiv(it, step));
     var printed =

@@ -12,6 +12,7 @@ import io.spinecut.query.lower.value.Atom.Truth;
 import io.spinecut.query.lower.value.Atoms;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.DerivedTexts;
+import io.spinecut.query.lower.value.Origins;
 import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.scalar.Strings;
@@ -38,8 +39,13 @@ final class StringFunctions {
   private StringFunctions() {}
 
   static void register(Library library) {
-    add(library, "string", 0, 1, (_, texts) -> texts.getFirst());
-    library.addOfAtoms("xs:string", 1, 1, (_, atoms) -> Atoms.string(atoms.getFirst()));
+    library.addOfAtoms(
+        "string",
+        0,
+        1,
+        (context, atoms) ->
+            Origins.askingForText(context, Textual.of(Atoms.text(atoms.getFirst()))));
+    library.addOfAtoms("xs:string", 1, 1, StringFunctions::cast);
     library.addMeasure(
         "string-length",
         0,
@@ -66,6 +72,17 @@ final class StringFunctions {
         "matches", 2, 3, (context, atoms) -> Truth.of(Regexes.matches(context, texts(atoms))));
     add(library, "replace", 3, 4, Regexes::replace);
     library.add("tokenize", 1, 3, Regexes::tokenize);
+  }
+
+  /**
+   * A node's value asks for its text, but a parameter that is declared a string stays a literal.
+   */
+  private static Atom cast(Context context, List<Atom> atoms) {
+    return switch (atoms.getFirst()) {
+      case Textual text ->
+          text.untyped() ? Origins.askingForText(context, Atoms.string(text)) : text;
+      case Atom other -> Atoms.string(other);
+    };
   }
 
   /** In linear time, which the platform's search is not. */

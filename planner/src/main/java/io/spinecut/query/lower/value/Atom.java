@@ -110,6 +110,10 @@ public sealed interface Atom extends Value {
       return new Textual(text, Mask.ALL, false);
     }
 
+    Textual from(Origins origins) {
+      return new Textual(text, present, untyped, types.from(origins));
+    }
+
     @Override
     public Textual where(Mask rows) {
       return new Textual(text, present.and(rows), untyped, types);

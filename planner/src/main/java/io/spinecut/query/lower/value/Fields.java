@@ -81,7 +81,8 @@ public final class Fields {
                       case BOOLEAN -> Answer.Type.BOOLEAN;
                       default -> Answer.Type.STRING;
                     }))
-        .having(before.strings());
+        .having(before.strings())
+        .from(before.origins().gathered());
   }
 
   /** The way back: values that fields gave, as an atom of the same type as the model. */

@@ -5,10 +5,8 @@ import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.order.ItemSet;
-import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.scan.AsBytes;
 import io.spinecut.query.operator.scan.Carrying;
-import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringKind;
 import java.time.DateTimeException;
@@ -137,15 +135,13 @@ public final class InstantKeys {
   }
 
   private static Textual least(Context rows, List<Atom> instants, Textual key) {
-    Mask strings = Coercions.ofType(key, JsonType.STRING).present();
-    var spelling = key.text().whole(rows.where(strings));
-    Mask times =
-        strings.and(Mask.of(Strings.test("is a timestamp", spelling, ClockOrder::isTimestamp)));
+    Mask times = TimeEquality.timestamps(rows, key).present();
     Context timed = rows.where(times);
     if (timed.wanted().isNone()) {
       return key;
     }
     var wanted = timed.wanted().operator();
+    var spelling = key.text().column().operator();
     var least =
         GroupMembers.byKey(timed, instants, AsBytes.BYTES, AsBytes.bytes(wanted, spelling))
             .at(wanted, GroupMembers.fields(timed, instants), null);

@@ -146,11 +146,19 @@ public final class ItemTypes {
 
   /** The items that pass a test of their type, or null if none can. */
   static @Nullable Value only(Value atoms, Predicate<Atom> test) {
+    return onlyLeaves(atoms, leaf -> test.test(model(leaf)));
+  }
+
+  /** The atoms and words that pass a test, or null if none do. */
+  static @Nullable Value onlyLeaves(Value atoms, Predicate<Value> test) {
     List<Value> kept =
-        atoms.sources().stream().map(item -> only(item, test)).filter(Objects::nonNull).toList();
+        atoms.sources().stream()
+            .map(item -> onlyLeaves(item, test))
+            .filter(Objects::nonNull)
+            .toList();
     if (kept.isEmpty()) {
       boolean leaf = atoms instanceof Atom || atoms instanceof Words;
-      return leaf && test.test(model(atoms)) ? atoms : null;
+      return leaf && test.test(atoms) ? atoms : null;
     }
     return atoms instanceof Items && kept.size() == 1 ? kept.getFirst() : atoms.withSources(kept);
   }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param masks the rows of each type that may occur
  */
-record JsonTypes(Map<JsonType, Mask> masks, StringFacts strings) {
+record JsonTypes(Map<JsonType, Mask> masks, StringFacts strings, Origins origins) {
   /** Of a value that doesn't come from JSON. */
   static final JsonTypes NONE = only(JsonType.NONE);
 
@@ -41,7 +41,7 @@ record JsonTypes(Map<JsonType, Mask> masks, StringFacts strings) {
           .or(Labels.of(NodeKind.PROCESSING_INSTRUCTION));
 
   static JsonTypes only(JsonType type) {
-    return new JsonTypes(Map.of(type, Mask.ALL), StringFacts.ANY);
+    return new JsonTypes(Map.of(type, Mask.ALL), StringFacts.ANY, Origins.NONE);
   }
 
   /** Values that have one of some types, given the rows of each. */
@@ -51,11 +51,15 @@ record JsonTypes(Map<JsonType, Mask> masks, StringFacts strings) {
     }
     Map<JsonType, Mask> masks = new EnumMap<>(JsonType.class);
     EnumSet.copyOf(possible).forEach(type -> masks.put(type, rows.apply(type)));
-    return new JsonTypes(Collections.unmodifiableMap(masks), StringFacts.ANY);
+    return new JsonTypes(Collections.unmodifiableMap(masks), StringFacts.ANY, Origins.NONE);
   }
 
   JsonTypes having(StringFacts known) {
-    return new JsonTypes(masks, known);
+    return new JsonTypes(masks, known, origins);
+  }
+
+  JsonTypes from(Origins known) {
+    return new JsonTypes(masks, strings, known);
   }
 
   /** Those that its strings may have. */
@@ -138,7 +142,8 @@ record JsonTypes(Map<JsonType, Mask> masks, StringFacts strings) {
     Set<JsonType> both = EnumSet.copyOf(chosen.possible());
     both.addAll(others.possible());
     return of(both, type -> condition.and(chosen.is(type)).or(condition.not().and(others.is(type))))
-        .having(chosen.strings.or(others.strings));
+        .having(chosen.strings.or(others.strings))
+        .from(Origins.choose(condition, chosen.origins, others.origins));
   }
 
   /** The types of the values that have one of some. With no such value, they stay as they are. */
@@ -166,13 +171,15 @@ record JsonTypes(Map<JsonType, Mask> masks, StringFacts strings) {
   }
 
   boolean isConstant() {
-    return masks.values().stream().allMatch(Mask::isConstant);
+    return masks.values().stream().allMatch(Mask::isConstant) && origins.isConstant();
   }
 
   /** The types on the target of a route that has at most one. */
   JsonTypes via(Route route) {
     return route.moves().isEmpty() || isConstant()
         ? this
-        : of(possible(), type -> route.backward(Gathers.ANY, is(type))).having(strings);
+        : of(possible(), type -> route.backward(Gathers.ANY, is(type)))
+            .having(strings)
+            .from(origins.via(route));
   }
 }

@@ -183,13 +183,18 @@ public final class Keys {
   static Atom model(Context context, Value atoms) {
     Atom model = ItemTypes.oneType(context, atoms);
     Set<JsonType> possible = possibleTypes(atoms);
-    return model instanceof Textual text && !Set.of(JsonType.NONE).containsAll(possible)
-        ? new Textual(
-            text.text(),
-            text.present(),
-            true,
-            JsonTypes.of(possible, _ -> Mask.NONE).having(StringFacts.among(atoms)))
-        : model;
+    if (!(model instanceof Textual text)) {
+      return model;
+    }
+    Textual any =
+        Set.of(JsonType.NONE).containsAll(possible)
+            ? text
+            : new Textual(
+                text.text(),
+                text.present(),
+                true,
+                JsonTypes.of(possible, _ -> Mask.NONE).having(StringFacts.among(atoms)));
+    return any.from(Origins.gathered(Origins.of(atoms)));
   }
 
   private static Set<JsonType> possibleTypes(Value atoms) {

@@ -44,7 +44,7 @@ public record PartRows(Parts<Datum> parts, Mask owners) implements Carrier {
     return new PartRows(parts, context.wanted());
   }
 
-  /** The untyped values that a pure function, which the name tells apart, finds in a text. */
+  /** The matches that a pure function, which the name tells apart, finds in a text. */
   public static Value ofText(
       Context context, String name, Text text, Function<Slice, List<String>> finder) {
     if (!context.isInDocument() && text.isConstant()) {
@@ -61,7 +61,8 @@ public record PartRows(Parts<Datum> parts, Mask owners) implements Carrier {
                     finder.apply(new Slice().set(bytes, 0, bytes.length)).stream()
                         .<Datum>map(part -> new Datum.Plain(Answer.Type.STRING, part))
                         .toList()));
-    return new Value.Parted(rows, Mask.ALL, rows.value(new Atom.Textual(text, Mask.ALL, true)));
+    return new Value.Parted(
+        rows, Mask.ALL, rows.value(new Atom.Textual(text, Mask.ALL, true).from(Origins.MATCH)));
   }
 
   /** One part for each of some values that a wanted row has. */

@@ -21,6 +21,7 @@ import io.spinecut.query.lower.value.Value.Row;
 import io.spinecut.query.lower.value.Value.Table;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 
 /** What can be done with any sequence: choose it, atomize it, or total its items. */
 public final class Sequences {
@@ -65,10 +66,10 @@ public final class Sequences {
     return atom instanceof Remote remote ? 1 + remotes(remote.otherwise()) : 0;
   }
 
-  /** Nodes become their values, and arrays their members. */
+  /** Nodes and matches become their values, and arrays their members. */
   public static Value atomize(Context context, Value value) {
     return ItemTypes.isAtoms(value)
-        ? value
+        ? Origins.withoutMatches(value)
         : Mapping.map(
             context,
             value,
@@ -76,7 +77,7 @@ public final class Sequences {
                 switch (item) {
                   case Nodes self -> Atoms.valueOf(inner, self);
                   case Row row -> atomize(inner, new Items(row.members(), false));
-                  default -> item;
+                  default -> Origins.withoutMatches(item);
                 });
   }
 
@@ -86,32 +87,41 @@ public final class Sequences {
    */
   public static Value convertUntyped(
       Context context, Value atoms, BiFunction<Context, Atom.Textual, Atom> conversion) {
-    if (!ItemTypes.hasUntyped(atoms)) {
+    return convert(
+        context,
+        atoms,
+        ItemTypes::hasUntyped,
+        (rows, leaf) ->
+            Atoms.apply(
+                rows,
+                (Atom) leaf,
+                (there, one) ->
+                    one instanceof Atom.Textual text && text.untyped()
+                        ? conversion.apply(there, text)
+                        : one));
+  }
+
+  /** The same for each atom or words in the parts of a sequence that pass a test. */
+  static Value convert(
+      Context context,
+      Value atoms,
+      Predicate<Value> test,
+      BiFunction<Context, Value, Value> conversion) {
+    if (!test.test(atoms)) {
       return atoms;
     }
+    BiFunction<Context, Value, Value> inner = (rows, part) -> convert(rows, part, test, conversion);
     return switch (atoms) {
-      case Atom atom ->
-          Atoms.apply(
-              context,
-              atom,
-              (there, one) ->
-                  one instanceof Atom.Textual text && text.untyped()
-                      ? conversion.apply(there, text)
-                      : one);
+      case Atom _, Words _ -> conversion.apply(context, atoms);
       case Items(List<Value> items, boolean exclusive) ->
-          new Items(
-              items.stream().map(item -> convertUntyped(context, item, conversion)).toList(),
-              exclusive);
-      case Each(Nodes over, Value body) ->
-          new Each(over, convertUntyped(context.enter(over), body, conversion));
+          new Items(items.stream().map(item -> inner.apply(context, item)).toList(), exclusive);
+      case Each(Nodes over, Value body) -> new Each(over, inner.apply(context.enter(over), body));
       case Table(Context rows, List<SortKey> order, Value body) ->
-          new Table(rows, order, convertUntyped(context.enter(rows), body, conversion));
-      case Members members ->
-          members.with(convertUntyped(members.enter(context), members.body(), conversion));
-      case Parted parted ->
-          parted.with(convertUntyped(parted.enter(context), parted.body(), conversion));
-      case Arranged arranged -> convertUntyped(context, arranged.items(), conversion);
-      case Nodes _, Row _, Words _ -> throw new IllegalArgumentException("not a node's value");
+          new Table(rows, order, inner.apply(context.enter(rows), body));
+      case Members members -> members.with(inner.apply(members.enter(context), members.body()));
+      case Parted parted -> parted.with(inner.apply(parted.enter(context), parted.body()));
+      case Arranged arranged -> inner.apply(context, arranged.items());
+      case Nodes _, Row _ -> throw new IllegalArgumentException("not atomized");
     };
   }
 

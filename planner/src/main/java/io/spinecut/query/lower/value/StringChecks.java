@@ -142,6 +142,17 @@ public final class StringChecks {
       Context context, Value left, Value right, List<Constant<String>> literals, boolean ofNodes) {
     List<StringSurvey> first = survey(context, left, Aim.DATES, NO_FORM, STRING);
     List<StringSurvey> second = survey(context, right, Aim.DATES, NO_FORM, STRING);
+    if (ItemTypes.onlyLeaves(right, Words.class::isInstance) instanceof Value all) {
+      var _ =
+          Sequences.convert(
+              context,
+              all,
+              _ -> true,
+              (rows, words) -> {
+                second.add(surveyOfDates(rows, (Words) words));
+                return words;
+              });
+    }
     check(
         context,
         List.of("equality", first.size(), literals, ofNodes),
@@ -280,6 +291,12 @@ public final class StringChecks {
               return value;
             });
     return surveys;
+  }
+
+  private static StringSurvey surveyOfDates(Context context, Words words) {
+    Context rows = words.isConstant() ? context.detach() : words.rowsOfText(context);
+    return StringSurvey.ofDatesAmongWords(
+        rows.live().operator(), Atoms.text(words.string()).whole(rows), words.separator());
   }
 
   private static Sightings found(Frame frame, List<StringSurvey> surveys) {

@@ -67,7 +67,8 @@ record Tagging(Atom model) {
         JsonTypes.of(
                 like.types().possible(),
                 type -> Mask.of(Strings.startsWith(whole, Strings.constant(tag(type)))))
-            .having(like.types().strings()));
+            .having(like.types().strings())
+            .from(like.types().origins().gathered()));
   }
 
   private static String tag(JsonType type) {

@@ -5,8 +5,10 @@ import static io.spinecut.tree.StringKind.LOOSE_TIMESTAMP;
 import static io.spinecut.tree.StringKind.TIMESTAMP;
 
 import io.spinecut.query.logical.LiteralSet;
+import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.lower.value.Value.Items;
+import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.physical.Constant;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Slice;
@@ -68,9 +70,7 @@ final class TimeEquality {
       return StringChecks.forms(others);
     }
     if (literals.isEmpty()) {
-      return ItemTypes.leaves(others).anyMatch(Words.class::isInstance)
-          ? StringForms.NONE
-          : StringForms.ANY;
+      return StringForms.ANY;
     }
     return literals.stream()
         .map(it -> StringForms.NONE.with(it.map("form as a date", TimeEquality::form).decide()))
@@ -103,11 +103,20 @@ final class TimeEquality {
     return own.mayHave(TIMESTAMP) && theirs.mayHave(TIMESTAMP) && own.or(theirs).mayMixLayouts();
   }
 
-  /** The others, which aren't nodes, with each timestamp as its instant. */
+  /** The others, which aren't nodes, with each timestamp as its instant. Other words are lost. */
   Value clocksOfOthers() {
     if (literals.isEmpty()) {
-      return Sequences.convertUntyped(
-          context, asNodes(others), (_, value) -> Atoms.string(InstantKeys.of(value)));
+      return Sequences.convert(
+          context,
+          others,
+          _ -> true,
+          (rows, leaf) ->
+              leaf instanceof Words words
+                  ? words.changed(rows, "instants", TimeEquality::instantIfAny)
+                  : Atoms.apply(
+                      rows,
+                      (Atom) leaf,
+                      (_, it) -> Atoms.string(InstantKeys.of(asJson((Textual) it)))));
     }
     List<Value> clocks =
         literals.stream()
@@ -120,13 +129,38 @@ final class TimeEquality {
     if (ItemTypes.hasUntyped(strings)) {
       return strings;
     }
-    return Mapping.map(
+    return Sequences.convert(
         context,
         strings,
-        (_, item, _) ->
-            ((Atom) item).here() instanceof Textual text
-                ? new Textual(text.text(), text.present(), true, JsonTypes.only(JsonType.STRING))
-                : item);
+        _ -> true,
+        (rows, leaf) ->
+            leaf instanceof Atom atom
+                ? Atoms.apply(rows, atom, (_, it) -> asJson((Textual) it))
+                : leaf);
+  }
+
+  /** Only the JSON strings that are timestamps. */
+  static Textual timestamps(Context context, Textual value) {
+    Textual strings = Coercions.ofType(value, JsonType.STRING);
+    if (strings.present().isNone()) {
+      return strings;
+    }
+    var spelling = strings.text().whole(context.where(strings.present()));
+    return strings.where(
+        Mask.of(Strings.test("is a timestamp", spelling, ClockOrder::isTimestamp)));
+  }
+
+  /** A text as a JSON string of any form. */
+  static Textual asJson(Textual text) {
+    return new Textual(text.text(), text.present(), true, JsonTypes.only(JsonType.STRING));
+  }
+
+  private static String instantIfAny(Slice word) {
+    if (!ClockOrder.isTimestamp(word)) {
+      return "-";
+    }
+    InstantKeys.normalize(word);
+    return word.toString();
   }
 
   /**

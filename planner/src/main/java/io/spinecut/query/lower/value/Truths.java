@@ -2,7 +2,9 @@ package io.spinecut.query.lower.value;
 
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.PositionRange;
 import io.spinecut.query.lower.value.Value.Items;
 import io.spinecut.tree.JsonType;
 import java.util.List;
@@ -76,7 +78,9 @@ public final class Truths {
         throw Refusal.unsupported(
             "this is neither all nodes nor all values: test it with exists()");
       }
-      return ofAtom.apply(context, Singles.single(context, value));
+      Mask matched = startsWithMatch(context, value);
+      Context others = context.where(matched.not());
+      return matched.or(ofAtom.apply(others, Singles.single(others, value)));
     }
     Mask truth = Mask.NONE;
     Mask started = Mask.NONE;
@@ -89,11 +93,30 @@ public final class Truths {
           "several values are neither true nor false");
       truth = truth.or(started.not().and(decide(context.where(started.not()), item, ofAtom)));
       if (!exclusive) {
-        startedWithAtom =
-            startedWithAtom.or(ItemTypes.isNodes(item) ? Mask.NONE : started.not().and(present));
+        Mask atom =
+            ItemTypes.isNodes(item) ? Mask.NONE : present.and(startsWithMatch(context, item).not());
+        startedWithAtom = startedWithAtom.or(started.not().and(atom));
         started = started.or(present);
       }
     }
     return truth;
+  }
+
+  /** The rows whose first item is a match of {@code analyze-string}, which counts as a node. */
+  private static Mask startsWithMatch(Context context, Value value) {
+    if (!Origins.hasMatches(value)) {
+      return Mask.NONE;
+    }
+    if (Origins.gathered(Origins.of(value)).ofMatch().isAll()) {
+      return Sequences.exists(context, value);
+    }
+    return Sequences.total(
+        context,
+        Selection.select(context, value, PositionRange.FIRST, false),
+        Gathers.ANY,
+        (_, item) ->
+            item instanceof Atom atom && atom.here() instanceof Atom.Textual text
+                ? text.present().and(text.types().origins().ofMatch())
+                : Mask.NONE);
   }
 }

@@ -131,6 +131,66 @@ final class ValueComparison {
   }
 
   private Mask equated(Value nodes, Value strings) {
+    if (!TimeEquality.mayHaveDates(nodes)) {
+      return withStrings(nodes, strings);
+    }
+    Mask holds = Mask.NONE;
+    if (ItemTypes.onlyLeaves(strings, Words.class::isInstance) instanceof Value words) {
+      holds = withWords(nodes, words);
+    }
+    if (!(ItemTypes.onlyLeaves(strings, Atom.class::isInstance) instanceof Value atoms)) {
+      return holds;
+    }
+    if (Origins.of(atoms).allMatch(it -> it.ofString().isNone())) {
+      return holds.or(withInstants(nodes, atoms));
+    }
+    if (Origins.of(atoms).allMatch(it -> it.ofString().isAll())) {
+      return holds.or(withStrings(nodes, atoms));
+    }
+    return holds
+        .or(withStrings(nodes, ofString(atoms, true)))
+        .or(withInstants(nodes, ofString(atoms, false)));
+  }
+
+  /** Those that ask for text, or the others. */
+  private Value ofString(Value strings, boolean given) {
+    return Sequences.convert(
+        context,
+        strings,
+        _ -> true,
+        (rows, leaf) ->
+            Atoms.apply(
+                rows,
+                (Atom) leaf,
+                (_, string) -> {
+                  Mask own = ((Textual) string).types().origins().ofString();
+                  return string.where(given ? own : own.not());
+                }));
+  }
+
+  private Mask withWords(Value nodes, Value words) {
+    var times = new TimeEquality(context, nodes, words);
+    times.check();
+    if (!times.goesByClocks()) {
+      return withStrings(nodes, words);
+    }
+    Value others =
+        convert(
+            Mask.ALL,
+            nodes,
+            (there, value) ->
+                Atoms.string(
+                    Coercions.ofType(value, NONE, STRING, NUMBER, BOOLEAN, NULL)
+                        .where(TimeEquality.timestamps(there, value).present().not())));
+    Value instants =
+        convert(
+            Mask.ALL,
+            nodes,
+            (there, value) -> Atoms.string(InstantKeys.of(TimeEquality.timestamps(there, value))));
+    return typed.apply(others, words).or(typed.apply(instants, times.clocksOfOthers()));
+  }
+
+  private Mask withInstants(Value nodes, Value strings) {
     var times = new TimeEquality(context, nodes, strings);
     times.check();
     if (!times.goesByClocks()) {
@@ -239,35 +299,70 @@ final class ValueComparison {
       holds = holds.or(typed.apply(numbers(left, STRING, NONE), numbers(right, NUMBER)));
     }
     if (mayBe(left, NONE, STRING) && mayBe(right, NONE, STRING)) {
-      holds = holds.or(ofTexts(left, right));
+      holds = holds.or(ofTexts(left, right, backward));
     }
     return holds.or(ofSpellings(left, BOOLEAN, right, BOOLEAN));
   }
 
-  private Mask ofTexts(Value left, Value right) {
+  private Mask ofTexts(Value left, Value right, ValueComparison backward) {
+    // In one document, only matches have no JSON type beside values that have one.
+    boolean mayMix =
+        context.compilation().profile().documents().entries().size() > 1
+            || !hasXml(left)
+            || !hasXml(right);
+    if (!mayMix || !(hasDatesBesideXml(left, right) || hasDatesBesideXml(right, left))) {
+      return ofStrings(left, right, NONE, STRING);
+    }
+    return (mayBe(left, STRING) && mayBe(right, STRING)
+            ? ofStrings(left, right, STRING)
+            : Mask.NONE)
+        .or(besideXml(left, right))
+        .or(backward.besideXml(right, left))
+        .or(ofSpellings(left, NONE, right, NONE));
+  }
+
+  private static boolean hasXml(Value nodes) {
+    return ItemTypes.anyUntyped(nodes, it -> !it.present().isNone() && it.types().mayBe(NONE));
+  }
+
+  private static boolean hasDatesBesideXml(Value nodes, Value others) {
+    return TimeEquality.mayHaveDates(nodes) && hasXml(others);
+  }
+
+  private Mask ofStrings(Value left, Value right, JsonType... types) {
     if (isOrder()) {
       if (StringChecks.forms(left).or(StringChecks.forms(right)).mayMixLayouts()) {
-        return typed.apply(clocks(left, NONE, STRING), clocks(right, NONE, STRING));
+        return typed.apply(clocks(left, types), clocks(right, types));
       }
     } else {
       var times = new TimeEquality(context, left, right);
       times.check();
-      // XML meets JSON only where there are several documents.
-      if (times.goesByClocks()
-          && context.compilation().profile().documents().entries().size() == 1) {
-        return typed.apply(instants(left, NONE, STRING), instants(right, NONE, STRING));
-      }
       if (times.goesByClocks()) {
-        return typed
-            .apply(instants(left, STRING), instants(right, STRING))
-            .or(ofSpellings(left, NONE, right, NONE, STRING))
-            .or(ofSpellings(left, STRING, right, NONE));
+        return typed.apply(instants(left, types), instants(right, types));
       }
     }
-    return typed.apply(spellings(left, NONE, STRING), spellings(right, NONE, STRING));
+    return typed.apply(spellings(left, types), spellings(right, types));
   }
 
-  private Mask ofSpellings(Value left, JsonType own, Value right, JsonType... others) {
+  /** Compares the JSON strings of one side with the XML of the other, which may spell times too. */
+  private Mask besideXml(Value nodes, Value others) {
+    if (!hasDatesBesideXml(nodes, others)) {
+      return ofSpellings(nodes, STRING, others, NONE);
+    }
+    Value json = convert(Mask.ALL, nodes, (_, value) -> Coercions.ofType(value, STRING));
+    if (!isOrder()) {
+      return withInstants(json, spellings(others, NONE));
+    }
+    Value xml =
+        convert(Mask.ALL, others, (_, value) -> TimeEquality.asJson(Coercions.ofType(value, NONE)));
+    StringChecks.ofOrder(
+        context,
+        convert(Mask.ALL, json, TimeEquality::timestamps),
+        convert(Mask.ALL, xml, TimeEquality::timestamps));
+    return typed.apply(clocks(json, STRING), clocks(xml, STRING));
+  }
+
+  private Mask ofSpellings(Value left, JsonType own, Value right, JsonType others) {
     return mayBe(left, own) && mayBe(right, others)
         ? typed.apply(spellings(left, own), spellings(right, others))
         : Mask.NONE;

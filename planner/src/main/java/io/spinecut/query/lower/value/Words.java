@@ -2,6 +2,7 @@ package io.spinecut.query.lower.value;
 
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.kernel.Relation;
+import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Carried;
@@ -16,13 +17,16 @@ import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.operator.text.SortedWords;
 import io.spinecut.query.operator.text.WordParts;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.regex.Flags;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.WordTest;
 import java.util.List;
 import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -35,6 +39,8 @@ import java.util.function.Predicate;
 public record Words(Route toText, Textual string, Regex separator) implements Value {
   /** The longest list that is searched for item by item. Parts are looked up in a longer one. */
   private static final int MAX_SEARCHES = 100;
+
+  private static final Regex LINE_END = new Regex("\\n", Flags.of(""));
 
   public Words(Textual string, Regex separator) {
     this(Route.SELF, string, separator);
@@ -65,6 +71,32 @@ public record Words(Route toText, Textual string, Regex separator) implements Va
   private Atom atText(Context context, BiFunction<Words, Context, Atom> use) {
     return use.apply(new Words(string, separator), context.enter(new Nodes(toText, null)))
         .via(toText);
+  }
+
+  /** Each part as a pure function changes it, to one line that isn't empty. */
+  Words changed(Context context, String name, Function<Slice, String> change) {
+    TextChange lines =
+        text -> {
+          StringJoiner all = new StringJoiner("\n");
+          var _ =
+              WordParts.find(
+                  separator,
+                  text,
+                  new Slice(),
+                  (_, part) -> {
+                    all.add(change.apply(part));
+                    return false;
+                  });
+          Slice joined = Slice.of(all.toString());
+          text.set(joined.bytes(), joined.start(), joined.end());
+        };
+    var whole = Atoms.text(string).whole(rowsOfText(context));
+    return new Words(toText, Textual.of(Text.of(Strings.map(name(name), whole, lines))), LINE_END);
+  }
+
+  /** The context of the rows that have the string. */
+  Context rowsOfText(Context context) {
+    return isShared() ? context.enter(new Nodes(toText, null)) : context;
   }
 
   /** The same parts on rows of their own, for what has to go through them. */

@@ -1,0 +1,16 @@
+# language10/01: a `let` or a sort failed though nothing used it
+
+**Found by** a model testing the language.
+
+**How it showed.** `let $r := 6 div $n return let $m := $n where $m != 0 return $r` divided by zero. So did a sort that was counted through a variable, or by `sum(…, 0)`.
+
+**Cause.** `Lazier` moved a `let` only into the one operand that used it, and dropped a sort only directly under a call. The evaluator retried with that same rewrite, so it agreed.
+
+**Fix.** A `let` now goes behind the conditions before each of its uses, as a copy if there are several, and into inner FLWOR expressions. Each gets a name of its own, so no rebinding stops it. A `let` of a sort is bound twice, with and without the sort (`UnseenSorts`).
+The evaluator shares none of that: it computes a variable when it is read, and is told whether a sequence's order is seen (`Mentions`).
+
+A `let` still enters no loop, path or predicate, where it would be computed for each item. The manual now names all three.
+
+**Cost.** Only a query that has failed is rewritten. If the copies put it past the limits, it is rewritten without them.
+
+**Tests.** `OpenBugsTest`, and `guarded` and `of-sorted` in `loops.grammar`.

@@ -1,0 +1,97 @@
+package io.spinecut.query.lower.value;
+
+import io.spinecut.query.logical.Labels;
+import io.spinecut.query.lower.path.Gathers;
+import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.Route;
+import io.spinecut.query.lower.value.Atom.Remote;
+import io.spinecut.query.lower.value.Atom.Textual;
+import io.spinecut.tree.StringKind;
+import java.util.stream.Stream;
+
+/**
+ * The rows on which a text has a rule of its own, for where it comes from.
+ *
+ * @param ofString where {@code string} gave it, so that it equals a JSON timestamp only as text
+ * @param ofMatch where it is a match or group of {@code analyze-string}, and stands for a node
+ */
+public record Origins(Mask ofString, Mask ofMatch) {
+  static final Origins NONE = new Origins(Mask.NONE, Mask.NONE);
+  static final Origins MATCH = new Origins(Mask.NONE, Mask.ALL);
+
+  /** What {@code string} gives. Without JSON timestamps, nothing could tell it from others. */
+  public static Textual askingForText(Context context, Textual string) {
+    return context
+            .compilation()
+            .profile()
+            .stringForms(Labels.ELEMENTS.toTest())
+            .mayHave(StringKind.TIMESTAMP)
+        ? string.from(new Origins(Mask.ALL, Mask.NONE))
+        : string;
+  }
+
+  /** Those of each place that a sequence's texts come from. */
+  static Stream<Origins> of(Value items) {
+    return switch (items) {
+      case Textual text ->
+          text.present().isNone() ? Stream.empty() : Stream.of(text.types().origins());
+      case Remote(_, Atom there, Atom otherwise) -> Stream.concat(of(there), of(otherwise));
+      case Atom _, Words _, Value.Nodes _, Value.Row _ -> Stream.of(NONE);
+      default -> items.sources().stream().flatMap(Origins::of);
+    };
+  }
+
+  /**
+   * For texts that have left their rows, as keys do. Where {@code string} gave some, all were told
+   * apart as text.
+   */
+  static Origins gathered(Stream<Origins> some) {
+    return some.map(it -> new Origins(Mask.of(!it.ofString.isNone()), Mask.of(it.ofMatch.isAll())))
+        .reduce((a, b) -> new Origins(a.ofString.or(b.ofString), a.ofMatch.and(b.ofMatch)))
+        .orElse(NONE);
+  }
+
+  Origins gathered() {
+    return gathered(Stream.of(this));
+  }
+
+  static boolean hasMatches(Value items) {
+    return of(items).anyMatch(it -> !it.ofMatch.isNone());
+  }
+
+  /** The same items, with matches as their values. */
+  static Value withoutMatches(Value items) {
+    if (!hasMatches(items)) {
+      return items;
+    }
+    return switch (items) {
+      case Textual text -> text.from(new Origins(text.types().origins().ofString, Mask.NONE));
+      case Remote(Value.Nodes node, Atom there, Atom otherwise) ->
+          new Remote(node, (Atom) withoutMatches(there), (Atom) withoutMatches(otherwise));
+      default -> items.withSources(items.sources().stream().map(Origins::withoutMatches).toList());
+    };
+  }
+
+  static Origins choose(Mask condition, Origins chosen, Origins others) {
+    return new Origins(
+        choose(condition, chosen.ofString, others.ofString),
+        choose(condition, chosen.ofMatch, others.ofMatch));
+  }
+
+  private static Mask choose(Mask condition, Mask chosen, Mask others) {
+    return chosen.equals(others) ? chosen : condition.and(chosen).or(condition.not().and(others));
+  }
+
+  boolean isConstant() {
+    return ofString.isConstant() && ofMatch.isConstant();
+  }
+
+  /** Those on the target of a route that has at most one. */
+  Origins via(Route route) {
+    return new Origins(via(route, ofString), via(route, ofMatch));
+  }
+
+  private static Mask via(Route route, Mask rows) {
+    return rows.isConstant() ? rows : route.backward(Gathers.ANY, rows);
+  }
+}
