@@ -70,8 +70,7 @@ Again most of those were in the fixes themselves. Their recorded loads broke no 
 
 **Could answer wrongly**
 
-- *Seen:* a JSON timestamp beside `tokenize(…)` or an XML attribute goes by its text, and misses other zones.
-- *Seen:* looking rows up by `distinct-values(…/string(t))` counted 39 for 9 rows.
+- Three on timestamps and dates were bugs: see [timestamps/01](bugs/timestamps-01-text-and-instants.md) and [dates/01](bugs/dates-01-a-time-for-a-date.md).
 - *Seen:* a column `version` sorts as 3.10, 3.1, 3.11, 3.9.
 
 **Could fail or hang**
@@ -80,4 +79,4 @@ Again most of those were in the fixes themselves. Their recorded loads broke no 
 - *Seen:* with two of three coordinators cut off, Python's `rows` under `keep 1` ended with `NO_SUCH_VERSION`.
 - A compaction's manifest that is left without its chunks may block appends to a restored version (`requireNoForgottenSwitch`).
 - Under a partial cut, the healer may undo the repair that an append waits for.
-- A worker can take a stopped coordinator's name. `format-date(…, '[H]:[m]')` gives `0:00`, where the standard has an error.
+- A worker can take a stopped coordinator's name.

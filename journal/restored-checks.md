@@ -20,5 +20,4 @@ A model that wrote none of these changes read them, and confirmed k/05, k/06, k/
 
 - k/50 counts requests without a reply, but not answers within 1 s. k/51 wants a compaction only of the client that is built for one.
 - k/52, k/54, k/55, k/58 and k/65 are as they were. The long tests of consensus passed on an earlier build of 0.5.0, before the fixes of k/27 and k/75.
-- After an error, the reference evaluator tries again with the engine's own rewrite, `Lazier`. So the random tests can't see a fault in that rewrite.
 - `loops.grammar` has gained forms and no cases, so its older forms get about 70% of their draws.

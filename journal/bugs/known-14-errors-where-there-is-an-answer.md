@@ -16,7 +16,7 @@ numeric one may have eight totals, so past four it runs as a maximum. The random
 A `let` whose variable is never mentioned raises no error of the document's: its checks are withdrawn, and the reference evaluator skips it.
 
 A `let` also raised its errors for tuples that never reached its use, and an `order by` though nothing saw its order. A query that fails now runs once more in a `Lazier` form, if it has one.
-There each `let` stands behind the conditions that don't need it, and a sort that is only counted or summed is gone. The evaluator shares that rewrite, and also comes to it only after an error.
+There each `let` stands behind the conditions that don't need it, and a sort that is only counted or summed is gone. The evaluator shared that rewrite until [language10/01](language10-01-lets-and-sorts-that-failed-unused.md).
 Rewriting every query was considered, but a value that waits for a condition can take a further pass. So only queries that fail pay, with a second run.
 A model testing this found that guards inside a `where`, another `let` or a call were missed (language10/01); they now count.
 A `let` doesn't move into a loop, which could be quadratic, nor in a query with `random()`. The manual states the rule.
