@@ -118,7 +118,7 @@ final class StringRule {
 
   /** A copy of what {@code string} gave, which is equal to a timestamp only as text. */
   String askingForText(String text) {
-    String copy = new StringBuilder(text).toString();
+    String copy = new String(text.toCharArray());
     askingForText.add(copy);
     if (literals.contains(text)) {
       literals.add(copy);
