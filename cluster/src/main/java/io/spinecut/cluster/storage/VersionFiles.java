@@ -1,16 +1,21 @@
 package io.spinecut.cluster.storage;
 
+import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.MemberStates;
+import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -98,11 +103,13 @@ public record VersionFiles(Peers peers, Version version, List<String> segments) 
     Duration patience = peers.settings().callTimeout();
     Setbacks setbacks = Setbacks.urgent(peers);
     var fills = new Fills(clock);
+    var recruited = new Recruited();
     long advancedNanos = clock.nanoTime();
     for (int round = 1; ; round++) {
       Map<String, Assignment> assignments = assignments();
       Survey survey = Survey.ofSegments(peers.view().members(), assignments, peers);
-      List<GroupState> lacking = groups(assignments, survey).filter(GroupState::isShort).toList();
+      Predicate<GroupState> isLacking = it -> it.isShort() && !recruited.provedSpare(it);
+      List<GroupState> lacking = groups(assignments, survey).filter(isLacking).toList();
       if (lacking.isEmpty()) {
         return;
       }
@@ -112,8 +119,10 @@ public record VersionFiles(Peers peers, Version version, List<String> segments) 
       var repairs = new Repairs(peers, manifests, setbacks, fills);
       boolean changed = false;
       for (Assignment before : assignments.values()) {
-        PlacementPlanner.Plan plan = planner.plan(before, GroupState::isShort);
-        changed |= !repairs.carryOut(before.placement(), plan, survey).equals(before.placement());
+        Placement after =
+            repairs.carryOut(before.placement(), planner.plan(before, isLacking), survey);
+        recruited.note(before.placement(), after);
+        changed |= !after.equals(before.placement());
       }
       repairs.start();
       if ((fills.await() || changed) && round < MOST_ROUNDS) {
@@ -123,6 +132,32 @@ public record VersionFiles(Peers peers, Version version, List<String> segments) 
       } else {
         throw lacking.stream().allMatch(GroupState::isInReach) ? tooFew() : lost();
       }
+    }
+  }
+
+  /**
+   * The groups that one repair has changed. A healer that reaches more workers may undo each such
+   * change. But it lets a disk leave only if it saw three complete copies after it read the group,
+   * which is all that the repair is there to know.
+   */
+  private static final class Recruited {
+    private final Map<Holding, Set<Long>> disks = new HashMap<>();
+
+    void note(Placement before, Placement after) {
+      for (int index = 0; index < after.getGroupsCount(); index++) {
+        Group group = after.getGroups(index);
+        if (!group.equals(before.getGroups(index))) {
+          disks
+              .computeIfAbsent(Holdings.of(after.getUploadId(), index, 0), _ -> new HashSet<>())
+              .addAll(group.getJoinedMap().keySet());
+        }
+      }
+    }
+
+    boolean provedSpare(GroupState state) {
+      Holding group = Holdings.of(state.placement().getUploadId(), state.index(), 0);
+      return state.group().getDamagedCount() == 0
+          && !state.assigned().containsAll(disks.getOrDefault(group, Set.of()));
     }
   }
 

@@ -56,6 +56,22 @@ final class SharedFilesTest {
   }
 
   @Test
+  void aHealerThatReachesEveryCopyDoesNotKeepAnAppendFromItsRepair() {
+    Version first = document.ingest(RECORDS, RECORDS.repeat(30));
+    document.heal();
+    document.coordinator.outOfReach.add(document.holders(first, "chunk").getFirst());
+    document.cluster.addCoordinator().startHealing();
+    document.cluster.counts.clear();
+
+    Version appended = document.append("<late/>");
+
+    assertThat(document.cluster.counts.get("changePlacement")).isLessThan(10);
+    assertThat(document.invariants.fewestCopies(appended)).isGreaterThanOrEqualTo(3);
+    document.cluster.workers.subList(1, 3).forEach(document::destroy);
+    document.assertExact(appended);
+  }
+
+  @Test
   void anAppendThatIsTriedOnTwoBasesCommitsNoFolderWithFilesOfTheFirst() {
     Version first = document.ingest(RECORDS, RECORDS);
     Version second = document.append(RECORDS);

@@ -7,6 +7,7 @@ import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.ingest.Conversions;
 import io.spinecut.cluster.ingest.IngestService;
 import io.spinecut.cluster.ingest.IngestWorker;
+import io.spinecut.cluster.ingest.Targets;
 import io.spinecut.cluster.ingest.Uploads;
 import io.spinecut.cluster.ingest.proto.ConvertRequest;
 import io.spinecut.cluster.ingest.proto.ExtractRequest;
@@ -85,6 +86,9 @@ public final class SimulatedCluster implements AutoCloseable {
   /** Whether the next switch to a converted version takes effect, but loses its reply. */
   boolean losesReplyToConvert;
 
+  /** What the query of an append selects. */
+  Targets.Element target = Appends.INNER;
+
   /** Called when a commit or a deletion has just taken effect. */
   Runnable check = () -> {};
 
@@ -130,6 +134,9 @@ public final class SimulatedCluster implements AutoCloseable {
     /** It can be called, but its own calls to workers are lost. */
     boolean cannotCall;
 
+    /** The same for these workers alone. */
+    final List<Worker> outOfReach = new ArrayList<>();
+
     Node(String id) {
       this.id = id;
       process.kill();
@@ -163,7 +170,11 @@ public final class SimulatedCluster implements AutoCloseable {
         throw SpinecutException.unavailable("NODE_UNREACHABLE", "refused");
       }
       int fate = scheduler.random.nextDouble() < unreliability ? scheduler.random.nextInt(3) : -1;
-      if (fate == 0 || cannotCall || isIsolated() || worker.isIsolated()) {
+      if (fate == 0
+          || cannotCall
+          || outOfReach.contains(worker)
+          || isIsolated()
+          || worker.isIsolated()) {
         count("lost request");
         process.sleep(TIMEOUT);
         throw SpinecutException.unavailable("NODE_UNREACHABLE", "lost");
@@ -311,7 +322,7 @@ public final class SimulatedCluster implements AutoCloseable {
               peers,
               address -> remote(IngestService.class, address),
               manifests,
-              (_, _, _) -> Appends.INNER,
+              (_, _, _) -> target,
               new Random(scheduler.random.nextLong()),
               new MemoryPool(160 << 20));
       this.peers = peers;
