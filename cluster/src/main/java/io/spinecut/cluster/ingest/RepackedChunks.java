@@ -3,6 +3,7 @@ package io.spinecut.cluster.ingest;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.ingest.proto.Product;
 import io.spinecut.cluster.ingest.proto.RewriteRequest;
 import io.spinecut.cluster.storage.proto.Target;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The compaction of a version that an append made. Each new chunk is a group, on the disks that
@@ -49,11 +51,20 @@ final class RepackedChunks implements NewChunks {
                 services.peers().settings().maxSliceBytes())
             .merged();
     long most = Math.min(mostBytes, (long) MOST_CHUNKS * chunkBytes);
+    boolean closesGaps = aim != Aim.FORMAT && !isRepacked();
     repacking =
-        aim == Aim.SPEED_AND_SPACE
+        aim == Aim.SPEED_AND_SPACE && (closesGaps || !partlyDead(List.of()).isEmpty())
             ? freeingSpace(chunkBytes, most)
-            : new Repacking(manifest, aim == Aim.FORMAT ? 0 : chunkBytes, _ -> false);
+            : new Repacking(manifest, closesGaps ? chunkBytes : 0, _ -> false);
     rewrites = repacking.rewrites();
+  }
+
+  /** The gaps that one compaction leaves, another would too, and a version can have only a few. */
+  private boolean isRepacked() {
+    Manifest manifest = old.manifest();
+    return old.version().getUploadId().endsWith(Conventions.CONVERTED)
+        && IntStream.range(0, manifest.chunkCount())
+            .anyMatch(chunk -> manifest.segmentOf(chunk).equals(Manifest.OWN_SEGMENT));
   }
 
   /** Closing gaps replaces chunks too, which may leave further segments partly dead. */
