@@ -22,8 +22,11 @@ final class Leases implements AutoCloseable {
 
   static final Duration KEEP_ANSWER = Duration.ofHours(24);
 
-  /** Time for a client that has a first page to ask for the other rows, on any coordinator. */
-  static final Duration UNTIL_ROWS_ARE_WANTED = Duration.ofSeconds(30);
+  /**
+   * Time for a client that has a first page to ask for the other rows, or to renew this, though it
+   * first tries two coordinators that are cut off.
+   */
+  static final Duration UNTIL_ROWS_ARE_WANTED = Duration.ofSeconds(60);
 
   /** A renewal is also how a coordinator learns that another has cancelled or answered the ID. */
   private static final Duration RENEW_RUNNING = Duration.ofSeconds(1);

@@ -27,6 +27,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A table is asked for with a hold, and a coordinator that never saw that request answers it. */
 class RowsHoldTest {
+  /** A client renews after 10 s, and gives one silent coordinator 15 s, and the next 30. */
+  private static final int SECONDS_TO_RENEW_PAST_TWO_COORDINATORS = 55;
+
   private final AtomicLong millis = new AtomicLong();
   private final Catalog catalog = InProcessCatalog.create(millis::get);
 
@@ -48,14 +51,21 @@ class RowsHoldTest {
 
     assertThat(catalog.resolveAgain(USER, read, Duration.ZERO).own().getNumber()).isOne();
 
-    for (int second = 0; second < 60; second++) {
-      millis.addAndGet(1_000);
-      var _ = catalog.members();
-    }
+    pause(SECONDS_TO_RENEW_PAST_TWO_COORDINATORS);
+    assertThat(catalog.resolveAgain(USER, read, Duration.ZERO).own().getNumber()).isOne();
+
+    pause(60 - SECONDS_TO_RENEW_PAST_TWO_COORDINATORS);
     assertThatThrownBy(() -> catalog.resolveAgain(USER, read, LEASE))
         .isInstanceOf(SpinecutException.class);
     assertThat(catalog.upload(read.own().getUploadId()).orElseThrow().getState())
         .isEqualTo(Upload.State.DELETED);
+  }
+
+  private void pause(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      millis.addAndGet(1_000);
+      var _ = catalog.members();
+    }
   }
 
   private QueryEntry askAndLoseTheCoordinator(String text) {
