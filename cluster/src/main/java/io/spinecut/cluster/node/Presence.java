@@ -83,9 +83,13 @@ final class Presence extends HeartbeatsGrpc.HeartbeatsImplBase implements RpcSer
                     .build();
             List<Member> members = link.catalog().members();
             long epoch = epoch();
-            // A backup may list a worker that has since given up its name to this coordinator.
-            if (self.getRole() == Member.Role.WORKER || !registered || epoch == registeredEpoch) {
+            // A backup may list a node of the other role that has since given up its name.
+            boolean isRestored = registered && epoch != registeredEpoch;
+            if (self.getRole() == Member.Role.WORKER || !isRestored) {
               twins.requireNone(self, boot, members);
+            }
+            if (self.getRole() == Member.Role.WORKER && !isRestored) {
+              twins.requireNoCoordinator(self, members);
             }
             link.catalog().register(self);
             registered = true;

@@ -54,6 +54,20 @@ final class Twins {
     }
   }
 
+  /** The same for a stopped coordinator, unless its own machine now runs this worker. */
+  void requireNoCoordinator(Member self, List<Member> members) {
+    for (Member listed : members) {
+      if (listed.getId().equals(self.getId())
+          && listed.getRole() != self.getRole()
+          && !listed.getMachine().equals(self.getMachine())) {
+        throw stop(
+            "ID_IN_USE",
+            "'%s' is a coordinator's name. Give this worker another 'id', or forget that coordinator first."
+                .formatted(self.getId()));
+      }
+    }
+  }
+
   private SpinecutException stop(String code, String why) {
     onStop.accept(why);
     return SpinecutException.invalid(code, why);

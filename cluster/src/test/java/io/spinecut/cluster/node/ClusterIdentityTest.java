@@ -139,6 +139,38 @@ class ClusterIdentityTest {
     }
   }
 
+  @Test
+  void aWorkerTakesAStoppedCoordinatorsNameOnlyOnceThatIsForgotten() {
+    try (TestCluster cluster = new TestCluster(dir)) {
+      ApiUser admin = cluster.admin("c1");
+      TestCluster.await(() -> node(admin, "q1", "state").equals("up"));
+      cluster.stop("q1");
+      var settings =
+          Map.of("role", "worker", "machine", "other", "dir", dir.resolve("worker").toString());
+      try (Node namesake = Node.start(cluster.config("q1", settings))) {
+        TestCluster.await(
+            () -> namesake.failure().isPresent() || node(admin, "q1", "role").equals("worker"));
+        assertThat(namesake.failure()).get().asString().contains("'q1'", "forget");
+      }
+
+      admin.delete("/v1/admin/nodes/q1").expect(200);
+      try (var _ = Node.start(cluster.config("q1", settings))) {
+        TestCluster.await(() -> node(admin, "q1", "role").equals("worker"));
+      }
+    }
+  }
+
+  @Test
+  void aStoppedCoordinatorsMachineCanBecomeAWorkerUnderItsName() {
+    try (TestCluster cluster = new TestCluster(dir)) {
+      ApiUser admin = cluster.admin("c1");
+      TestCluster.await(() -> node(admin, "q1", "state").equals("up"));
+      cluster.stop("q1");
+      cluster.start("q1", Map.of("role", "worker"));
+      TestCluster.await(() -> node(admin, "q1", "role").equals("worker"));
+    }
+  }
+
   /** A read of a slow disk holds a virtual thread's carrier, as these loops do. */
   @Test
   void aWorkerSaysWhoItIsThoughEveryCarrierIsHeld() {
