@@ -19,7 +19,9 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -48,6 +50,9 @@ public final class AuditLog implements AutoCloseable {
   /** The lines that can wait for a slow disk. */
   private static final int BACKLOG_BYTES = 8 << 20;
 
+  /** How long a line that nobody waits for stays unsynced, so that many share a sync. */
+  private static final Duration SYNC_DELAY = Duration.ofSeconds(1);
+
   private final Path dir;
   private final InstantSource clock;
   private final Sync sync;
@@ -63,6 +68,9 @@ public final class AuditLog implements AutoCloseable {
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().daemon().name("audit-sync").factory());
+
+  /** The days whose files have a sync to come. */
+  private final Set<LocalDate> unsynced = ConcurrentHashMap.newKeySet();
 
   private final Semaphore room = new Semaphore(BACKLOG_BYTES);
   private final AtomicLong failures = new AtomicLong();
@@ -161,13 +169,25 @@ public final class AuditLog implements AutoCloseable {
 
   private void write(Instant time, byte[] line) {
     try {
-      file(LocalDate.ofInstant(time, ZoneOffset.UTC)).write(line);
+      LocalDate today = LocalDate.ofInstant(time, ZoneOffset.UTC);
+      file(today).write(line);
+      syncSoon(today);
     } catch (IOException e) {
       failures.incrementAndGet();
       LOG.error("cannot write the audit log in {}: {}", dir, e.toString());
       closeFile();
     } finally {
       room.release(line.length);
+    }
+  }
+
+  private void syncSoon(LocalDate today) {
+    if (unsynced.add(today)) {
+      CompletableFuture.delayedExecutor(SYNC_DELAY.toMillis(), TimeUnit.MILLISECONDS, syncer)
+          .execute(() -> {
+            unsynced.remove(today);
+            sync(today);
+          });
     }
   }
 

@@ -11,15 +11,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuditLogTest {
   @ParameterizedTest
@@ -49,6 +53,39 @@ class AuditLogTest {
       });
     }
     assertThat(synced).anyMatch(it -> it.contains("ada"));
+  }
+
+  @Test
+  void everyLineIsSyncedThoughNoChangeFollows(@TempDir Path dir) {
+    Set<String> synced = ConcurrentHashMap.newKeySet();
+    AuditLog.Sync noting = path -> synced.add(path.equals(dir) ? "folder" : Files.readString(path));
+    var now = new AtomicReference<>(Instant.EPOCH);
+    try (AuditLog log = new AuditLog(dir, now::get, noting)) {
+      for (String user : List.of("ada", "bob", "cyd")) {
+        log.record(Map.of("user", user + " late"));
+        now.set(now.get().plus(Duration.ofDays(user.equals("bob") ? 1 : 0)));
+        log.record(Map.of("user", user + " early"));
+        await(() ->
+            Stream.of("folder", user + " late", user + " early")
+                .allMatch(line -> synced.stream().anyMatch(it -> it.contains(line))));
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "k/01: only a change's first line is synced before its request goes on",
+      withExceptions = AssertionError.class)
+  void everyLineIsSyncedBeforeItsReply(@TempDir Path dir) {
+    Set<String> synced = ConcurrentHashMap.newKeySet();
+    AuditLog.Sync noting = path -> synced.add(path.equals(dir) ? "folder" : Files.readString(path));
+    try (AuditLog log = new AuditLog(dir, InstantSource.fixed(Instant.EPOCH), noting)) {
+      for (int number = 0; number < 100; number++) {
+        String user = "user " + number;
+        log.record(Map.of("user", user));
+        assertThat(synced).anyMatch(it -> it.contains(user));
+      }
+    }
   }
 
   /** A request waits only briefly for its line, and this machine may be busy. */
