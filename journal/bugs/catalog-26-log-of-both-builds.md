@@ -12,6 +12,6 @@ Voters that differ for good are worse. It would take a snapshot forced on all of
 **Fix.** Neither build was released, so `Dialect` is deleted, and format 3 has the rules of 889d63f6, which a5670f57 kept. `UnreleasedRules` stops a voter at a snapshot or a first upload that shows those of d4ca42f7.
 It writes nothing, so it can't make voters differ. A backup has no log, and restores. Releases go from format 2 straight to 4 or later, so none of their logs can be refused.
 
-**Left.** A log of d4ca42f7 that shows no trace is read by the later rules. Only that unreleased build wrote one.
+**Left.** A log of d4ca42f7 that shows no trace is read by the later rules. Only that unreleased build wrote one. Refusing all that show no trace would stop logs of 889d63f6 too, which must replay as they did. `aLogOfTheUnreleasedRulesLosesNoVersion…` is expected to fail.
 
 **Test.** `StoredFormatsTest.aLogOfTheUnreleasedRules…` and `soIsItsSnapshot…`. They replace the tests of the guessing, two of which were expected to fail.

@@ -14,6 +14,7 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SlowExportTest {
   private static final String TEXT = "<r>" + "<p>some words</p>".repeat(20_000) + "</r>\n";
@@ -104,6 +105,31 @@ final class SlowExportTest {
       assertGone(ASKED, header.replace(".120.", ".999."), 120);
       return header;
     });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "mixed8/02: no coordinator knows whether a client got the end of an export",
+      withExceptions = AssertionError.class)
+  void anExportThatEndedWholeGivesNoWayIntoItsRemovedVersion() {
+    stage.addWorkers(3);
+    Sample sample = Sample.xml(TEXT);
+    stage.ingest(sample);
+    Exports exports = stage.coordinator.uploads().exports();
+    String header =
+        stage.coordinator.run(() -> {
+          Download whole = find(ASKED, null, 0);
+          String given = whole.resume().get();
+          try {
+            exports.export(whole.version(), sample.format(), new ByteArrayOutputStream());
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          return given;
+        });
+    stage.cluster.catalog.removeDocument("d");
+
+    assertRefused("NO_SUCH_DOCUMENT", () -> stage.coordinator.run(() -> find(ASKED, header, 0)));
   }
 
   private Download find(Download.Request request, @Nullable String header, long second) {
