@@ -46,6 +46,10 @@ final class OverloadCommand extends RecordingCommand {
 
   private final AtomicBoolean over = new AtomicBoolean();
   private final AtomicInteger answered = new AtomicInteger();
+
+  /** Those that came within the second that a first request waits. */
+  private final AtomicInteger answeredAtOnce = new AtomicInteger();
+
   private final Queue<Refused> refused = new ConcurrentLinkedQueue<>();
 
   private final Unanswered unanswered = new Unanswered();
@@ -124,6 +128,9 @@ final class OverloadCommand extends RecordingCommand {
       Thread.sleep(random.nextLong(2 * REST.toMillis()));
       Ask ask = ask(random);
       Reply reply = user.ask(user.urls().get(random.nextInt(user.urls().size())), ask, true, 1_000);
+      if (reply.status() == 200) {
+        answeredAtOnce.incrementAndGet();
+      }
       var _ = collectors.submit(() -> collect(user, ask, reply));
     }
     return true;
@@ -148,6 +155,7 @@ final class OverloadCommand extends RecordingCommand {
     History history = rig.api().history();
     Thread.sleep(PHASE);
     int before = answered.get();
+    int atOnceBefore = answeredAtOnce.get();
     Deadline.observe(
         history,
         Promise.FAIR_ADMISSION,
@@ -157,6 +165,11 @@ final class OverloadCommand extends RecordingCommand {
     Thread.sleep(PHASE.dividedBy(4));
     history.observe(
         Promise.NO_COLLAPSE, answered.get() > before, "the crowd gets answers, " + when);
+    int atOnce = answeredAtOnce.get() - atOnceBefore;
+    history.observe(
+        Promise.NO_COLLAPSE,
+        atOnce > 0,
+        "the crowd gets %d answers within a second, %s".formatted(atOnce, when));
     for (String url : rig.api().urls()) {
       JsonNode held = rig.api().status(url).body().path("queries");
       history.observe(

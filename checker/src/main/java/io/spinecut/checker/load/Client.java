@@ -285,10 +285,12 @@ public final class Client {
 
   /** Asks twice, under one ID, a query that the data may cause to fail. */
   void stumble(Saved saved) throws InterruptedException {
-    String id = newId();
-    Trap trap = new Trap(random.nextInt(Trap.MODULUS));
-    for (int i = 0; i < 2; i++) {
-      persist(url -> api.stumble(url, saved, id, trap));
+    int remainder = random.nextInt(Trap.MODULUS);
+    for (Trap trap : List.of(new Trap(remainder, false), new Trap(remainder, true))) {
+      String id = newId();
+      for (int i = 0; i < 2; i++) {
+        persist(url -> api.stumble(url, saved, id, trap));
+      }
     }
   }
 

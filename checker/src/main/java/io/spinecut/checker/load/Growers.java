@@ -51,10 +51,10 @@ public final class Growers {
   private final boolean pauses;
   private final NavigableMap<Long, Growth> versions = new TreeMap<>();
   private long highest;
-  private int turns;
+  private final AtomicInteger turns = new AtomicInteger();
 
-  /** The size of the version that is due to be compacted, or 0. */
-  private long wastefulBytes;
+  /** The sizes with which the versions were acknowledged that are not yet seen to be compacted. */
+  private final NavigableMap<Long, Long> uncompacted = new TreeMap<>();
 
   private final AtomicInteger compactions = new AtomicInteger();
 
@@ -78,12 +78,13 @@ public final class Growers {
     }
     List<Long> numbers = new ArrayList<>(versions.keySet());
     examine(client, numbers.getLast());
+    noteCompactions(client);
     while (numbers.size() > KEPT_VERSIONS) {
       long number = numbers.remove(random.nextBoolean() ? 0 : random.nextInt(numbers.size()));
       remove(client, number);
     }
     examine(client, numbers.get(random.nextInt(numbers.size())));
-    if (pauses && ++turns % TURNS_PER_PAUSE == 0) {
+    if (pauses && turns.incrementAndGet() % TURNS_PER_PAUSE == 0) {
       pause(client, random);
     }
   }
@@ -102,32 +103,46 @@ public final class Growers {
   }
 
   /**
-   * Another kind of turn, since random appends seldom give cause for a compaction. It makes a
-   * version that must be compacted, and reads it in each turn until that shows in its size.
+   * Another kind of turn, since not every random version gives cause for a compaction. It makes one
+   * that must be compacted, and reads it in each turn until that shows in its size.
    */
   void provokeCompaction(Client client, Random random, int scale) throws InterruptedException {
-    if (wastefulBytes == 0) {
-      wastefulBytes = replaceHalf(client, random, scale).body().path("storedBytes").asLong();
-      return;
-    }
-    Reply now = client.persist(url -> api.call(url, "GET", path(""), Map.of()));
-    long bytes = now.body().path("storedBytes").asLong(wastefulBytes);
-    examine(client, versions.lastKey());
-    if (bytes != wastefulBytes) {
-      api.history()
-          .observe(
-              Promise.CONVERSION_ENDS,
-              true,
-              "version %d was compacted from %d bytes to %d"
-                  .formatted(highest, wastefulBytes, bytes));
-      compactions.incrementAndGet();
-      wastefulBytes = 0;
+    if (uncompacted.isEmpty()) {
+      replaceHalf(client, random, scale);
+    } else {
+      examine(client, versions.lastKey());
+      noteCompactions(client);
     }
   }
 
-  /** It stops rising for good if any one is given up. */
+  /** A compaction shows in a version's size. That version is then read once more. */
+  private void noteCompactions(Client client) throws InterruptedException {
+    for (var each : new TreeMap<>(uncompacted).entrySet()) {
+      long number = each.getKey();
+      Reply now = client.persist(url -> api.call(url, "GET", path("?version=" + number), Map.of()));
+      long bytes = now.body().path("storedBytes").asLong(each.getValue());
+      if (bytes != each.getValue()) {
+        api.history()
+            .observe(
+                Promise.CONVERSION_ENDS,
+                true,
+                "%s was compacted from %d bytes to %d, at version %d"
+                    .formatted(document, each.getValue(), bytes, number));
+        uncompacted.remove(number);
+        examine(client, number);
+        compactions.incrementAndGet();
+      }
+    }
+  }
+
+  /** Under {@link #provokeCompaction}, it stops rising for good if any one is given up. */
   int compactions() {
     return compactions.get();
+  }
+
+  /** Of a client that pauses. */
+  int turns() {
+    return turns.get();
   }
 
   /** Stores a first version, of so many nodes. */
@@ -157,16 +172,15 @@ public final class Growers {
   }
 
   /** Stores a document, appends within half of its chunks, and keeps only the last version. */
-  private Reply replaceHalf(Client client, Random random, int scale) throws InterruptedException {
+  private void replaceHalf(Client client, Random random, int scale) throws InterruptedException {
     Growth first = Growth.draw(random, FIRST_NODES * 2 / 3 * scale);
     Reply reply = replace(client, first);
     List<String> ids = first.ids();
     int chunks = reply.body().path("chunks").asInt();
     for (int chunk = 0; 2 * chunk < chunks; chunk++) {
-      reply = appendTo(client, random, ids.get((int) ((chunk + 0.5) / chunks * ids.size())));
+      appendTo(client, random, ids.get((int) ((chunk + 0.5) / chunks * ids.size())));
     }
     removeAllButLatest(client);
-    return reply;
   }
 
   private Reply replace(Client client, Growth content) throws InterruptedException {
@@ -179,6 +193,7 @@ public final class Growers {
   private void remove(Client client, long number) throws InterruptedException {
     client.persist(url -> api.call(url, "DELETE", path("?version=" + number), Map.of()));
     versions.remove(number);
+    uncompacted.remove(number);
   }
 
   /** Once no append is under way. */
@@ -242,6 +257,7 @@ public final class Growers {
           highest == 0 || reply.version() == highest + 1,
           "version %d of %s followed %d".formatted(reply.version(), document, highest));
       highest = reply.version();
+      uncompacted.put(highest, reply.body().path("storedBytes").asLong());
       versions.put(highest, content);
     }
   }

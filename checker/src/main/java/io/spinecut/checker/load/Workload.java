@@ -35,6 +35,7 @@ public final class Workload implements AutoCloseable {
   private static final int TOKEN_MAKERS = 3;
   private static final int QUERIES_OF_ONE_FORM = 6;
   private static final int KEPT_VERSIONS = 5;
+  private static final int TURNS_FOR_A_COMPACTION = 100;
 
   private enum Use {
     KEPT,
@@ -182,19 +183,41 @@ public final class Workload implements AutoCloseable {
   }
 
   /**
-   * Records, and returns, whether the version that is due, or the next, is soon compacted. The
-   * clients go on.
+   * Records, and returns, whether the version that is due, or the next, is soon compacted, and
+   * whether random appends have led to a compaction too. The clients go on.
    */
   public boolean awaitCompaction() throws IOException, InterruptedException {
     int before = wasters.compactions();
     return Deadline.await(
-        api.history(),
-        Promise.CONVERSION_ENDS,
-        "after the last fault, for a compaction",
-        () ->
-            wasters.compactions() > before
-                ? Optional.empty()
-                : Optional.of("a wasteful version is not compacted"));
+            api.history(),
+            Promise.CONVERSION_ENDS,
+            "after the last fault, for a compaction",
+            () ->
+                wasters.compactions() > before
+                    ? Optional.empty()
+                    : Optional.of("a wasteful version is not compacted"))
+        && awaitCompactionOfRandomAppends();
+  }
+
+  /** It counts turns, since a starved host takes minutes over the appends that give cause. */
+  private boolean awaitCompactionOfRandomAppends() throws IOException, InterruptedException {
+    boolean goesOn = true;
+    int lastTurn = pausingGrowers.turns() + TURNS_FOR_A_COMPACTION;
+    while (goesOn && pausingGrowers.compactions() == 0 && pausingGrowers.turns() < lastTurn) {
+      int turn = pausingGrowers.turns();
+      goesOn =
+          Deadline.await(
+              api.history(),
+              Promise.RECOVERS_UNATTENDED,
+              "for a turn of appends",
+              () -> Optional.of("it has not ended").filter(_ -> pausingGrowers.turns() == turn));
+    }
+    return api.history()
+        .observe(
+            Promise.CONVERSION_ENDS,
+            pausingGrowers.compactions() > 0,
+            "%d turns of random appends led to %d compactions"
+                .formatted(pausingGrowers.turns(), pausingGrowers.compactions()));
   }
 
   /** Whether every operation begun before this time has had a final reply. */

@@ -5,7 +5,8 @@ import java.util.Optional;
 
 /**
  * What makes a node a record: a 64-bit {@code id} and a {@code note} before its children, and after
- * them a {@code v} of any JSON type, or none. All follow from the node's tail.
+ * them a {@code v} of any JSON type, or none, and in some a {@code q}: a number, which may be
+ * quoted. All follow from the node's tail.
  */
 record Fields(long tail) {
   /** JSON's types, in the order of keys. Every value of XML is a string. */
@@ -39,15 +40,27 @@ record Fields(long tail) {
 
   /** As it is written, in XML too. */
   Optional<String> value() {
-    long number = tail / 7 % 120;
+    long number = number();
     return switch ((int) (tail % 7)) {
       case 0 -> Optional.empty();
       case 1 -> Optional.of("null");
       case 2 -> Optional.of(Boolean.toString(number % 2 == 0));
       case 3 -> Optional.of(number + ".0");
-      // A key that is a number in some records and a quoted number in others is refused.
       case 4 -> Optional.of("\"s" + number + "\"");
       default -> Optional.of(Long.toString(number));
+    };
+  }
+
+  long number() {
+    return tail / 7 % 120;
+  }
+
+  /** As {@code q} is written. XML has no quotes. */
+  Optional<String> quantity(boolean json) {
+    return switch ((int) (tail % 7)) {
+      case 4 -> Optional.of(json ? "\"" + number() + "\"" : Long.toString(number()));
+      case 5 -> Optional.of(Long.toString(number()));
+      default -> Optional.empty();
     };
   }
 
@@ -70,8 +83,11 @@ record Fields(long tail) {
   }
 
   String after(boolean json) {
-    return value()
-        .map(written -> json ? ",\"v\":" + written : "\n <v>" + written + "</v>\n")
-        .orElse("");
+    return member("v", value(), json) + member("q", quantity(json), json);
+  }
+
+  private static String member(String name, Optional<String> value, boolean json) {
+    String form = json ? ",\"%s\":%s" : "\n <%1$s>%2$s</%1$s>\n";
+    return value.map(written -> form.formatted(name, written)).orElse("");
   }
 }

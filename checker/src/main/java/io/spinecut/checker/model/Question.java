@@ -62,6 +62,7 @@ public record Question(Kind kind, int threshold) {
             + " sum(//N[W > $least][not(contains(t, $digits))][t mod 50000 = $keys]/t)"),
     /** This one and the rest read {@link Fields}. */
     TYPED_KEYS("count(distinct-values(//N[W > K]/v))"),
+    QUOTED_NUMBERS("count(distinct-values(//N[W > K]/q/number(.))) + 1000 * sum(//N[W > K]/q)"),
     LONG_IDS("sum(//N[W > K][id > 3000000000000000000]/id) mod 1000000007"),
     WORD("sum(//N[W > K][contains(note, 'topic17')]/t)");
 
@@ -204,6 +205,13 @@ public record Question(Kind kind, int threshold) {
           }
           case TYPED_KEYS ->
               tree.keys(heavy).filter(key -> key.type() != Fields.Type.NULL).distinct().count();
+          case QUOTED_NUMBERS -> {
+            long[] numbers =
+                tree.quantities(heavy)
+                    .mapToLong(written -> Long.parseLong(written.replace("\"", "")))
+                    .toArray();
+            yield Arrays.stream(numbers).distinct().count() + 1_000 * sum(numbers);
+          }
           case LONG_IDS ->
               tree.fields(heavy)
                   .filter(fields -> fields.id() > 3_000_000_000_000_000_000L)

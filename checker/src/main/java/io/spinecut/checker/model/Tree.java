@@ -56,6 +56,11 @@ public final class Tree {
     return fields(nodes).flatMap(fields -> fields.key(recipe.json()).stream());
   }
 
+  /** The values of {@code q} in these nodes, as they are written. */
+  Stream<String> quantities(IntPredicate nodes) {
+    return fields(nodes).flatMap(fields -> fields.quantity(recipe.json()).stream());
+  }
+
   /** As {@code <} compares two nodes' weights, which in XML is as strings. */
   boolean isLighter(int node, int other) {
     return recipe.json()

@@ -69,8 +69,11 @@ final class ContentChecks {
           stumble,
           stumble.version(),
           "queries that the data may fail",
-          stumble.reply().code().equals("NOT_A_NUMBER"),
-          source -> names(stumble.reply(), stumble.trap().culprit(facts.tree(source))));
+          stumble.reply().code().equals(stumble.trap().code()),
+          source ->
+              stumble.trap().onKeys()
+                  ? counts(stumble.reply(), stumble.trap().keyCount(facts.tree(source)))
+                  : names(stumble.reply(), stumble.trap().culprit(facts.tree(source))));
     }
   }
 
@@ -120,6 +123,12 @@ final class ContentChecks {
     return culprit.isPresent()
         ? reply.message().contains("'" + culprit.getAsLong() + "x'")
         : reply.answer().equals("0");
+  }
+
+  private static boolean counts(Reply reply, OptionalLong keys) {
+    return keys.isPresent()
+        ? reply.answer().equals(Long.toString(keys.getAsLong()))
+        : !reply.succeeded();
   }
 
   private static boolean continues(Event.Download download, List<List<String>> all) {

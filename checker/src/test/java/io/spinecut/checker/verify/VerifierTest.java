@@ -376,7 +376,7 @@ class VerifierTest {
     Tree tree = new Tree(recipe(1));
     Trap trap =
         IntStream.range(0, Trap.MODULUS)
-            .mapToObj(Trap::new)
+            .mapToObj(remainder -> new Trap(remainder, false))
             .filter(each -> each.culprit(tree).isPresent())
             .findFirst()
             .orElseThrow();
@@ -385,6 +385,26 @@ class VerifierTest {
     events.add(new Event.Stumble("d", 1, "q", trap, reply(400, error.formatted(culprit))));
     assertBroken();
     events.add(new Event.Stumble("d", 1, "q", trap, reply(400, error.formatted(culprit + 1))));
+    assertBroken(Promise.EXACT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsQuotedNumbersThatAreCountedBesideOthersOrRefusedAlone(boolean mixed) {
+    var recipe = new Recipe(Recipe.Shape.BUSHY, true, 2_000, 3, Recipe.Spelling.PLAIN, true);
+    events.add(new Event.Ingest("d", "key3", recipe, 0, reply(201, "'version': 3")));
+    Tree tree = new Tree(recipe);
+    Trap trap =
+        IntStream.range(0, Trap.MODULUS)
+            .mapToObj(remainder -> new Trap(remainder, true))
+            .filter(each -> each.keyCount(tree).isEmpty() == mixed)
+            .findFirst()
+            .orElseThrow();
+    Reply refusal = error(400, "MISLEADING_STRING", false);
+    Reply count = reply(200, "'version': 3, 'answer': " + trap.keyCount(tree).orElse(2));
+    events.add(new Event.Stumble("d", 3, "q", trap, mixed ? refusal : count));
+    assertBroken();
+    events.add(new Event.Stumble("d", 3, "q", trap, mixed ? count : refusal));
     assertBroken(Promise.EXACT);
   }
 
