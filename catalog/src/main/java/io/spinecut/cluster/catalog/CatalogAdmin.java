@@ -1,5 +1,6 @@
 package io.spinecut.cluster.catalog;
 
+import com.google.common.collect.Iterators;
 import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
 import io.spinecut.cluster.catalog.proto.BackupPage;
@@ -23,6 +24,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,9 +37,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What an operator does to the voters. It talks to them directly, so it works with no leader. */
 public final class CatalogAdmin {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogAdmin.class);
   private static final Command.None NONE = Command.None.getDefaultInstance();
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Duration ANSWER = Duration.ofSeconds(2);
@@ -221,19 +226,34 @@ public final class CatalogAdmin {
 
   /** Saves everything acknowledged before this call. The file appears whole or not at all. */
   public void backup(Path file) throws IOException {
-    backupUnconfirmed(file);
-    confirmBackup();
+    backupUnconfirmed(file).ifPresent(this::confirmBackup);
   }
 
-  /** The same for a file that has yet to reach the operator. */
-  public void backupUnconfirmed(Path file) throws IOException {
+  /**
+   * The same for a file that has yet to reach the operator. Returns its revision, if the catalog's
+   * format notes backups.
+   */
+  public Optional<Long> backupUnconfirmed(Path file) throws IOException {
     Refusals.orThrow(tick());
-    save(file, CatalogVoterGrpc.newBlockingStub(channels.apply(calls.leader())).backup(NONE));
+    List<Long> revision = new ArrayList<>();
+    save(
+        file,
+        Iterators.transform(
+            CatalogVoterGrpc.newBlockingStub(channels.apply(calls.leader())).backup(NONE),
+            page -> {
+              BackupFile.revisionIn(page).ifPresent(revision::add);
+              return page;
+            }));
+    return revision.stream().findFirst();
   }
 
-  /** The last backup is safe, so what is kept for an earlier one may go. */
-  public void confirmBackup() {
-    Refusals.orThrow(tick(Command.newBuilder().setBackedUp(true)));
+  /** The file is whole even if this fails, and its versions are kept as those of any backup are. */
+  private void confirmBackup(long revision) {
+    try {
+      Refusals.orThrow(tick(Command.newBuilder().setBackedUp(revision)));
+    } catch (SpinecutException e) {
+      LOG.warn("The backup is saved, but the catalog couldn't be told: {}", e.getMessage());
+    }
   }
 
   /**

@@ -16,6 +16,8 @@ import io.spinecut.cluster.catalog.proto.Changes;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.state.Conventions;
@@ -65,6 +67,7 @@ final class EveryCommand {
     takeTicket();
     ask("remove { document: 'conditional%s' number: 1 }", round);
     askAgainAfterAWeek("conditional" + round);
+    wantRows("conditional" + round);
     for (int step = 0; step < STEPS; step++) {
       try {
         step();
@@ -87,6 +90,14 @@ final class EveryCommand {
     catalog.pin(query(prefix + "dormant", document), LEASE);
     sleep.accept(Duration.ofDays(8).toMillis());
     catalog.pin(query(prefix + "dormant", document), LEASE);
+  }
+
+  /** The proposal is of no version, so the rows are held only once the answer is recorded. */
+  private void wantRows(String document) {
+    Proposal rows = Proposal.newBuilder().setRowsMillis(LEASE.toMillis()).build();
+    catalog.pin(query(prefix + "rows", document), LEASE, rows);
+    catalog.record(USER, prefix + "rows", bytes("1"), LEASE);
+    catalog.pin(query(prefix + "unanswered rows", document), LEASE, rows);
   }
 
   private void tellOfScatteredIds() {
@@ -147,7 +158,9 @@ final class EveryCommand {
   private void append(String document) {
     if (random.nextInt(4) == 0) {
       send("tick {} backs_up: true");
-      send("tick {} backed_up: " + random.nextBoolean());
+      if (random.nextBoolean()) {
+        send("tick {} backed_up: " + position().getRevision());
+      }
     }
     String base = catalog.resolve(document, 0, Duration.ZERO).getUploadId();
     List<String> shared = someSharedBy(base);
@@ -156,7 +169,10 @@ final class EveryCommand {
     catalog.commit(
         upload.getId(),
         upload.getAttempt(),
-        placement().toBuilder().setAppended(true).build(),
+        Placement.newBuilder()
+            .addGroups(group(1L, 2L, 3L).toBuilder().setBytes(1L << random.nextInt(32)))
+            .setAppended(true)
+            .build(),
         bytes(""),
         new Catalog.Sharing(base, shared));
   }
@@ -219,8 +235,12 @@ final class EveryCommand {
     catalog.versions(document);
   }
 
+  private Changes position() {
+    return catalog.changes(catalog.changes(0, 0).getEpoch(), Long.MAX_VALUE);
+  }
+
   private void takeTicket() {
-    Changes now = catalog.changes(catalog.changes(0, 0).getEpoch(), Long.MAX_VALUE);
+    Changes now = position();
     mandate =
         "mandate { token_id: '%s' epoch: %s revision: %s }"
             .formatted(token, now.getEpoch(), now.getRevision());

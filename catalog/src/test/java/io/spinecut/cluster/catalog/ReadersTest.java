@@ -13,6 +13,7 @@ import static io.spinecut.cluster.catalog.Samples.registerWorkers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Testimony;
@@ -28,22 +29,27 @@ import java.util.Random;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which versions a reader of several documents gets, and for how long it keeps them. */
 class ReadersTest {
-  private final CatalogState state = new CatalogState(new MemoryStore());
+  private static final long DAY = Duration.ofDays(1).toMillis();
+
+  private final MemoryStore store = new MemoryStore();
+  private CatalogState state = new CatalogState(store);
   private final Catalog catalog = new CatalogClient(this::apply, new Random(1));
   private long millis;
   private long leader;
+  private long skew;
 
   private Result apply(Command command) {
     var stamp =
         Command.Stamp.newBuilder()
             .setClockId(leader)
             .setMonotonicMillis(++millis)
-            .setWallMillis(millis);
+            .setWallMillis(millis + skew);
     return state.apply(command.toBuilder().setStamp(stamp).build());
   }
 
@@ -162,6 +168,33 @@ class ReadersTest {
     assertThat(stored).map(this::stateOf).containsOnly(Upload.State.DELETED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void rowsAreHeldForARequestThatFindsItsIdAnswered(boolean isCollection, boolean isConverted) {
+    raiseTo(CatalogState.FORMAT);
+    Version files = ingest(catalog, "a");
+    ingest(catalog, "b");
+    catalog.setRetention("a", 1);
+    QueryEntry asked = isCollection ? onCollection("q", "a", "*") : query("q", "a");
+    catalog.pin(asked, LEASE);
+    var read = QueryVersions.of(catalog.record(USER, "q", bytes("rows"), Duration.ofDays(1)));
+    if (isConverted) {
+      files = catalog.convert(files.getUploadId(), placement(), bytes(""));
+    }
+    pass(LEASE);
+
+    catalog.pin(asked, LEASE, Proposal.newBuilder().setRowsMillis(LEASE.toMillis()).build());
+    ingest(catalog, "a");
+    for (int renewals = 0; renewals < 3; renewals++) {
+      pass(LEASE.multipliedBy(2).dividedBy(3));
+      assertThat(catalog.resolveAgain(USER, read, Duration.ZERO).own().getUploadId())
+          .isEqualTo(files.getUploadId());
+      catalog.holdForRows(USER, read, LEASE);
+    }
+    pass(LEASE);
+    assertThat(stateOf(files)).isEqualTo(Upload.State.DELETED);
+  }
+
   private List<String> asOf(long time, QueryEntry asked) {
     QueryEntry dated = asked.toBuilder().setId("q" + millis).setAsOf(time).build();
     List<Version> read = catalog.resolve(dated, LEASE).all();
@@ -213,7 +246,6 @@ class ReadersTest {
   }
 
   @Test
-  @ExpectedToFail("writes9/09: earlier formats kept no time of a removal")
   void aRemovalFromBeforeTheUpgradeCountsFromItsOwnTime() {
     raiseTo(5);
     ingest(catalog, "a");
@@ -221,6 +253,21 @@ class ReadersTest {
     long afterwards = ++millis;
     raiseTo(CatalogState.FORMAT);
     assertThat(asOf(afterwards, query("", "a"))).containsExactly("a:1");
+  }
+
+  @Test
+  void butNotFromBeforeACommitThatItIsKnownToFollow() {
+    raiseTo(5);
+    ingest(catalog, "a");
+    ingest(catalog, "a");
+    long before = ingest(catalog, "b").getCommittedAt();
+    catalog.removeVersion("a", 2);
+    long between = ++millis;
+    long third = ingest(catalog, "a").getCommittedAt();
+    raiseTo(CatalogState.FORMAT);
+    assertRefused("NO_SUCH_VERSION", () -> asOf(before, query("", "a")));
+    assertThat(asOf(between, query("", "a"))).containsExactly("a:1");
+    assertThat(asOf(third, query("", "a"))).containsExactly("a:3");
   }
 
   @Test
@@ -258,6 +305,112 @@ class ReadersTest {
     assertThat(names(asOf.apply(backup).all())).containsExactly("a:1");
     assertRefused("NO_SUCH_VERSION", () -> asOf.apply(backup + 500));
     assertThat(names(asOf.apply(millis).all())).containsExactly("a:1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneWhoseBackupIsFromBeforeTheUpgrade(boolean byThisRelease) {
+    raiseTo(5);
+    long saved = ingest(catalog, "a").getCommittedAt();
+    pass(LEASE);
+    long backup = millis;
+    millis += 1_000;
+    leader++;
+    if (byThisRelease) {
+      CatalogState.markRestored(store);
+      state = new CatalogState(store);
+    } else {
+      state.markRestored();
+    }
+    catalog.members();
+    apply(state.raiseTo(CatalogState.FORMAT));
+    LongFunction<QueryVersions> asOf =
+        time -> catalog.resolve(query("", "a").toBuilder().setAsOf(time).build(), LEASE);
+    assertThat(names(asOf.apply(byThisRelease ? backup : saved).all())).containsExactly("a:1");
+    assertRefused("NO_SUCH_VERSION", () -> asOf.apply(backup + 500));
+    assertThat(names(asOf.apply(millis).all())).containsExactly("a:1");
+  }
+
+  @Test
+  void norDoesOneThatHadSeveralLeadersAfterItWentBackInTime() {
+    raiseTo(CatalogState.FORMAT);
+    ingest(catalog, "a");
+    long image = millis;
+    var tick = Command.newBuilder().setTick(Command.None.getDefaultInstance());
+    var unknown = state.lastMark().toBuilder().setLineage(7).setIndex(1_000);
+    for (int leaders = 0; leaders < 4; leaders++) {
+      millis += 1_000;
+      leader++;
+      if (leaders == 2) {
+        tick.setTestimony(Testimony.newBuilder().setMark(unknown));
+      }
+      apply(tick.build());
+    }
+    apply(tick.clearTestimony().setRequestId("1").setAcceptLoss(tick.getTick()).build());
+    LongFunction<QueryVersions> asOf =
+        time -> catalog.resolve(query("", "a").toBuilder().setAsOf(time).build(), LEASE);
+    assertThat(names(asOf.apply(image).all())).containsExactly("a:1");
+    for (long lost = 500; lost < 4_000; lost += 1_000) {
+      long time = image + lost;
+      assertRefused("NO_SUCH_VERSION", () -> asOf.apply(time));
+    }
+  }
+
+  /** Returns a true time at which the new version is the latest. */
+  private long ingestUnderASkewOf(long skew) {
+    this.skew = skew;
+    ingest(catalog, "a");
+    pass(LEASE);
+    long during = millis;
+    pass(LEASE);
+    return during;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-400, -1, 1, 400})
+  void aClockThatIsWrongForAWhileChangesNoOtherTimesAnswer(int days) {
+    millis = 1_000 * DAY;
+    raiseTo(CatalogState.FORMAT);
+    long first = ingestUnderASkewOf(0);
+    long second = ingestUnderASkewOf(0);
+    long unseen = ingestUnderASkewOf(days * DAY);
+    QueryEntry asked = query("", "a");
+    assertThat(asOf(first, asked)).containsExactly("a:1");
+    assertThat(asOf(second, asked)).containsExactly("a:2");
+    assertThat(asOf(unseen + skew, asked)).containsExactly("a:3");
+
+    long fourth = ingestUnderASkewOf(0);
+    ingestUnderASkewOf(0);
+    assertThat(asOf(first, asked)).containsExactly("a:1");
+    assertThat(asOf(second, asked)).containsExactly("a:2");
+    assertRefused("NO_SUCH_VERSION", () -> asOf(unseen, asked));
+    assertThat(asOf(fourth, asked)).containsExactly("a:4");
+    assertThat(asOf(millis + 5_000, asked)).containsExactly("a:5");
+    assertThat(asOf(millis + 900 * DAY, asked)).containsExactly("a:5");
+  }
+
+  @Test
+  void aTimeThatTheClockShowedTwiceIsRefusedOnlyIfTheVersionsDiffer() {
+    millis = DAY;
+    raiseTo(CatalogState.FORMAT);
+    ingest(catalog, "b");
+    long once = ingestUnderASkewOf(0);
+    long twice = ingestUnderASkewOf(0);
+    ingestUnderASkewOf(-LEASE.toMillis() * 3 / 2);
+    assertThat(asOf(once, query("", "a"))).containsExactly("a:1");
+    assertRefused("NO_SUCH_VERSION", () -> asOf(twice, query("", "a")));
+    assertThat(asOf(twice, query("", "b"))).containsExactly("b:1");
+  }
+
+  @Test
+  void aTimeInAnOutageHasTheVersionFromBeforeIt() {
+    raiseTo(CatalogState.FORMAT);
+    ingest(catalog, "a");
+    long outage = millis + DAY;
+    millis += 2 * DAY;
+    leader++;
+    ingest(catalog, "a");
+    assertThat(asOf(outage, query("", "a"))).containsExactly("a:1");
   }
 
   @Test

@@ -12,7 +12,6 @@ import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Health;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -133,11 +132,9 @@ public final class AdminRoutes {
   private void backup(Context context) throws IOException {
     Path file = scratch.resolve("backup-" + UUID.randomUUID());
     try {
-      voters.backupUnconfirmed(file);
-      OutputStream reply = ApiServer.stream(context, "application/octet-stream");
-      Files.copy(file, reply);
-      reply.flush();
-      voters.confirmBackup();
+      // Nothing tells whether the client saves it, so it must displace no other backup.
+      var _ = voters.backupUnconfirmed(file);
+      Files.copy(file, ApiServer.stream(context, "application/octet-stream"));
     } finally {
       Files.deleteIfExists(file);
     }

@@ -1,6 +1,8 @@
 package io.spinecut.cluster.ingest;
 
+import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.Backlog;
@@ -52,9 +54,28 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
             }
             checkFit(base, upload.format());
             requireUpgraded();
+            keepForBackup(base);
             return new Splicing(services, finisher, upload, base, manifests.load(base))
                 .run(target(upload, base), skipped);
           });
+    }
+  }
+
+  /**
+   * Before format 6 the catalog keeps nothing for the backup from before the upgrade. An ID stays
+   * with its first version, so this holds the one that was the latest then, until a user removes
+   * it.
+   */
+  private void keepForBackup(Version base) {
+    CatalogView view = services.peers().view();
+    if (!view.isFormat6()) {
+      var pin =
+          QueryEntry.newBuilder()
+              .setUser(Conventions.UPGRADE)
+              .setId("r" + view.position().epoch() + "-" + base.getDocument())
+              .setDocument(base.getDocument())
+              .setText("()");
+      var _ = services.peers().catalog().pin(pin.build(), Duration.ZERO);
     }
   }
 

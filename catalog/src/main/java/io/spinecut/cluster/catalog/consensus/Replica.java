@@ -300,7 +300,7 @@ final class Replica implements AutoCloseable {
             .mapToInt(this::formatOf)
             .reduce(CatalogState.FORMAT, Math::min);
     if (applier.ask(CatalogState::format).orElse(common) < common && applier.rollback().isEmpty()) {
-      submit(Command.newBuilder().setRaiseFormat(common).build()).join();
+      applier.ask(state -> state.raiseTo(common)).ifPresent(raise -> submit(raise).join());
     }
   }
 

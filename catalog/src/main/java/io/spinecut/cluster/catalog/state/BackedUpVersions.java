@@ -2,20 +2,38 @@ package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.Int64Value;
 import io.spinecut.cluster.catalog.proto.BackedUpVersion;
+import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Version;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Keeps readable the versions that were the latest at a backup, while appends go on under a
  * retention. Appends and compactions replace segments, which would go with the last version that
  * names them. A restore would then find no version that it can read.
+ *
+ * <p>Nothing tells which files an operator still has, or whether one that was sent was saved. So
+ * every backup counts, for as long as there is room.
  */
 final class BackedUpVersions {
-  private static final int KEPT_BACKUPS = 2;
+  /** So many that are known to be saved stay whatever they take, as does the newest. */
+  private static final int SAVED_BACKUPS = 2;
+
+  /** The others stay while a document has at most so many. */
+  static final int MOST_VERSIONS = 64;
+
+  /** And while all of them take at most so many times the largest, or else {@link #LEAST_ROOM}. */
+  private static final int MOST_COPIES = 3;
+
+  private static final long LEAST_ROOM = 256L << 20;
 
   private final Timeline timeline;
   private final Segments segments;
+  private final PlacementRecords placements;
 
   /** The revision of the last backup that was begun. */
   private final Table<Int64Value> lastBegun;
@@ -26,12 +44,18 @@ final class BackedUpVersions {
   /** By document and number. */
   private final Table<BackedUpVersion> kept;
 
-  BackedUpVersions(Store store, Timeline timeline, Segments segments) {
+  BackedUpVersions(Store store, Timeline timeline, Segments segments, PlacementRecords placements) {
     this.timeline = timeline;
     this.segments = segments;
-    lastBegun = new Table<>(store, "last-backup", Int64Value.parser());
+    this.placements = placements;
+    lastBegun = lastBegun(store);
     saved = new Table<>(store, "saved-backups", Int64Value.parser());
     kept = new Table<>(store, "backed-up", BackedUpVersion.parser());
+  }
+
+  /** In a backup, it has that backup's own revision. */
+  static Table<Int64Value> lastBegun(Store store) {
+    return new Table<>(store, "last-backup", Int64Value.parser());
   }
 
   void noteBegun() {
@@ -40,32 +64,74 @@ final class BackedUpVersions {
     }
   }
 
-  void noteSaved() {
-    lastBegun.get().ifPresent(at -> saved.put(at, Table.ordered(at.getValue())));
+  void noteSaved(long revision) {
+    if (lastBegun.get().filter(last -> revision <= last.getValue()).isPresent()) {
+      saved.put(Int64Value.of(revision), Table.ordered(revision));
+    }
   }
 
-  /** Call it when an append commits. A backup that failed displaces none that was saved. */
+  /** Call it when an append commits. */
   void noteAppendTo(Version base) {
-    String name = base.getDocument();
     long backup = lastBegun.get().map(Int64Value::getValue).orElse(-1L);
-    if (backup < base.getCommittedRevision() || isKept(name, base.getNumber())) {
-      return;
+    if (backup >= base.getCommittedRevision() && !isKept(base.getDocument(), base.getNumber())) {
+      keep(
+          base, BackedUpVersion.newBuilder().setFirst(base.getCommittedRevision()).setLast(backup));
+      makeRoom(base.getDocument());
     }
-    var newest =
-        BackedUpVersion.newBuilder()
-            .setNumber(base.getNumber())
-            .setFirst(base.getCommittedRevision())
-            .setLast(backup)
-            .build();
-    int room = KEPT_BACKUPS - (isSaved(newest) ? 1 : 0);
-    for (BackedUpVersion earlier : kept.values(name).reversed()) {
-      if (room > 0 && isSaved(earlier)) {
-        room--;
-      } else {
-        release(name, earlier.getNumber());
+  }
+
+  /** For a version that an earlier format has held for the backup from before the upgrade. */
+  void noteHeld(Version version) {
+    keep(version, BackedUpVersion.newBuilder().setBeforeUpgrade(true));
+  }
+
+  private void keep(Version version, BackedUpVersion.Builder record) {
+    kept.put(
+        record.setNumber(version.getNumber()).build(),
+        version.getDocument(),
+        Table.ordered(version.getNumber()));
+  }
+
+  /** Lets go of the oldest of a document's versions for which there is no room. */
+  void makeRoom(String name) {
+    List<BackedUpVersion> others = new ArrayList<>(kept.values(name).reversed());
+    Set<BackedUpVersion> sure = new HashSet<>(others.subList(0, Math.min(1, others.size())));
+    others.stream().filter(this::isSaved).limit(SAVED_BACKUPS).forEach(sure::add);
+    Map<String, Long> sizes = new HashMap<>();
+    long largest =
+        others.stream()
+            .mapToLong(it -> bytes(name, it, new HashSet<>(), sizes))
+            .reduce(0, Math::max);
+    long room = Math.max(LEAST_ROOM, MOST_COPIES * largest);
+    others.removeAll(sure);
+    Set<String> counted = new HashSet<>();
+    long taken = 0;
+    for (BackedUpVersion version : sure) {
+      taken += bytes(name, version, counted, sizes);
+    }
+    for (int at = 0; at < others.size(); at++) {
+      taken += bytes(name, others.get(at), counted, sizes);
+      if (taken > room || sure.size() + at >= MOST_VERSIONS) {
+        release(name, others.get(at).getNumber());
       }
     }
-    kept.put(newest, name, Table.ordered(base.getNumber()));
+  }
+
+  /** What is kept for a version, without the segments that are counted already. */
+  private long bytes(
+      String name, BackedUpVersion version, Set<String> counted, Map<String, Long> sizes) {
+    long bytes = 0;
+    for (String id : segments.namedBy(owner(name, version.getNumber()))) {
+      bytes += counted.add(id) ? sizes.computeIfAbsent(id, this::bytes) : 0;
+    }
+    return bytes;
+  }
+
+  private long bytes(String uploadId) {
+    return placements.get(uploadId).stream()
+        .flatMap(it -> it.getGroupsList().stream())
+        .mapToLong(Group::getBytes)
+        .sum();
   }
 
   private boolean isSaved(BackedUpVersion version) {
@@ -76,14 +142,14 @@ final class BackedUpVersions {
           found[0] = at.getValue() <= version.getLast();
           return false;
         });
-    return found[0];
+    return found[0] || version.getBeforeUpgrade();
   }
 
-  private boolean isKept(String name, long number) {
+  boolean isKept(String name, long number) {
     return kept.get(name, Table.ordered(number)).isPresent();
   }
 
-  /** Call it before a version lets go of its segments. */
+  /** Call it before a version lets go of its segments, and {@link #makeRoom} after. */
   void takeOver(Version version) {
     if (isKept(version.getDocument(), version.getNumber())) {
       List<String> all = new ArrayList<>(segments.namedBy(version.getUploadId()));

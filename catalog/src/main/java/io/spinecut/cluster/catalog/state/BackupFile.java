@@ -3,6 +3,7 @@ package io.spinecut.cluster.catalog.state;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.spinecut.cluster.catalog.proto.BackupPage;
 import io.spinecut.cluster.io.DurableFiles;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -70,6 +72,15 @@ public final class BackupFile {
           out.writeInt(0);
           out.writeLong(checksum.getValue());
         });
+  }
+
+  /** The revision by which the catalog knows a backup, if this is the page that has it. */
+  public static Optional<Long> revisionIn(BackupPage page) {
+    Table<Int64Value> table = BackedUpVersions.lastBegun(new MemoryStore());
+    return page.getEntriesList().stream()
+        .flatMap(entry -> table.in(entry.getKey(), entry.getValue()).stream())
+        .map(Int64Value::getValue)
+        .findFirst();
   }
 
   private static Path target(Path link) throws IOException {

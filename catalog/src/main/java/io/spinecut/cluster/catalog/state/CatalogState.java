@@ -1,6 +1,8 @@
 package io.spinecut.cluster.catalog.state;
 
+import com.google.protobuf.Int64Value;
 import io.spinecut.cluster.catalog.proto.Changes;
+import io.spinecut.cluster.catalog.proto.ClockRun;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Mark;
 import io.spinecut.cluster.catalog.proto.Member;
@@ -59,6 +61,7 @@ public final class CatalogState {
   private final TokenTable tokens;
   private final Mandates mandates;
   private final Table<Result> requests;
+  private final Table<Int64Value> restoredFrom;
 
   public CatalogState(Store store) {
     Table<Upload> uploadRecords = new Table<>(store, "upload", Upload.parser());
@@ -77,6 +80,7 @@ public final class CatalogState {
     tokens = new TokenTable(store, timeline, tallies, feed);
     mandates = new Mandates(timeline, members, placements, documents, uploads, tokens);
     requests = new Table<>(store, "request", Result.parser());
+    restoredFrom = restoredFrom(store);
   }
 
   /** Applies a command where there is no log to number it. */
@@ -88,9 +92,11 @@ public final class CatalogState {
   public synchronized Result apply(Command command, long index) {
     unreleased.check(command);
     long lastMillis = timeline.wallMillis();
+    long lastNow = timeline.now();
     timeline.advance(command.getStamp());
     if (timeline.isFormat6()) {
-      history.noteTime(command.getStamp().getClockId(), lastMillis);
+      documents.past().advance(lastMillis, timeline.now() - lastNow);
+      history.noteTime(command.getStamp(), lastMillis);
     }
     if (timeline.isRestored()) {
       beginEpoch();
@@ -164,7 +170,19 @@ public final class CatalogState {
 
   /** The same, for a store that a backup has just filled. */
   public static void markRestored(Store store) {
-    markRestored(new Timeline(store), new History(store));
+    var timeline = new Timeline(store);
+    if (!timeline.isFormat6()) {
+      restoredFrom(store).put(Int64Value.of(timeline.wallMillis()));
+    }
+    markRestored(timeline, new History(store));
+  }
+
+  /**
+   * The wall time of a backup of an earlier format. A voter that an earlier release restored lacks
+   * it, so it counts only once a leader has put it into the log.
+   */
+  private static Table<Int64Value> restoredFrom(Store store) {
+    return new Table<>(store, "restored-from", Int64Value.parser());
   }
 
   private static void markRestored(Timeline timeline, History history) {
@@ -207,6 +225,12 @@ public final class CatalogState {
     return history.lost().map(History::rolledBack);
   }
 
+  /** The command that a leader appends once every voter reads this format. */
+  public synchronized Command raiseTo(int format) {
+    long backup = restoredFrom.get().map(Int64Value::getValue).orElse(0L);
+    return Command.newBuilder().setRaiseFormat(format).setRestoredFrom(backup).build();
+  }
+
   public synchronized int format() {
     return timeline.format();
   }
@@ -219,7 +243,9 @@ public final class CatalogState {
     if (history.lost().isEmpty()) {
       throw Refusals.conflict("NOT_ROLLED_BACK", "The catalog has not stopped over a lost entry.");
     }
-    history.partedAt().ifPresent(time -> documents.past().noteLost(time, timeline.wallMillis()));
+    for (ClockRun lost : history.lostTimes(timeline.wallMillis())) {
+      documents.past().noteLost(lost.getFirstAt(), lost.getLastAt());
+    }
     beginEpoch();
   }
 
@@ -238,15 +264,17 @@ public final class CatalogState {
     }
   }
 
-  private void raiseFormat(int format) {
+  private void raiseFormat(Command raise) {
     boolean wasTallied = timeline.isTallied();
     boolean wasFormat6 = timeline.isFormat6();
-    timeline.raiseFormat(format);
+    timeline.raiseFormat(raise.getRaiseFormat());
     if (timeline.isFormat6() && !wasFormat6) {
-      documents.beginPastVersions();
+      documents.beginPastVersions(raise.getRestoredFrom());
+      restoredFrom.delete();
       // An upgrade begins with a backup, which earlier formats didn't note.
       documents.backups().noteBegun();
-      documents.backups().noteSaved();
+      documents.backups().noteSaved(timeline.revision());
+      ledger.handOverToBackup();
     }
     if (timeline.isTallied() && !wasTallied) {
       documents.beginTallies();
@@ -337,14 +365,15 @@ public final class CatalogState {
       case TICK -> {
         if (command.getBacksUp()) {
           documents.backups().noteBegun();
-        } else if (command.getBackedUp()) {
-          documents.backups().noteSaved();
+        } else if (command.hasBackedUp()) {
+          documents.backups().noteSaved(command.getBackedUp());
         }
       }
-      case RAISE_FORMAT -> raiseFormat(command.getRaiseFormat());
+      case RAISE_FORMAT -> raiseFormat(command);
       case ACCEPT_LOSS -> acceptLoss();
-      case REGISTER -> result.addMembers(members.register(command.getRegister()));
-      case SET_MEMBER_STATE -> result.addMembers(members.setState(command.getSetMemberState()));
+      case REGISTER -> result.addMembers(changed(members.register(command.getRegister())));
+      case SET_MEMBER_STATE ->
+          result.addMembers(changed(members.setState(command.getSetMemberState())));
       case REMOVE_MEMBER -> members.remove(command.getRemoveMember());
       case RECALL -> result.setWorkerList(workerLists.recall(command.getRecall()));
       case LIST_MEMBERS -> result.addAllMembers(members.list(command, result));
@@ -390,6 +419,12 @@ public final class CatalogState {
       // Skipping a command that a newer release wrote would make this voter differ from the rest.
       case ACTION_NOT_SET -> throw new IllegalStateException("The log holds an unknown command");
     }
+  }
+
+  /** Returns the member as it is once the drains that waited for such a change are ordered. */
+  private Member changed(Member member) {
+    workerLists.orderDrains();
+    return members.existing(member.getId());
   }
 
   /** Whether the sender takes single groups in place of a whole placement. */

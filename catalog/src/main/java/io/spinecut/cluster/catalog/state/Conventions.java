@@ -32,7 +32,13 @@ public final class Conventions {
   /** The document of the uploads that own the files of results. No user can give this name. */
   public static final String RESULTS = "(results)";
 
-  /** The part of such an upload's progress that lists the files of a complete result. */
+  /**
+   * The user who pins versions for the backup from before an upgrade, until the catalog has format
+   * 6. No token can have this name.
+   */
+  public static final String UPGRADE = "(upgrade)";
+
+  /** The part of a result's progress that lists the files of a complete result. */
   public static final String FILES_PART = "files";
 
   /** Starts the name of each part that says what one request has saved of a document. */

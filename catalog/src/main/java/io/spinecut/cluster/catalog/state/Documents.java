@@ -79,9 +79,9 @@ final class Documents implements QueryVersions.Source {
     this.placements = placements;
     this.uploads = uploads;
     segments = new Segments(store, tallies, placements, uploads);
-    backedUp = new BackedUpVersions(store, timeline, segments);
+    backedUp = new BackedUpVersions(store, timeline, segments, placements);
     sets = new HeldSets(store, tallies);
-    past = new PastVersions(store);
+    past = new PastVersions(store, timeline);
     documents = new Table<>(store, "document", Document.parser());
     versions = new Table<>(store, "version", StringValue.parser());
     withdrawn = new Table<>(store, "withdrawn", Empty.parser());
@@ -99,12 +99,6 @@ final class Documents implements QueryVersions.Source {
   /** The number of the latest version, or 0. */
   long latestNumber(String name) {
     return document(name).getLatest().getNumber();
-  }
-
-  /** The same at a wall time. */
-  long numberAt(String name, long millis) {
-    past.checkKnown(millis);
-    return past.numberAt(name, millis);
   }
 
   boolean isListed(String name, long number) {
@@ -142,7 +136,7 @@ final class Documents implements QueryVersions.Source {
     Document document = document(version.getDocument());
     return document.getLatest().getNumber() < version.getNumber()
         || version.getNumber() <= document.getRemovedNumber()
-        || withdrawn.get(version.getDocument(), Table.ordered(version.getNumber())).isPresent();
+        || isRemovedAlone(version);
   }
 
   List<Version> versions(Command list, Result.Builder result) {
@@ -208,6 +202,13 @@ final class Documents implements QueryVersions.Source {
     names.addAll(timeline.isTallied() ? first.getMoreList() : List.of());
     String pinned =
         HeldSets.idOf(names.stream().map(Command.VersionName::getPinnedUploadId).toList());
+    if (timeline.isFormat6() && first.getForRows()) {
+      List<String> read = names.stream().map(Command.VersionName::getUploadId).toList();
+      Optional<List<Version>> held = holdForRows(read, first.getHoldMillis());
+      if (held.isPresent()) {
+        return held.get();
+      }
+    }
     List<Version> found =
         names.stream().map(holdGoesOn(pinned, ROWS) ? this::findPinned : this::find).toList();
     List<String> held = new ArrayList<>();
@@ -219,9 +220,24 @@ final class Documents implements QueryVersions.Source {
         held.add(files);
       }
     }
-    holdAll(
-        held, timeline.isFormat6() && first.getForRows() ? ROWS : ANYONE, first.getHoldMillis());
+    holdAll(held, first.getHoldMillis());
     return found;
+  }
+
+  /**
+   * Keeps from retention the versions whose files a query read, and returns them with the files
+   * that they have now. It holds nothing if a user has removed one, or one is gone.
+   */
+  Optional<List<Version>> holdForRows(List<String> read, long millis) {
+    List<Version> now = read.stream().flatMap(id -> stillReadable(id).stream()).toList();
+    if (now.size() < read.size()) {
+      return Optional.empty();
+    }
+    holdAll(read, ROWS, millis);
+    if (!read.stream().allMatch(this::hasFiles)) {
+      holdAll(now.stream().map(Version::getUploadId).toList(), millis);
+    }
+    return Optional.of(now);
   }
 
   /** Whoever names the files is reading them, and may finish though the version is removed. */
@@ -233,12 +249,16 @@ final class Documents implements QueryVersions.Source {
 
   /** Retention doesn't hide it, but a user's removal does. */
   private Version findPinned(Command.VersionName name) {
+    return stillReadable(name.getPinnedUploadId()).orElseGet(() -> find(name));
+  }
+
+  private Optional<Version> stillReadable(String uploadId) {
     return uploads
-        .get(name.getPinnedUploadId())
+        .get(uploadId)
+        .filter(Upload::hasVersion)
         .map(Upload::getVersion)
         .filter(it -> !isWithdrawn(it))
-        .flatMap(this::withFiles)
-        .orElseGet(() -> find(name));
+        .flatMap(this::withFiles);
   }
 
   /** The version with its placement's present revision. */
@@ -457,10 +477,32 @@ final class Documents implements QueryVersions.Source {
     tallies.addAll(Tallies.Of.HOLDS, holds.sums(_ -> 1));
   }
 
-  void beginPastVersions() {
-    past.begin(uploads);
+  /** {@code backupMillis} is that of the last restore's backup, or 0 if it is unknown. */
+  void beginPastVersions(long backupMillis) {
+    var earlier =
+        new EarlierVersions(timeline.wallMillis(), uploads, placements, this::isRemovedAlone);
+    past.begin(earlier);
     for (String name : namesEver("", _ -> true, Integer.MAX_VALUE)) {
-      past.note(name, timeline.wallMillis(), latestNumber(name));
+      past.note(name, latestNumber(name));
+    }
+    if (timeline.epoch() != 0) {
+      long known = Math.max(backupMillis, earlier.lastCommitBefore(timeline.epoch()));
+      past.noteLost(known, timeline.epoch());
+    }
+  }
+
+  /** Whether a user has removed it by its number. */
+  private boolean isRemovedAlone(Version version) {
+    return withdrawn.get(version.getDocument(), Table.ordered(version.getNumber())).isPresent();
+  }
+
+  /** Takes over a version that is held for the backup from before the upgrade. */
+  void keepForBackup(Version version) {
+    if (!isWithdrawn(version)) {
+      backedUp.noteHeld(version);
+      if (!isListed(version.getDocument(), version.getNumber())) {
+        backedUp.takeOver(version);
+      }
     }
   }
 
@@ -584,6 +626,9 @@ final class Documents implements QueryVersions.Source {
       groups +=
           unlist(version(versions.get(name, Table.ordered(numbers.get(swept))).orElseThrow()));
     }
+    if (numbers.stream().anyMatch(it -> backedUp.isKept(name, it))) {
+      backedUp.makeRoom(name);
+    }
     if (swept == most || swept < numbers.size()) {
       document.setFirstNumber(first).setSweptNumber(numbers.get(swept - 1) + 1);
       timeline.schedule(timeline.now(), Timeline.Purpose.SWEEP, name);
@@ -595,7 +640,7 @@ final class Documents implements QueryVersions.Source {
   private void save(Document document) {
     long latest = document.getLatest().getNumber();
     if (timeline.isFormat6() && latest != latestNumber(document.getName())) {
-      past.note(document.getName(), timeline.wallMillis(), latest);
+      past.note(document.getName(), latest);
     }
     long change = suspensions(document) - suspensions(document(document.getName()));
     tallies.add(Tallies.Of.SUSPENDED_RETENTIONS, Tallies.ALL, change);

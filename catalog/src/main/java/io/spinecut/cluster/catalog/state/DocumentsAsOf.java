@@ -4,15 +4,21 @@ import io.spinecut.cluster.catalog.proto.Version;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** The documents as they were at some time. What has been removed since is refused, not skipped. */
-record DocumentsAsOf(Documents documents, long millis) implements QueryVersions.Source {
+record DocumentsAsOf(Documents documents, long millis, ToLongFunction<String> numbers)
+    implements QueryVersions.Source {
+  DocumentsAsOf(Documents documents, long millis) {
+    this(documents, millis, documents.past().at(millis));
+  }
+
   @Override
   public Version resolve(String document, long number) {
     if (number != Conventions.LATEST) {
       return documents.resolve(document, number);
     }
-    long then = documents.numberAt(document, millis);
+    long then = numbers.applyAsLong(document);
     if (documents.isListed(document, then)) {
       return documents.resolve(document, then);
     }
@@ -31,8 +37,6 @@ record DocumentsAsOf(Documents documents, long millis) implements QueryVersions.
   @Override
   public List<String> names(String prefix, Predicate<String> test, int most) {
     return documents.namesEver(
-        prefix,
-        it -> test.test(it.getName()) && documents.numberAt(it.getName(), millis) != 0,
-        most);
+        prefix, it -> test.test(it.getName()) && numbers.applyAsLong(it.getName()) != 0, most);
   }
 }

@@ -1,6 +1,7 @@
 package io.spinecut.cluster.catalog.state;
 
-import com.google.protobuf.Int64Value;
+import io.spinecut.cluster.catalog.proto.ClockRun;
+import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Mark;
 import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.proto.Trail;
@@ -8,7 +9,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * Which entries this catalog has applied, ever, and whether a witness has seen one that it lacks.
@@ -26,11 +27,11 @@ final class History {
 
   private volatile Trail trail;
 
-  /** From format 6: the wall time of that entry, by its index. */
-  private final Table<Int64Value> endTimes;
+  /** From format 6: the wall times of that entry and the next, by its epoch and index. */
+  private final Table<ClockRun> gaps;
 
   History(Store store) {
-    endTimes = new Table<>(store, "run-end", Int64Value.parser());
+    gaps = new Table<>(store, "run-end", ClockRun.parser());
     saved = new Table<>(store, "trail", Trail.parser());
     runs = new Table<>(store, "run", Mark.parser());
     trail = saved.get().orElse(Trail.getDefaultInstance());
@@ -53,28 +54,35 @@ final class History {
   }
 
   /** Call it before each entry, with the wall time of the one before. */
-  void noteTime(long clockId, long lastMillis) {
-    if (clockId != trail.getClockId()) {
-      endTimes.put(
-          Int64Value.of(lastMillis),
+  void noteTime(Command.Stamp stamp, long lastMillis) {
+    if (stamp.getClockId() != trail.getClockId() && !trail.hasLost()) {
+      gaps.put(
+          ClockRun.newBuilder().setFirstAt(lastMillis).setLastAt(stamp.getWallMillis()).build(),
           Long.toString(last().getEpoch()),
           Table.ordered(last().getIndex()));
     }
   }
 
-  /** About when the history of the lost entry parted from this one, in wall time. */
-  OptionalLong partedAt() {
+  /**
+   * The wall times in which the history of the lost entry may have differed from this one. If its
+   * leader is unknown here, that may have led between any two of ours.
+   */
+  List<ClockRun> lostTimes(long nowMillis) {
     Mark lost = trail.getLost().getMark();
-    long shared =
-        runs.get(Long.toHexString(lost.getLineage()))
-            .map(Mark::getIndex)
-            .orElse(lost.getIndex() - 1);
-    List<Int64Value> ends = new ArrayList<>();
-    endTimes.scanFrom(
+    Optional<Mark> known = runs.get(Long.toHexString(lost.getLineage()));
+    long shared = known.map(Mark::getIndex).orElse(lost.getIndex() - 1);
+    List<ClockRun> times = new ArrayList<>();
+    gaps.scanFrom(
         "",
-        (index, time) -> Long.parseLong(index) <= shared && ends.add(time),
+        (index, gap) -> Long.parseLong(index) <= shared && times.add(gap),
         Long.toString(last().getEpoch()));
-    return ends.stream().mapToLong(Int64Value::getValue).reduce((_, later) -> later);
+    if (times.isEmpty()) {
+      return times;
+    }
+    ClockRun untilNow = times.removeLast().toBuilder().setLastAt(nowMillis).build();
+    return known.isPresent()
+        ? List.of(untilNow)
+        : Stream.concat(times.stream(), Stream.of(untilNow)).toList();
   }
 
   /** A restored catalog has a new log, in which the old indexes mean nothing. */

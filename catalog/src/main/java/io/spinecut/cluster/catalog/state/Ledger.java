@@ -137,8 +137,12 @@ final class Ledger {
       entry = create(asked, request, fingerprint, () -> same);
     }
     long rowsMillis = pin.getProposal().getRowsMillis();
-    if (timeline.isFormat6() && rowsMillis > 0 && entry.getState() == QueryEntry.State.RUNNING) {
-      wantedRows.put(Int64Value.of(rowsMillis), entry.getUser(), entry.getId());
+    if (timeline.isFormat6() && rowsMillis > 0) {
+      if (entry.getState() == QueryEntry.State.RUNNING) {
+        wantedRows.put(Int64Value.of(rowsMillis), entry.getUser(), entry.getId());
+      } else if (entry.getState() == QueryEntry.State.DONE) {
+        var _ = documents.holdForRows(QueryVersions.of(entry).uploadIds(), rowsMillis);
+      }
     }
     return renew(entry, pin.getLeaseMillis());
   }
@@ -274,6 +278,16 @@ final class Ledger {
 
   QueryEntry cancel(Command.QueryName name) {
     return finish(name, QueryEntry.State.CANCELLED, ByteString.EMPTY, UNANSWERED_MILLIS);
+  }
+
+  /** Format 6 has its own record of what {@link Conventions#UPGRADE} has pinned. */
+  void handOverToBackup() {
+    for (QueryEntry entry : entries.values(Conventions.UPGRADE)) {
+      if (entry.getState() == QueryEntry.State.RUNNING && !isDoubtful(entry)) {
+        documents.withFiles(entry.getVersion()).ifPresent(documents::keepForBackup);
+        var _ = expire(entry);
+      }
+    }
   }
 
   void expire(String user, String id) {

@@ -1,33 +1,63 @@
 package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.Int64Value;
-import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.state.ClockRuns.Moment;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /** Which version of each document was the latest at any time, whether or not it is still kept. */
 final class PastVersions {
-  /** The number, or 0 for none, by document and by the time from which it held, newest first. */
+  private final ClockRuns clock;
+
+  /** The number, or 0 for none, by document and by the moment from which it held, newest first. */
   private final Table<Int64Value> latest;
 
-  /** The start of each stretch that a restore has lost, by its end. */
+  /** The start of each stretch that a restore has lost, by that and its end. */
   private final Table<Int64Value> lost;
 
-  PastVersions(Store store) {
+  PastVersions(Store store, Timeline timeline) {
+    clock = new ClockRuns(store, timeline);
     lost = new Table<>(store, "lost-time", Int64Value.parser());
     latest = new Table<>(store, "latest", Int64Value.parser());
   }
 
-  void noteLost(long after, long before) {
-    lost.put(Int64Value.of(after), Table.ordered(before));
+  /** Takes in what earlier formats did. */
+  void begin(EarlierVersions earlier) {
+    long run = clock.begin(earlier.firstMillis());
+    earlier.changes().forEach(it -> note(it.document(), new Moment(run, it.millis()), it.number()));
   }
 
-  void checkKnown(long millis) {
+  /** See {@link ClockRuns#advance}. */
+  void advance(long lastMillis, long elapsed) {
+    clock.advance(lastMillis, elapsed);
+  }
+
+  void noteLost(long after, long before) {
+    if (Math.max(0, after) < before) {
+      lost.put(Int64Value.of(after), Table.ordered(Math.max(0, after)), Table.ordered(before));
+    }
+  }
+
+  /** Gives each document's number at a wall time, which is 0 if it didn't exist then. */
+  ToLongFunction<String> at(long millis) {
+    checkKnown(millis);
+    List<Moment> moments = clock.at(millis);
+    return document -> {
+      long number = numberAt(document, moments.getFirst());
+      if (moments.stream().anyMatch(it -> numberAt(document, it) != number)) {
+        throw Refusals.notFound(
+            "NO_SUCH_VERSION",
+            ("The catalog's clock jumped, so it doesn't know which version of '%s' was the latest at %s."
+                    + " Ask for another time, or for a version.")
+                .formatted(document, Instant.ofEpochMilli(millis)));
+      }
+      return number;
+    };
+  }
+
+  private void checkKnown(long millis) {
     lost.scanFrom(
         "",
         (end, start) -> {
@@ -44,58 +74,34 @@ final class PastVersions {
         });
   }
 
-  /** It is 0 if the document didn't exist then. */
-  long numberAt(String document, long millis) {
+  private long numberAt(String document, Moment moment) {
     long[] found = {0};
-    if (millis >= 0) {
-      latest.scanFrom(
-          key(millis),
-          (_, number) -> {
-            found[0] = number.getValue();
-            return false;
-          },
-          document);
-    }
+    latest.scanFrom(
+        key(moment),
+        (_, number) -> {
+          found[0] = number.getValue();
+          return false;
+        },
+        document);
     return found[0];
   }
 
-  /** If the clock has gone back, this takes the place of what seems to come after it. */
-  void note(String document, long millis, long number) {
-    String key = key(millis);
+  /** From now on this is the latest. */
+  void note(String document, long number) {
+    note(document, clock.now(), number);
+  }
+
+  /** A clock may step back a little within a run. This then replaces what seems to follow it. */
+  private void note(String document, Moment moment, long number) {
+    String key = key(moment);
     List<String> later = new ArrayList<>();
     latest.scanFrom("", (other, _) -> other.compareTo(key) < 0 && later.add(other), document);
     later.forEach(other -> latest.delete(document, other));
     latest.put(Int64Value.of(number), document, key);
   }
 
-  /**
-   * Takes in the commits of earlier formats. Those kept no time of a removal, so each version
-   * counts as the latest until the next.
-   */
-  void begin(Table<Upload> uploads) {
-    Map<String, NavigableMap<Long, Long>> times = new HashMap<>();
-    uploads.scanFrom(
-        "",
-        (_, upload) -> {
-          if (upload.hasVersion()) {
-            times
-                .computeIfAbsent(upload.getDocument(), _ -> new TreeMap<>())
-                .put(upload.getVersion().getNumber(), upload.getVersion().getCommittedAt());
-          }
-          return true;
-        });
-    times.forEach((document, byNumber) -> {
-      long next = Long.MAX_VALUE;
-      for (Map.Entry<Long, Long> commit : byNumber.reversed().entrySet()) {
-        if (commit.getValue() < next) {
-          next = commit.getValue();
-          latest.put(Int64Value.of(commit.getKey()), document, key(next));
-        }
-      }
-    });
-  }
-
-  private static String key(long millis) {
-    return Table.ordered(Long.MAX_VALUE - Math.max(0, millis));
+  private static String key(Moment moment) {
+    return Table.ordered(Long.MAX_VALUE - moment.run())
+        + Table.ordered(Long.MAX_VALUE - Math.max(0, moment.millis()));
   }
 }

@@ -111,6 +111,11 @@ final class Table<T extends MessageLite> {
         (key, value) -> visitor.test(lastPart(key), parse(value)));
   }
 
+  /** The record without a key, if this entry of a store is that. */
+  Optional<T> in(ByteString key, ByteString value) {
+    return key.equals(key()) ? Optional.of(parse(value)) : Optional.empty();
+  }
+
   private ByteString key(String... parts) {
     StringBuilder key = new StringBuilder(name).append('\0');
     for (String part : parts) {

@@ -286,9 +286,9 @@ final class Uploads {
     if (wanted.hasIfMatch()) {
       resumed.setIfMatch(wanted.getIfMatch());
     }
-    if (timeline.isFormat6() && !former.hasIfMatch()) {
-      // A condition binds its key even if it fails.
-      uploads.put(resumed.build(), former.getId());
+    if (timeline.isFormat6() && !former.hasIfMatch() && !matches(resumed.build())) {
+      // A condition binds its key even if it fails, and no late copy may meet it afterwards.
+      close(resumed.setOutrun(true).build(), Upload.State.ABORTED);
     }
     checkMatch(resumed.build());
     return renew(begun(resumed));

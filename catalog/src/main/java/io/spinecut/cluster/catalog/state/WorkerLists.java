@@ -1,5 +1,8 @@
 package io.spinecut.cluster.catalog.state;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.WorkerList;
@@ -17,10 +20,14 @@ final class WorkerLists {
   /** The position in an earlier epoch up to which all is known. */
   private final Table<WorkerList> known;
 
+  /** The IDs of the workers whose drains are yet to be ordered again. */
+  private final Table<StringValue> awaited;
+
   WorkerLists(Store store, Timeline timeline, Members members) {
     this.timeline = timeline;
     this.members = members;
     known = new Table<>(store, "known-workers", WorkerList.parser());
+    awaited = new Table<>(store, "awaited-drain", StringValue.parser());
   }
 
   void noteEndOfEpoch() {
@@ -40,8 +47,9 @@ final class WorkerLists {
           .filter(MemberStates::isDraining)
           .flatMap(it -> members.get(it.getId()).stream())
           .filter(WorkerLists::isWorker)
-          .forEach(this::drain);
+          .forEach(this::await);
       unordered(earlier.getRetiredList()).forEach(this::recallRetired);
+      orderDrains();
     }
     return position().addAllRetired(members.retired()).build();
   }
@@ -58,7 +66,7 @@ final class WorkerLists {
   }
 
   private void recallRetired(Member worker) {
-    members.holder(worker.getDiskId()).ifPresentOrElse(this::drain, () -> members.retire(worker));
+    members.holder(worker.getDiskId()).ifPresentOrElse(this::await, () -> members.retire(worker));
   }
 
   private Stream<Member> workers() {
@@ -69,17 +77,40 @@ final class WorkerLists {
     return member.getRole() == Member.Role.WORKER;
   }
 
-  /** The backup's own drains stay, and together they must leave enough machines for an ingest. */
-  private void drain(Member worker) {
-    long left =
-        workers()
-            .filter(it -> !MemberStates.isDraining(it) && !it.equals(worker))
-            .map(Member::getMachine)
-            .distinct()
-            .count();
-    if (!MemberStates.isDraining(worker) && left >= Conventions.COPIES) {
-      set(worker, Member.State.DRAINING);
+  private void await(Member worker) {
+    awaited.put(StringValue.of(worker.getId()), worker.getId());
+  }
+
+  /**
+   * Call it whenever a member has changed. The backup's own drains stay, and together they must
+   * leave enough live machines for an ingest.
+   */
+  void orderDrains() {
+    List<StringValue> ids = awaited.values();
+    if (ids.isEmpty()) {
+      return;
     }
+    Multiset<String> machines = HashMultiset.create();
+    workers().filter(WorkerLists::takesCopies).forEach(it -> machines.add(it.getMachine()));
+    for (StringValue id : ids) {
+      Member worker = members.get(id.getValue()).orElse(null);
+      if (worker != null
+          && !MemberStates.isDraining(worker)
+          && !members.isOrderedSinceRestore(worker.getId())) {
+        int share = takesCopies(worker) ? 1 : 0;
+        machines.remove(worker.getMachine(), share);
+        if (machines.elementSet().size() < Conventions.COPIES) {
+          machines.add(worker.getMachine(), share);
+          continue;
+        }
+        set(worker, Member.State.DRAINING);
+      }
+      awaited.delete(id.getValue());
+    }
+  }
+
+  private static boolean takesCopies(Member worker) {
+    return !MemberStates.isDraining(worker) && !MemberStates.isDead(worker);
   }
 
   private void set(Member worker, Member.State state) {

@@ -6,8 +6,10 @@ import static io.spinecut.cluster.catalog.Samples.placement;
 import static io.spinecut.cluster.catalog.Samples.registerWorkers;
 import static io.spinecut.cluster.catalog.consensus.Voters.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
+import io.spinecut.cluster.catalog.CallerDeadline;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Upload;
@@ -16,6 +18,7 @@ import io.spinecut.cluster.catalog.state.BackupFile;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.MemoryStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -113,6 +116,21 @@ class BackupTest {
         stop.set(true);
         appending.join();
       }
+    }
+  }
+
+  @Test
+  void aBackupThatIsSavedSucceedsThoughTheCatalogIsThenOutOfReach() throws IOException {
+    try (Voters voters = Voters.found(dir)) {
+      voters.awaitFormat();
+      registerWorkers(voters.catalog(), 3);
+      String saved = ingest(voters.catalog(), "doc").getUploadId();
+      Path file = dir.resolve("backup");
+      voters.sift((_, _, _) -> !Files.exists(file));
+      CallerDeadline.run(
+          System.nanoTime() + Duration.ofSeconds(15).toNanos(),
+          () -> assertThatCode(() -> voters.admin().backup(file)).doesNotThrowAnyException());
+      assertThat(latestIn(file)).isEqualTo(saved);
     }
   }
 

@@ -10,11 +10,19 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.InProcessCatalog;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Upload;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackedUpVersionsTest {
-  private final CatalogState state = new CatalogState(new MemoryStore());
+  private static final long LARGE = 1L << 30;
+  private static final Command TICK =
+      Command.newBuilder().setTick(Command.None.getDefaultInstance()).build();
+
+  private final MemoryStore store = new MemoryStore();
+  private final CatalogState state = new CatalogState(store);
+  private long bytes;
   private final Catalog catalog =
       InProcessCatalog.create(
           () -> 0,
@@ -37,31 +45,116 @@ class BackedUpVersionsTest {
 
   @Test
   void backupsThatFailDisplaceNoneThatWasSaved() {
-    registerWorkers(catalog, 3);
-    String saved = commit(Catalog.Sharing.NONE);
-    catalog.setRetention("doc", 1);
-    state.apply(Command.newBuilder().setRaiseFormat(6).build());
-    var tick = Command.newBuilder().setTick(Command.None.getDefaultInstance()).build();
-    String second = commit(new Catalog.Sharing(saved, List.of()));
-    state.apply(tick.toBuilder().setBacksUp(true).build());
-    state.apply(tick.toBuilder().setBackedUp(true).build());
+    String saved = beginUnderKeepOne(LARGE);
+    String second = replace(saved);
+    confirm(backUp());
     String latest = second;
+    long last = 0;
     for (int night = 0; night < 4; night++) {
-      latest = commit(new Catalog.Sharing(latest, List.of()));
-      state.apply(tick.toBuilder().setBacksUp(true).build());
+      latest = replace(latest);
+      last = backUp();
     }
     assertThat(catalog.uploadStates(List.of(saved, second))).containsOnly(Upload.State.SHARED);
 
-    state.apply(tick.toBuilder().setBackedUp(true).build());
-    commit(new Catalog.Sharing(latest, List.of()));
+    confirm(last);
+    backUpAfterEachOf(1, latest);
     assertThat(catalog.uploadStates(List.of(saved, second, latest)))
         .containsExactly(Upload.State.DELETED, Upload.State.SHARED, Upload.State.SHARED);
   }
 
+  @Test
+  void aConfirmationCountsForItsOwnBackupAndNotForOneThatWasBegunMeanwhile() {
+    String confirmed = replace(beginUnderKeepOne(LARGE));
+    long slow = backUp();
+    String failed = replace(confirmed);
+    var _ = backUp();
+    confirm(slow);
+    backUpAfterEachOf(3, failed);
+    assertThat(catalog.uploadStates(List.of(confirmed, failed)))
+        .containsExactly(Upload.State.SHARED, Upload.State.DELETED);
+  }
+
+  @Test
+  void backupsThatNobodyConfirmsAreKeptWhileThereIsRoom() {
+    List<String> all = backUpAfterEachOf(70, beginUnderKeepOne(1 << 20));
+    int firstKept = all.size() - (BackedUpVersions.MOST_VERSIONS - 1);
+    assertThat(catalog.uploadStates(all.subList(0, firstKept))).containsOnly(Upload.State.DELETED);
+    assertThat(catalog.uploadStates(all.subList(firstKept, 70))).containsOnly(Upload.State.SHARED);
+  }
+
+  @Test
+  void segmentsThatTheyShareTakeRoomOnce() {
+    String large = beginUnderKeepOne(LARGE);
+    bytes = LARGE / 10;
+    List<String> tails = new ArrayList<>(List.of(large));
+    for (int night = 0; night < 10; night++) {
+      var _ = backUp();
+      tails.add(commit(new Catalog.Sharing(tails.getLast(), List.of(large))));
+    }
+    assertThat(catalog.uploadStates(tails)).doesNotContain(Upload.State.DELETED);
+  }
+
+  @Test
+  void aLateRetentionLeavesNoMoreThanThreeCopies() {
+    String first = beginUnderKeepOne(LARGE);
+    catalog.setRetention("doc", 0);
+    List<String> all = backUpAfterEachOf(10, first);
+    catalog.setRetention("doc", 1);
+    assertThat(catalog.uploadStates(all.subList(0, 8))).containsOnly(Upload.State.DELETED);
+    assertThat(catalog.uploadStates(all.subList(8, 10))).containsOnly(Upload.State.SHARED);
+  }
+
+  @Test
+  @ExpectedToFail("backups/01: what is kept for backups has a bound")
+  void everyBackupOfADocumentThatAppendsKeepReplacingStaysReadable() {
+    List<String> all = backUpAfterEachOf(4, beginUnderKeepOne(LARGE));
+    assertThat(catalog.uploadStates(all)).containsOnly(Upload.State.SHARED);
+  }
+
+  private String beginUnderKeepOne(long bytes) {
+    this.bytes = bytes;
+    registerWorkers(catalog, 3);
+    String first = commit(Catalog.Sharing.NONE);
+    catalog.setRetention("doc", 1);
+    state.apply(Command.newBuilder().setRaiseFormat(6).build());
+    return first;
+  }
+
+  /** Returns the uploads that were backed up, of which none is the latest. */
+  private List<String> backUpAfterEachOf(int appends, String base) {
+    List<String> all = new ArrayList<>();
+    String latest = base;
+    for (int night = 0; night < appends; night++) {
+      latest = replace(latest);
+      all.add(latest);
+      var _ = backUp();
+    }
+    replace(latest);
+    return all;
+  }
+
+  /** Returns the revision that its file has. */
+  private long backUp() {
+    state.apply(TICK.toBuilder().setBacksUp(true).build());
+    List<Long> found = new ArrayList<>();
+    BackupFile.pages(store, page -> BackupFile.revisionIn(page).ifPresent(found::add));
+    return found.getFirst();
+  }
+
+  private void confirm(long revision) {
+    state.apply(TICK.toBuilder().setBackedUp(revision).build());
+  }
+
+  /** An append that shares nothing with its base. */
+  private String replace(String base) {
+    return commit(new Catalog.Sharing(base, List.of()));
+  }
+
   private String commit(Catalog.Sharing sharing) {
     String id = begin(catalog, "doc", "").getId();
-    catalog.commit(
-        id, 1, placement().toBuilder().setChunkFormat(4).build(), ByteString.EMPTY, sharing);
+    var placement = placement().toBuilder().setChunkFormat(4);
+    placement.getGroupsBuilder(0).setBytes(bytes);
+    catalog.commit(id, 1, placement.build(), ByteString.EMPTY, sharing);
     return id;
   }
 }

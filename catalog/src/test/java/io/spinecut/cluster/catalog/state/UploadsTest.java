@@ -98,8 +98,9 @@ class UploadsTest {
   @Test
   void andSoItDoesIfTheKeyHasAnOpenUpload() {
     ingest(catalog, "doc");
-    begin(catalog, "doc", "key");
+    String named = begin(catalog, "doc", "key").getId();
     assertRefused("VERSION_MISMATCH", () -> beginIf(0));
+    assertThat(catalog.uploadStates(List.of(named))).containsExactly(Upload.State.ABORTED);
     assertRefused("VERSION_MISMATCH", () -> begin(catalog, "doc", "key"));
     assertThat(commit(catalog, beginIf(1)).getNumber()).isEqualTo(2);
   }

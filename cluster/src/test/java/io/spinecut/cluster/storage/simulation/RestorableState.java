@@ -14,6 +14,22 @@ final class RestorableState {
   private CatalogState state = new CatalogState(new MemoryStore());
   private Command.Stamp stamp = Command.Stamp.getDefaultInstance();
 
+  /** Begins again from the same history, in which a voter has held the catalog back at a format. */
+  void holdBackAt(int format) {
+    history.set(0, it -> it.apply(Command.newBuilder().setRaiseFormat(format).build()));
+    replay();
+  }
+
+  private void replay() {
+    state = new CatalogState(new MemoryStore());
+    history.forEach(step -> step.accept(state));
+  }
+
+  /** As a leader does once every voter is upgraded. */
+  void raise() {
+    apply(state.raiseTo(CatalogState.FORMAT).toBuilder().setStamp(stamp).build());
+  }
+
   Result apply(Command command) {
     history.add(it -> it.apply(command));
     stamp = command.getStamp();
@@ -30,12 +46,13 @@ final class RestorableState {
             .build();
     apply(tick.toBuilder().setBacksUp(true).build());
     List<Consumer<CatalogState>> saved = List.copyOf(history);
-    apply(tick.toBuilder().setBackedUp(true).build());
+    var since = Command.Since.newBuilder().setRevision(Long.MAX_VALUE);
+    long revision = apply(tick.toBuilder().setGetChanges(since).build()).getChanges().getRevision();
+    apply(tick.toBuilder().setBackedUp(revision).build());
     return () -> {
       history = new ArrayList<>(saved);
       history.add(it -> it.markRestored());
-      state = new CatalogState(new MemoryStore());
-      history.forEach(step -> step.accept(state));
+      replay();
     };
   }
 }

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore does to versions that share files, and to those that it has forgotten. */
 final class RestoredCatalogTest {
@@ -340,6 +339,29 @@ final class RestoredCatalogTest {
     assertThat(draining()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butWaitsUntilThreeOtherMachinesAreUp(boolean isUndone) {
+    document.retire(document.running().getLast());
+    Runnable restore = document.backUp();
+    List<Worker> earlier = document.running();
+    List<Worker> later = Stream.generate(document::addWorker).limit(3).toList();
+    earlier.forEach(it -> it.setState(Member.State.DRAINING));
+    document.heal();
+    later.forEach(Worker::kill);
+    restore.run();
+    document.heal();
+    assertThat(draining()).isEmpty();
+    document.ingest(RECORDS, RECORDS);
+
+    if (isUndone) {
+      catalog.undoDrain(earlier.getFirst().id, earlier.getFirst().store().diskId());
+    }
+    later.forEach(Worker::start);
+    assertThat(draining())
+        .isEqualTo(earlier.stream().skip(isUndone ? 1 : 0).map(it -> it.id).toList());
+  }
+
   private List<String> draining() {
     return catalog.members().stream().filter(MemberStates::isDraining).map(Member::getId).toList();
   }
@@ -373,7 +395,6 @@ final class RestoredCatalogTest {
       document.append(RECORDS.substring(0, 420));
       document.settle();
     }
-    assertThat(document.holders(first, "")).isEmpty();
 
     for (Runnable restore : backups.subList(1, 3)) {
       restore.run();
@@ -381,10 +402,10 @@ final class RestoredCatalogTest {
       assertThat(document.health().underReplicated()).isZero();
       document.assertExact(document.latest());
     }
+    assertThat(document.holders(first, "")).isEmpty();
   }
 
   @Test
-  @ExpectedToFail("backups/01: nothing is kept for a backup before the last two")
   void andSoDoesAnEarlierOne() {
     document.ingest("<a/>", "<b/>");
     catalog.setRetention(NAME, 1);
@@ -396,6 +417,43 @@ final class RestoredCatalogTest {
     document.settle();
     oldest.run();
     document.assertExact(document.latest());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andSoDoesTheOneFromBeforeAnUpgradeThatAVoterHoldsBack(boolean isRaised) {
+    document.cluster.state.holdBackAt(5);
+    document.coordinator.kill();
+    document.coordinator.start();
+    document.ingest("<a/>", "<b/>");
+    catalog.setRetention(NAME, 1);
+    Runnable restore = document.backUp();
+    document.append(RECORDS);
+    document.append(RECORDS.repeat(2));
+    if (isRaised) {
+      document.cluster.state.raise();
+      document.coordinator.kill();
+      document.running().forEach(Worker::kill);
+      document.cluster.sleep(Duration.ofDays(8));
+      document.cluster.workers.forEach(Worker::start);
+    }
+    document.settle();
+
+    restore.run();
+    document.settle();
+    document.assertExact(document.latest());
+  }
+
+  @Test
+  void whatIsHeldForThatOneGoesWithItsDocument() {
+    document.cluster.state.holdBackAt(5);
+    document.coordinator.kill();
+    document.coordinator.start();
+    Version first = document.ingest("<a/>", "<b/>");
+    document.append(RECORDS);
+    catalog.removeDocument(NAME);
+    document.settle();
+    assertThat(document.holders(first, "")).isEmpty();
   }
 
   @Test
