@@ -18,7 +18,12 @@ public final class SerialExecutor implements SuperstepExecutor {
   public List<byte[]> run(Superstep superstep) {
     return superstep.tasks().stream()
         .map(task ->
-            runner.run(superstep.shared(), chunks.get(task.chunk()), task.input(), () -> false))
+            runner.run(
+                superstep.shared(),
+                task.chunk(),
+                chunks.get(task.chunk()),
+                task.input(),
+                () -> false))
         .toList();
   }
 }

@@ -46,6 +46,20 @@ public final class Lanes {
     return into;
   }
 
+  /** Whether each of the first so many values is one more than the one before. */
+  public static boolean riseByOne(int[] values, int rows) {
+    int at = 1;
+    for (; at + IntVectors.STEP <= rows; at += IntVectors.STEP) {
+      if (!IntVectors.load(values, at - 1).add(1).eq(IntVectors.load(values, at)).allTrue()) {
+        return false;
+      }
+    }
+    while (at < rows && values[at - 1] + 1 == values[at]) {
+      at++;
+    }
+    return at >= rows;
+  }
+
   public static long[] less(long[] left, long[] right, long[] into, int rows) {
     for (int word = 0, words = Bits.words(rows); word < words; word++) {
       long bits = 0;

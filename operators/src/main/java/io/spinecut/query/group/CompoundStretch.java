@@ -44,22 +44,19 @@ public final class CompoundStretch implements Stretch {
     Arrays.setAll(distinct, _ -> new GroupTable(1, new int[0]));
     int count = parts.stream().mapToInt(Rows::count).sum();
     int[][] ofRows = new int[keyCount][];
-    int[] order = ints(count);
-    Arrays.setAll(order, row -> row);
-    for (int key = keyCount - 1; key >= 0; key--) {
-      ofRows[key] = read(key, parts, count);
+    Arrays.setAll(ofRows, key -> read(key, parts, count));
+    // With a row for each level, in order, only the keys before the level can reorder the rows.
+    boolean isChain = count == span && Consecutive.are(ofRows[level], count);
+    Heap.expect((long) Integer.BYTES * count);
+    int[] order = Consecutive.from(0, count);
+    for (int key = (isChain ? level : keyCount) - 1; key >= 0; key--) {
       order = sortBy(key, ofRows[key], order);
     }
-    int[] groupOf = ints(count);
-    int size = number(ofRows, order, groupOf);
-    ids = new int[keyCount][];
-    for (int key = 0; key < keyCount; key++) {
-      ids[key] = ints(size);
-      for (int row = 0; row < count; row++) {
-        ids[key][groupOf[row]] = ofRows[key][row];
-      }
-    }
-    below = countBelow(ids[level], span);
+    boolean isInOrder = isChain && level == 0;
+    int[] groupOf = isInOrder ? order : ints(count);
+    int size = isInOrder ? count : number(ofRows, order, groupOf);
+    ids = isInOrder ? ofRows : byGroup(ofRows, groupOf, size);
+    below = isChain ? Consecutive.from(0, span + 1) : countBelow(ids[level], span);
     int first = 0;
     for (Rows part : parts) {
       System.arraycopy(groupOf, first, part.groups, 0, part.count);
@@ -69,6 +66,17 @@ public final class CompoundStretch implements Stretch {
     for (GroupTotals each : totals) {
       each.makeRoom(size);
     }
+  }
+
+  private static int[][] byGroup(int[][] ofRows, int[] groupOf, int size) {
+    int[][] ofGroups = new int[ofRows.length][];
+    for (int key = 0; key < ofRows.length; key++) {
+      ofGroups[key] = ints(size);
+      for (int row = 0; row < groupOf.length; row++) {
+        ofGroups[key][groupOf[row]] = ofRows[key][row];
+      }
+    }
+    return ofGroups;
   }
 
   private static int[] ints(int length) {
@@ -201,6 +209,11 @@ public final class CompoundStretch implements Stretch {
         }
       }
       return listed;
+    }
+
+    @Override
+    int firstIfConsecutive() {
+      return level == 0 ? below[from] : -1;
     }
 
     @Override

@@ -293,6 +293,25 @@ public class GroupTable {
     return values(key).number(value(key, group));
   }
 
+  /** The first of the {@link #sorted} groups if they are known to be consecutive, or else -1. */
+  int firstIfConsecutive() {
+    return -1;
+  }
+
+  /** One of the {@link #sorted} groups. */
+  public int groupAt(int row) {
+    int first = firstIfConsecutive();
+    return first >= 0 ? first + row : sorted()[row];
+  }
+
+  /** One total of each of the {@link #sorted} groups. */
+  public Numbers column(int aggregate, Scratch scratch) {
+    int first = firstIfConsecutive();
+    return first >= 0
+        ? totals(aggregate).column(scratch, first)
+        : totals(aggregate).column(scratch, sorted());
+  }
+
   /** The groups in the order of their keys. No more may be added afterwards. */
   public int[] sorted() {
     if (sorted == null) {

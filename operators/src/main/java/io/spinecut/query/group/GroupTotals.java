@@ -6,6 +6,7 @@ import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.NumberTotals;
 import io.spinecut.query.column.Numbers;
+import io.spinecut.query.kernel.Lanes;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.kernel.Selection;
 import io.spinecut.query.rows.PackedLongs;
@@ -97,6 +98,10 @@ public final class GroupTotals {
   /** Adds the n-th of so many numbers at this scale to the n-th of the groups. */
   private void addAll(int[] groups, long[] values, int count) {
     long[] totals = unscaled;
+    if (sign >= 0 && Consecutive.are(groups, count) && areNone(groups[0], groups[0] + count)) {
+      System.arraycopy(values, 0, totals, groups[0], count);
+      return;
+    }
     if (sign != 0) {
       long negated = sign >> 1;
       for (int at = 0; at < count; at++) {
@@ -112,6 +117,15 @@ public final class GroupTotals {
         add(groups[at], values[at]);
       }
     }
+  }
+
+  private boolean areNone(int from, int to) {
+    long[] totals = unscaled;
+    long differences = 0;
+    for (int group = from; group < to; group++) {
+      differences |= totals[group] ^ NONE;
+    }
+    return differences == 0;
   }
 
   /** Without the branch that the compiler may choose, which small groups mispredict. */
@@ -271,6 +285,26 @@ public final class GroupTotals {
         bits |= -isValid << row;
       }
       valid[first >>> 6] = bits;
+    }
+    long bound = 0;
+    for (int row = 0; row < rows; row++) {
+      bound = Math.max(bound, Math.abs(values[row]));
+    }
+    return Narrow.of(scratch, valid, values, scale, bound);
+  }
+
+  /** The same for consecutive groups. */
+  Numbers column(Scratch scratch, int first) {
+    int rows = scratch.rows();
+    if (wide != null) {
+      return column(scratch, Consecutive.from(first, rows));
+    }
+    long[] values = scratch.longs();
+    System.arraycopy(unscaled, first, values, 0, rows);
+    long[] valid = Lanes.between(values, NONE + 1, Long.MAX_VALUE, scratch.mask(), rows);
+    long negated = sign >> 1;
+    for (int row = 0; row < rows; row++) {
+      values[row] = (orZero(values[row]) ^ negated) - negated;
     }
     long bound = 0;
     for (int row = 0; row < rows; row++) {

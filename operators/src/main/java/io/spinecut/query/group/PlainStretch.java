@@ -43,10 +43,24 @@ public final class PlainStretch implements Stretch {
   /** Writes the group of each of so many keys, which is made if it is new. */
   public void add(long[] keys, int count, int[] groups) {
     for (int at = 0; at < count; at++) {
-      int group = (int) (keys[at] - start);
-      groups[at] = group;
-      Bits.set(present, group);
+      groups[at] = (int) (keys[at] - start);
     }
+    if (Consecutive.are(groups, count)) {
+      Bits.setRange(present, groups[0], groups[0] + count);
+      return;
+    }
+    // Neighbours mostly share a word, and would wait for each other's stores.
+    int word = 0;
+    long bits = 0;
+    for (int at = 0; at < count; at++) {
+      if (groups[at] >>> 6 != word) {
+        present[word] |= bits;
+        word = groups[at] >>> 6;
+        bits = 0;
+      }
+      bits |= 1L << groups[at];
+    }
+    present[word] |= bits;
   }
 
   @Override
@@ -70,12 +84,16 @@ public final class PlainStretch implements Stretch {
   private final class View extends LevelView {
     private final long[] chosen;
     private final int size;
+    private final int first;
+    private final boolean hasGap;
     private int @Nullable [] listed;
 
     View(long[] chosen) {
       super(1, 0, PlainStretch.this, totals);
       this.chosen = chosen;
       this.size = Bits.count(chosen, span);
+      this.first = Bits.next(chosen, 0, span);
+      this.hasGap = size > 0 && Bits.last(chosen, span) - first + 1 > size;
     }
 
     @Override
@@ -86,15 +104,32 @@ public final class PlainStretch implements Stretch {
     @Override
     public int[] sorted() {
       if (listed == null) {
-        listed = new int[size];
-        int group = Bits.next(chosen, 0, span);
-        boolean hasNoGap = size == 0 || Bits.last(chosen, span) - group + 1 == size;
-        for (int row = 0; row < size; row++) {
-          listed[row] = group;
-          group = hasNoGap ? group + 1 : Bits.next(chosen, group + 1, span);
-        }
+        listed = list();
       }
       return listed;
+    }
+
+    private int[] list() {
+      if (!hasGap) {
+        return Consecutive.from(first, size);
+      }
+      int[] groups = new int[size];
+      for (int word = 0, row = 0; row < size; word++) {
+        for (long bits = chosen[word]; bits != 0; bits &= bits - 1) {
+          groups[row++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        }
+      }
+      return groups;
+    }
+
+    @Override
+    int firstIfConsecutive() {
+      return hasGap ? -1 : first;
+    }
+
+    @Override
+    public int groupAt(int row) {
+      return row == 0 ? first : super.groupAt(row);
     }
 
     @Override

@@ -146,6 +146,11 @@ public interface Frame {
     return null;
   }
 
+  /** A frame that has just these rows, in this order, or null if it can't give the same columns. */
+  default @Nullable Frame only(int[] rows) {
+    return null;
+  }
+
   Tile tile();
 
   Shape shape();

@@ -35,6 +35,7 @@ final class Claims {
   private final List<Integer> targets;
   private final Map<Integer, Object> partials = new HashMap<>();
   private final List<Claim> claims = new ArrayList<>();
+  private final Quotas quotas;
   private final int few;
   private boolean hasFailed;
 
@@ -43,12 +44,17 @@ final class Claims {
     this.few = few;
     this.graph = graph;
     this.targets = targets;
+    this.quotas = new Quotas(graph);
     targets.forEach(id -> partials.put(id, graph.sink(id).start()));
   }
 
   /** By sink. */
   Map<Integer, Object> partials() {
     return partials;
+  }
+
+  Quotas quotas() {
+    return quotas;
   }
 
   /** The chunk is negative if the task doesn't know it. */
@@ -103,6 +109,11 @@ final class Claims {
         chunks.add(claim.chunk);
       }
     }
+    return among(chunks);
+  }
+
+  /** Passes some chunks, or all if a task didn't know its own. */
+  static IntPredicate among(Set<Integer> chunks) {
     return chunk -> chunks.contains(chunk) || chunks.contains(-1);
   }
 
@@ -120,6 +131,7 @@ final class Claims {
       Wire.writeLong(out, claim.end - claim.start);
       Wire.writeLong(out, claim.settled);
     }
+    quotas.write(out);
     for (int id : targets) {
       graph.sink(id).write(requireNonNull(partials.get(id)), out);
     }
@@ -133,6 +145,7 @@ final class Claims {
       long start = Wire.readLong(in);
       add(chunk, start, start + Wire.readLong(in), Wire.readLong(in));
     }
+    quotas.absorb(in);
     for (int id : targets) {
       partials.put(id, graph.sink(id).absorb(requireNonNull(partials.get(id)), in));
     }

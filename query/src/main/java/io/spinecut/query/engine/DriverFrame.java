@@ -24,6 +24,9 @@ final class DriverFrame extends TilelessFrame {
   private int @Nullable [] chosenGroups;
   private @Nullable Exchange exchange;
 
+  /** The table whose groups are its rows, if some of those may have a frame of their own. */
+  private @Nullable GroupTable divisible;
+
   DriverFrame(
       Graph graph,
       IntFunction<Object> results,
@@ -38,6 +41,14 @@ final class DriverFrame extends TilelessFrame {
   /** The frame of one row. */
   static DriverFrame ofConstants(Graph graph, IntFunction<Object> results) {
     return new DriverFrame(graph, results, new Scratch(), 1, () -> 0);
+  }
+
+  /** The frame of some groups that a piece has settled. */
+  static DriverFrame ofSettled(
+      Graph graph, IntFunction<Object> results, Scratch scratch, GroupTable table, long first) {
+    var frame = new DriverFrame(graph, results, scratch, table.size(), () -> first);
+    frame.divisible = usesRanks(graph) ? null : table;
+    return frame;
   }
 
   /** What a sink of one row makes of other sinks' results. */
@@ -134,6 +145,17 @@ final class DriverFrame extends TilelessFrame {
     return isRanked || count > all.length / 2
         ? null
         : table.sorted(Arrays.stream(rows, 0, count).map(row -> all[row]).toArray());
+  }
+
+  @Override
+  public @Nullable Frame only(int[] rows) {
+    if (divisible == null) {
+      return null;
+    }
+    var frame =
+        new DriverFrame(graph, results, scratch().other(rows.length), rows.length, firstGroup);
+    frame.chosenGroups = Arrays.stream(rows).map(divisible::groupAt).toArray();
+    return frame;
   }
 
   @Override

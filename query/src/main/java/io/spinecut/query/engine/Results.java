@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.spinecut.query.operator.sink.Listing;
 import io.spinecut.query.operator.sink.Shortlist;
 import io.spinecut.query.physical.Operator;
-import io.spinecut.query.physical.Sink;
 import io.spinecut.query.wire.Wire;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -117,11 +116,8 @@ final class Results {
       if (exchange.isSpread(id)) {
         throw new Driver.Mistaken();
       }
-      Sink<Object> sink = graph.sink(id);
-      Object partial = groups.partial(id);
-      byte[] written = Wire.encode(out -> sink.write(partial, out));
       // A table is changed in place, so the exchange has all of it too.
-      joined.put(id, Wire.decode(written, in -> sink.absorb(exchange.returned(id), in)));
+      joined.put(id, groups.addTo(id, exchange.returned(id)));
     }
   }
 

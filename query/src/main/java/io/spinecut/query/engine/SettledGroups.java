@@ -9,9 +9,12 @@ import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.operator.sink.Rankings;
+import io.spinecut.query.operator.sink.Shortlist;
 import io.spinecut.query.operator.sink.Spool;
 import io.spinecut.query.operator.sink.Stretches;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Sink;
+import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.Layout;
 import io.spinecut.tree.Skeleton;
 import java.util.Arrays;
@@ -20,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -42,12 +46,18 @@ final class SettledGroups {
 
   private static final int MARGIN = 256;
 
+  /** So many chunks are first asked for rows past their quotas, and next so many times more. */
+  private static final int FIRST_RELISTED = 2;
+
+  private static final int MORE_RELISTED = 8;
+
   private final Graph graph;
   private final Results results;
   private final int source;
   private final int few;
   private final int margin;
   private final Map<Integer, Object> partials = new HashMap<>();
+  private final Quotas quotas;
   private @Nullable Claims first;
   private @Nullable Repeat repeat;
 
@@ -57,6 +67,7 @@ final class SettledGroups {
     this.source = source;
     this.few = few;
     this.margin = margin;
+    this.quotas = new Quotas(graph);
   }
 
   /** Null unless the pass has a grouping that is worth settling. */
@@ -129,17 +140,17 @@ final class SettledGroups {
 
   /** What the pass's tasks are told when they first run. */
   Settling firstSettling() {
-    return settling(false, id -> results.needsOnlyFinished(id, source));
+    return settling(false, true, id -> results.needsOnlyFinished(id, source));
   }
 
-  private Settling settling(boolean isRepeat, IntPredicate isWanted) {
+  private Settling settling(boolean isRepeat, boolean hasQuotas, IntPredicate isWanted) {
     List<Integer> targets = results.sources().over(source).filter(isWanted).boxed().toList();
     Map<Integer, Object> needed = new TreeMap<>();
     for (int id : targets) {
       requireNonNull(results.sources().of(id)).whole().stream()
           .forEach(input -> needed.put(input, results.get(input)));
     }
-    return new Settling(source, few, margin, isRepeat, targets, needed);
+    return new Settling(source, few, margin, isRepeat, hasQuotas, targets, needed);
   }
 
   /** Takes the claims of all the pass's tasks, and returns whether any group was settled. */
@@ -149,29 +160,63 @@ final class SettledGroups {
     }
     first = claims;
     repeat = again;
-    partials.putAll(claims.partials());
+    take(claims);
     return claims.hasSettledAny();
   }
 
-  /** A sink's partial result over the settled groups, once all that it needs is finished. */
-  Object partial(int sink) {
+  private void take(Claims claims) {
+    partials.putAll(claims.partials());
+    quotas.addAll(claims.quotas());
+  }
+
+  /** Adds the settled groups to a sink's result over the rest, once all it needs is finished. */
+  Object addTo(int id, Object rest) {
+    Sink<Object> sink = graph.sink(id);
+    Object partial = partial(id);
+    byte[] written = Wire.encode(out -> sink.write(partial, out));
+    Object result = Wire.decode(written, in -> sink.absorb(rest, in));
+    if (result instanceof Shortlist list) {
+      complete(id, list);
+    }
+    return result;
+  }
+
+  /** Adds the rows that quotas kept out. The likeliest chunks often rule the others out. */
+  private void complete(int sink, Shortlist list) {
+    for (int most = FIRST_RELISTED; ; most *= MORE_RELISTED) {
+      Set<Integer> chunks = quotas.inDoubt(sink, list, most);
+      if (chunks.isEmpty()) {
+        return;
+      }
+      Claims claims = runAgain(settling(true, false, id -> id == sink), Claims.among(chunks));
+      var _ = graph.sink(sink).merge(list, requireNonNull(claims.partials().get(sink)));
+      quotas.lift(sink, chunks);
+    }
+  }
+
+  private Claims runAgain(Settling settling, IntPredicate chunks) {
+    Claims claims = settling.newClaims(graph);
+    requireNonNull(repeat).run(settling, chunks, claims);
+    if (!claims.hold(margin) || !claims.repeat(requireNonNull(first), chunks)) {
+      throw new Driver.Mistaken();
+    }
+    return claims;
+  }
+
+  private Object partial(int sink) {
     if (!partials.containsKey(sink)) {
       Settling settling =
           settling(
               true,
+              true,
               id ->
                   id == sink
                       || (!partials.containsKey(id) && results.needsOnlyFinished(id, source)));
-      Claims claims = settling.newClaims(graph);
       List<Optional<long[]>> wanted = settling.targets().stream().map(this::confinedTo).toList();
       IntPredicate chunks =
           requireNonNull(first)
               .chunksWith((start, end) -> wanted.stream().anyMatch(it -> hasKey(it, start, end)));
-      requireNonNull(repeat).run(settling, chunks, claims);
-      if (!claims.hold(margin) || !claims.repeat(first, chunks)) {
-        throw new Driver.Mistaken();
-      }
-      partials.putAll(claims.partials());
+      take(runAgain(settling, chunks));
     }
     return requireNonNull(partials.get(sink));
   }

@@ -6,7 +6,10 @@ import io.spinecut.query.group.GroupTable;
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.operator.sink.Grouping;
+import io.spinecut.query.operator.sink.Listing;
+import io.spinecut.query.operator.sink.Shortlist;
 import io.spinecut.query.operator.sink.Stretches;
+import io.spinecut.query.physical.Frame;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.DataInput;
@@ -16,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param source the grouping
  * @param few as for {@link Stretches}, like the margin
  * @param isRepeat whether the pass has run before, and now only these sinks are wanted of it
+ * @param hasQuotas whether a piece lists fewer rows than are asked for: see {@link Quotas}
  * @param targets the sinks over the groups
  * @param results the others that those need, by sink
  */
@@ -35,10 +40,14 @@ record Settling(
     int few,
     int margin,
     boolean isRepeat,
+    boolean hasQuotas,
     List<Integer> targets,
     Map<Integer, Object> results) {
   /** Settled groups are numbered by their keys from here, past those of any partition. */
   private static final long FIRST_GROUP = 1L << 62;
+
+  /** A quota has this share of the margin to spare, which is usually ten rows. */
+  private static final int SPARE_ROWS = 4;
 
   /** The number of the first settled group in a table whose keys start here. */
   static long firstGroup(long key) {
@@ -54,6 +63,7 @@ record Settling(
     Wire.writeLong(out, settling.few);
     Wire.writeLong(out, settling.margin);
     out.writeBoolean(settling.isRepeat);
+    out.writeBoolean(settling.hasQuotas);
     Wire.writeLong(out, settling.targets.size());
     for (int id : settling.targets) {
       Wire.writeLong(out, id);
@@ -74,6 +84,7 @@ record Settling(
             Wire.readInt(in),
             Wire.readInt(in),
             Wire.readInt(in),
+            in.readBoolean(),
             in.readBoolean(),
             new ArrayList<>(),
             new HashMap<>());
@@ -106,9 +117,17 @@ record Settling(
     if (complete.size() > 2) {
       complete.add(1, complete.removeLast());
     }
+    Map<Integer, Object> lists = new TreeMap<>();
     try {
       for (int at = 0; at < complete.size() && !claims.hasFailed(); at++) {
-        collect(graph, complete.get(at), scratch, claims.partials());
+        Frame frame = frameOf(graph, complete.get(at), scratch);
+        if (at == 0 && hasQuotas) {
+          startLists(graph, piece, frame, lists);
+        }
+        for (int id : targets) {
+          (lists.containsKey(id) ? lists : claims.partials())
+              .compute(id, (_, partial) -> graph.sink(id).collect(requireNonNull(partial), frame));
+        }
         claims.requireFewGroups();
       }
     } catch (SpinecutException e) {
@@ -117,19 +136,32 @@ record Settling(
       }
       claims.fail();
     }
+    lists.forEach((id, list) -> {
+      claims.quotas().add(chunk, id, (Shortlist) list);
+      claims.partials().merge(id, list, graph.sink(id)::merge);
+    });
     return left;
   }
 
-  private void collect(
-      Graph graph, Stretches.Complete each, Scratch scratch, Map<Integer, Object> partials) {
+  /** Starts the piece's own partial result for each listing in which it has a quota. */
+  private void startLists(Graph graph, Stretches piece, Frame first, Map<Integer, Object> lists) {
+    for (int id : targets) {
+      if (graph.operator(id) instanceof Listing listing) {
+        int quota = Quotas.likelyRows(listing, piece, first) + margin / SPARE_ROWS;
+        if (quota < listing.keep()) {
+          lists.put(id, listing.start(quota));
+        }
+      }
+    }
+  }
+
+  private Frame frameOf(Graph graph, Stretches.Complete each, Scratch scratch) {
     Cancellation.poll();
-    DriverFrame frame =
-        new DriverFrame(
-            graph,
-            id -> id == source ? each.groups() : requireNonNull(results.get(id)),
-            scratch,
-            each.groups().size(),
-            () -> firstGroup(each.from()));
-    partials.replaceAll((id, partial) -> graph.sink(id).collect(partial, frame));
+    return DriverFrame.ofSettled(
+        graph,
+        id -> id == source ? each.groups() : requireNonNull(results.get(id)),
+        scratch,
+        each.groups(),
+        firstGroup(each.from()));
   }
 }

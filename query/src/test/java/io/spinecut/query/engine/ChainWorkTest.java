@@ -28,12 +28,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work that would grow with a document's depth. It is counted, and never timed. */
 class ChainWorkTest {
   private static final int LEVELS = 300_000;
   private static final String BY_DEPTH = "for $n in //a group by $d := count($n/ancestor::*) ";
+
+  /** About what a task sends for 1,000 groups. */
+  private static final int PAGE_BYTES = 20_000;
 
   private static final LocalDocument CHAIN = xml(chain(LEVELS));
 
@@ -241,17 +243,32 @@ class ChainWorkTest {
   }
 
   @Test
-  @ExpectedToFail("known/1: each task lists a whole page of its own groups by depth")
   void aPageOfGroupsByDepthIsListedAboutOnce() {
     String query = BY_DEPTH + "return [$d, count($n)]";
     assertThat(run(CHAIN, query, Page.FIRST).sent)
-        .isLessThan(run(CHAIN, query, new Page(0, 1)).sent + 3 * pageBytes(query));
+        .isLessThan(run(CHAIN, query, new Page(0, 1)).sent + 2 * PAGE_BYTES);
   }
 
-  /** What a page adds to the output of one task. */
-  private static long pageBytes(String query) {
-    LocalDocument whole = LocalIngest.inMemory(chain(LEVELS), IngestOptions.of(Format.XML));
-    return run(whole, query, Page.FIRST).sent - run(whole, query, new Page(0, 1)).sent;
+  /** The page lies where no quota expects it, so some pieces are asked again. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "order by $d descending",
+        "order by sum($n/@w) mod 100000 descending",
+        "where $d > 200000 and $d mod 70 = 0"
+      })
+  void onlyThePiecesThatHaveAPageListAllOfIt(String clause) {
+    String query = BY_DEPTH + clause + " return [$d, count($n), avg($n/@w)]";
+    LocalDocument cut =
+        LocalIngest.inMemory(chain(LEVELS), IngestOptions.of(Format.XML).withChunkBytes(1 << 17));
+    Run page = run(cut, query, Page.FIRST);
+    Query.Result plain =
+        Query.parse(query.replace("ancestor::*)", "ancestor::*) * 1"))
+            .run(cut.manifest(), Page.FIRST, new SerialExecutor(cut.chunks()));
+    assertThat(page.result.answer()).isEqualTo(plain.answer());
+    assertThat(page.sent).as("of %d pages", cut.chunks().size()).isLessThan(20 * PAGE_BYTES);
+    assertThat(page.result.reading().tiles())
+        .isLessThan(run(cut, BY_DEPTH + "return $d", Page.FIRST).result.reading().tiles() * 5 / 4);
   }
 
   /** The node at each level has that number, from 0. */

@@ -98,6 +98,29 @@ final class GroupsByDepthTest {
     Seeds.forCases(CASES, 2, seed -> check(seed, GroupsByDepthTest::severalKeys, uses));
   }
 
+  /** A page of about as many rows as a piece has groups, so that most have a smaller quota. */
+  @Test
+  void soTheyDoWhereAPieceListsTooFewAtFirst() {
+    List<String> uses =
+        List.of(
+            "GROUPS where $d > 150 return [$d, count($n)]",
+            "GROUPS order by $d descending return [$d, avg($n/W)]",
+            "GROUPS order by $d mod 100 descending, sum($n/W) return [string($d), min($n/W)]",
+            "GROUPS order by max($n/W) descending, $d descending return $d",
+            "(GROUPS order by $d descending return [$d, count($n)])[position() <= 40]",
+            "(GROUPS order by $d idiv 60 descending return $d)[position() > 30]",
+            "string-join((GROUPS order by -$d return string($d))[position() <= 35], ' ')",
+            "for $k at $i in (GROUPS order by -$d return $d)[position() <= 30] return [$i, $k]");
+    Seeds.forCases(
+        CASES,
+        2,
+        seed -> {
+          Function<RandomGenerator, String> keys =
+              seed % 4 == 3 ? GroupsByDepthTest::severalKeys : _ -> "$d := KEY";
+          check(seed, 300, (int) (seed % 2), keys, uses);
+        });
+  }
+
   private static String severalKeys(RandomGenerator random) {
     List<String> keys = new ArrayList<>(List.of("$d := KEY"));
     for (String name : random.nextBoolean() ? List.of("$o") : List.of("$o", "$p")) {
@@ -116,9 +139,14 @@ final class GroupsByDepthTest {
   }
 
   private static void check(long seed, Function<RandomGenerator, String> keys, List<String> uses) {
+    check(seed, 120, (int) (seed % 4), keys, uses);
+  }
+
+  private static void check(
+      long seed, int levels, int sides, Function<RandomGenerator, String> keys, List<String> uses) {
     var random = new SplittableRandom(seed);
     Notation notation = seed % 3 == 2 ? Notation.JSON : Notation.XML;
-    byte[] text = spine(random, notation, 120, (int) (seed % 4)).getBytes(UTF_8);
+    byte[] text = spine(random, notation, levels, sides).getBytes(UTF_8);
     Cut whole = Cut.of(text, notation, text.length);
     Trial trial = new Trial(TreeReader.read(text, notation), List.of(whole), Cases.MAX_WORK);
     for (String use : uses) {

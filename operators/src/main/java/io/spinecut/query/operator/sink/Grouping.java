@@ -166,7 +166,10 @@ public final class Grouping extends Partitioned implements RowSource {
     return perGroup(
         "group total",
         List.of(aggregate),
-        (frame, groups) -> groups.totals(aggregate).column(frame.scratch(), order(frame)));
+        (frame, groups) ->
+            frame.chosenGroups() instanceof int[] chosen
+                ? groups.totals(aggregate).column(frame.scratch(), chosen)
+                : groups.column(aggregate, frame.scratch()));
   }
 
   /** On the rows of a mask of any scope, a total of the group that has these keys. */
@@ -240,9 +243,10 @@ public final class Grouping extends Partitioned implements RowSource {
       return List.of();
     }
     GroupTable groups = frame.get(this);
+    int group = frame.chosenGroups() instanceof int[] chosen ? chosen[row] : groups.groupAt(row);
     Datum[] data = new Datum[keys.size()];
     for (int key = 0; key < data.length; key++) {
-      data[key] = RowSource.key(groups, key, order(frame)[row]);
+      data[key] = RowSource.key(groups, key, group);
     }
     return List.of(data);
   }

@@ -155,8 +155,23 @@ public final class Listing extends Sink<Shortlist> {
 
   @Override
   public Shortlist start() {
+    return start(keep);
+  }
+
+  /** How many rows it keeps. */
+  public int keep() {
+    return keep;
+  }
+
+  /** How many of a frame's rows are its part's. */
+  public int count(Frame frame) {
+    return frame.scratch().count(frame.among(frame.real(), part.rows()));
+  }
+
+  /** A partial result that keeps only so many. */
+  public Shortlist start(int most) {
     return new Shortlist(
-        this::compare, keep, scope().isSpread() ? MAX_CHARACTERS : MAX_DRIVER_CHARACTERS);
+        this::compare, most, scope().isSpread() ? MAX_CHARACTERS : MAX_DRIVER_CHARACTERS);
   }
 
   private int compare(Entry left, Entry right) {
@@ -181,14 +196,19 @@ public final class Listing extends Sink<Shortlist> {
     if (last != null) {
       contenders.dropAfter(last, rows);
     }
-    contenders.keepBest(keep, rows);
+    contenders.keepBest(partial.maxEntries(), rows);
     if (scratch.isEmpty(rows)) {
       return partial;
     }
     // Values may be large, so they are read in order, and only while they are admitted.
-    List<FieldReader> readers = FieldReader.all(frame, part.fields(), rows);
-    for (Candidate each : candidates(frame, rows)) {
-      Entry entry = each.entry;
+    List<Candidate> candidates = candidates(frame, rows);
+    Frame few = frame.only(candidates.stream().mapToInt(Candidate::row).toArray());
+    List<FieldReader> readers =
+        few == null
+            ? FieldReader.all(frame, part.fields(), rows)
+            : FieldReader.all(few, part.fields(), few.real());
+    for (int at = 0; at < candidates.size(); at++) {
+      Entry entry = candidates.get(at).entry;
       if (!partial.admits(entry)) {
         break;
       }
@@ -197,7 +217,7 @@ public final class Listing extends Sink<Shortlist> {
               entry.keys(),
               entry.tieBreak(),
               entry.position(),
-              FieldReader.readAll(readers, each.row)));
+              FieldReader.readAll(readers, few == null ? candidates.get(at).row : at)));
     }
     return partial;
   }

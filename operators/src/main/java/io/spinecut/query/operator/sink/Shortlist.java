@@ -83,11 +83,26 @@ public final class Shortlist {
     return characters > maxCharacters;
   }
 
-  boolean isFull() {
+  public Comparator<Entry> order() {
+    return order;
+  }
+
+  /** A list of just the last entry. */
+  public Shortlist onlyLast() {
+    Shortlist last = new Shortlist(order, 1, maxCharacters);
+    last.add(entries.last());
+    return last;
+  }
+
+  int maxEntries() {
+    return maxEntries;
+  }
+
+  public boolean isFull() {
     return entries.size() == maxEntries || isTooLarge();
   }
 
-  boolean admits(Entry entry) {
+  public boolean admits(Entry entry) {
     return !isFull() || !entries.isEmpty() && order.compare(entry, entries.last()) < 0;
   }
 
