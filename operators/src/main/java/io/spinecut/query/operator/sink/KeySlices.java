@@ -31,6 +31,9 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
   /** A partition is crowded if it takes much heap, and has so many times its share of the rows. */
   private static final long CROWDED_SHARES = 4;
 
+  /** Slices fall into partitions by chance, and two or three too often all into one. */
+  private static final int FEWEST_SLICES = 8;
+
   private final Finder left;
   private final Finder right;
   private final Finder leftWeights;
@@ -125,7 +128,9 @@ public final class KeySlices extends Sink<KeySlices.Cuts> {
       long most = Math.max(left.spacing * own, right.spacing * others);
       if (most >= 2L * rows) {
         cuts.put(
-            key, new Cut(most == left.spacing * own, Math.clamp(most / rows, 1, Buckets.COUNT)));
+            key,
+            new Cut(
+                most == left.spacing * own, Math.clamp(most / rows, FEWEST_SLICES, Buckets.COUNT)));
       }
     }
     return new Cuts(cuts, (long) pairs);
