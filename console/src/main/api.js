@@ -1,7 +1,43 @@
 // Longer than any wait that the console asks for, so only a frozen coordinator reaches it.
-const TIMEOUT_MILLIS = 30_000;
-// A range of rows has several megabytes, and the link may be slow.
-const RANGE_TIMEOUT_MILLIS = 120_000;
+const SILENCE_MILLIS = 30_000;
+// A range of rows may have to be read from several workers before its first byte.
+const RANGE_SILENCE_MILLIS = 120_000;
+
+/** Fires its signal once a reply has brought no bytes for some time, however long it takes in all. */
+class Silence {
+  #controller = new AbortController();
+  #millis;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #timer;
+  signal = this.#controller.signal;
+
+  /** @param {number} millis */
+  constructor(millis) {
+    this.#millis = millis;
+    this.#restart();
+  }
+
+  /** @param {Response} response */
+  watch(response) {
+    this.#restart();
+    const watcher = new TransformStream({
+      transform: (bytes, out) => {
+        this.#restart();
+        out.enqueue(bytes);
+      },
+    });
+    return new Response(response.body?.pipeThrough(watcher), { headers: response.headers });
+  }
+
+  end() {
+    clearTimeout(this.#timer);
+  }
+
+  #restart() {
+    this.end();
+    this.#timer = setTimeout(() => this.#controller.abort(), this.#millis);
+  }
+}
 
 /** A refusal from the server, or a failure to reach it. */
 export class ApiError extends Error {
@@ -59,7 +95,7 @@ export class Api {
    * @param {object} [body]
    */
   async #attempt(method, path, isFile, signal, body) {
-    const timeout = AbortSignal.timeout(isFile ? RANGE_TIMEOUT_MILLIS : TIMEOUT_MILLIS);
+    const silence = new Silence(isFile ? RANGE_SILENCE_MILLIS : SILENCE_MILLIS);
     let response;
     let reply;
     try {
@@ -67,13 +103,16 @@ export class Api {
         method,
         headers: { Authorization: `Bearer ${this.#token}`, "Content-Type": "application/json" },
         body: body && JSON.stringify(body),
-        signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
+        signal: signal ? AbortSignal.any([signal, silence.signal]) : silence.signal,
       });
-      reply = await (isFile && response.ok ? response.blob() : response.json());
+      const watched = silence.watch(response);
+      reply = await (isFile && response.ok ? watched.blob() : watched.json());
     } catch {
       signal?.throwIfAborted();
       const message = "this coordinator is out of reach";
       throw new ApiError({ code: "UNREACHABLE", message, retryable: true });
+    } finally {
+      silence.end();
     }
     signal?.throwIfAborted();
     if (response.ok) return reply;
