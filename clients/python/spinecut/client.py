@@ -422,7 +422,7 @@ class Client:
             if format == "parquet":  # It can't be joined from ranges.
                 path = _path("queries", result.id, "rows", format=format)
                 request = Request("GET", path, silence=_DOWNLOAD_SILENCE_SECONDS)
-                return self._cluster.receive(request, ResumingCopy(out))
+                return self._copy(request, ResumingCopy(out))
             for part in self._download(stored, format):
                 write_all(out, part)
 
@@ -456,14 +456,22 @@ class Client:
         copy.headers.update(request.headers)
         request = replace(request, headers=copy.headers)
         while True:
+            try:
+                return self._copy(request, copy)
+            except SpinecutError as error:
+                if error.code != "NO_SUCH_VERSION" or wanted() == version:
+                    raise
+                copy.version = None  # The latest may still start the same.
+
+    def _copy(self, request: Request, copy: ResumingCopy) -> None:
+        """Patience is for failures with no progress between them."""
+        while True:
             copied = copy.size
             try:
                 return self._cluster.receive(request, copy)
             except SpinecutError as error:
-                if error.code == "NO_SUCH_VERSION" and wanted() != version:
-                    copy.version = None  # The latest may still start the same.
-                elif not error.retryable or copy.size == copied:
-                    raise  # Patience is for failures with no progress between them.
+                if not error.retryable or copy.size == copied:
+                    raise
 
     def page(self, id: str, offset: int, limit: int = 1000, *, whole: bool = False) -> Table:
         """Another page of a query's table. Large rows make it shorter than `limit`."""

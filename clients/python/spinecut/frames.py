@@ -1,6 +1,7 @@
 """Rows as an Arrow table and as a pandas DataFrame. Only this module needs those libraries."""
 
 import json
+from contextlib import suppress
 from decimal import Decimal
 
 import pandas as pd
@@ -78,13 +79,23 @@ def _series(field: pa.Field, column: pa.ChunkedArray, kind: str, decimals: bool)
         return pd.Series([_cell(text) for text in column.to_pylist()], dtype=object)
     if pa.types.is_decimal(field.type) and field.type.scale > 0 and not decimals:
         # A cast straight to a float may miss the nearest one.
-        return column.cast(pa.string()).cast(pa.float64()).to_pandas()
+        floats = column.cast(pa.string()).cast(pa.float64()).to_pandas()
+        # The scale may come from another column of that name, and says nothing of these cells.
+        if not (floats.abs().max() >= 2**53 and _are_whole(column.to_pylist())):
+            return floats
+        column = column.cast(pa.decimal256(76, 0))
+        with suppress(pa.ArrowInvalid):
+            column = column.cast(pa.int64())
     if pa.types.is_floating(field.type) and decimals and not _has_nan(column):
         return _long_numbers(column.cast(pa.string()), decimals)
     nullable = {pa.int64(): pd.Int64Dtype(), pa.bool_(): pd.BooleanDtype()}
     return column.to_pandas(
         types_mapper=nullable.get if column.null_count else None, date_as_object=False
     )
+
+
+def _are_whole(numbers: list[Decimal | None]) -> bool:
+    return all(each is None or each == each.to_integral_value() for each in numbers)
 
 
 def _has_nan(column: pa.ChunkedArray) -> bool:
@@ -122,7 +133,7 @@ def _long_numbers(column: pa.ChunkedArray, decimals: bool) -> pd.Series:
     """JSON has no NaN, so it comes as a string. A JSON leaf may come as its node."""
     cells = map(_cell, column.to_pylist())
     numbers = [None if cell is None else Decimal(str(cell)) for cell in cells]
-    if decimals or all(each is None or each == each.to_integral_value() for each in numbers):
+    if decimals or _are_whole(numbers):
         return pd.Series(numbers, dtype=object)
     return pd.Series([None if each is None else float(each) for each in numbers], dtype="float64")
 

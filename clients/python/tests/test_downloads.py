@@ -8,6 +8,8 @@ import uuid
 from decimal import Decimal
 from typing import Literal, get_args
 
+import pyarrow.parquet as pq
+
 from spinecut import Client, Node
 from spinecut.frames import read_stream
 
@@ -156,6 +158,25 @@ class DownloadTest(unittest.TestCase):
             Client(proxy.url, cluster().token).export("many", out, path="/json/_")
         self.assertEqual(proxy.rows_to_cut, 0)
         self.assertTrue(out.getvalue().decode() == self.lines)
+
+    def test_each_step_of_a_parquet_download_renews_the_patience(self) -> None:
+        out = io.BytesIO()
+        with proxy_to(cluster().urls[0]) as proxy:
+            proxy.rows_to_cut = 3
+            client = Client(proxy.url, cluster().token, patience=0)
+            client.download("many", BY_SCORE, out, format="parquet")
+        self.assertEqual(proxy.rows_to_cut, 0)
+        self.assertEqual(pq.read_table(out)["id"].to_pylist(), self.ids)
+
+    def test_long_ids_stay_whole_beside_a_namesake_with_a_fraction(self) -> None:
+        self.client.ingest("kinds", b'[{"id": 7.5, "kind": 1}]', format="json")
+        text = """for $u in /json/_, $k in doc('kinds')/json/_ where $u/kind = $k/kind
+            return [$u/id, $k/kind]"""
+        for first, dtype in ((1234567890123456789, "int64"), (2**70, "object")):
+            users = [{"id": first + each, "kind": 1} for each in range(3)]
+            self.client.ingest("users", json.dumps(users).encode(), format="json")
+            ids = self.client.frame("users", text)["id"]
+            self.assertEqual((list(ids), ids.dtype), ([each["id"] for each in users], dtype))
 
     def test_exports_a_whole_version(self) -> None:
         out = io.BytesIO()
