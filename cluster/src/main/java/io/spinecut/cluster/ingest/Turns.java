@@ -10,12 +10,20 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 /**
  * Lets the appends to a document go one at a time, so that none does its work in vain. Only the
  * commit's check of the base makes them safe.
+ *
+ * <p>The coordinators stand in a line of leases, of which place 0 is the turn. Each leaves its
+ * place only once it has the one ahead, so it isn't passed by those behind it.
  */
 final class Turns {
   private static final Duration LEASE = Duration.ofSeconds(3);
+  private static final Duration RENEWAL = LEASE.dividedBy(3);
   private static final Duration POLL = Duration.ofMillis(25);
+  private static final Duration LONGEST_POLL = Duration.ofMillis(500);
 
-  /** After this an append goes ahead, since the others may be stuck. */
+  /** The places are those before it. Further coordinators vie for the last. */
+  private static final int NO_PLACE = 5;
+
+  /** If the line stands still for so long, an append goes ahead, since the others may be stuck. */
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
   /** Leases are never forgotten, so documents share this many. */
@@ -37,7 +45,7 @@ final class Turns {
     try {
       turn.await(waiting);
     } catch (RuntimeException e) {
-      line.remove(turn);
+      turn.close();
       throw e;
     }
     var _ = peers.concurrency().fork(turn::renew);
@@ -48,6 +56,11 @@ final class Turns {
   final class Turn implements AutoCloseable {
     private final String name;
     private final String holder;
+    private final Concurrency clock = peers.concurrency();
+    private volatile int place = NO_PLACE;
+    private volatile long movedNanos = clock.nanoTime();
+    private long renewedNanos;
+    private boolean hasAsked;
     private volatile boolean closed;
 
     private Turn(String name, String holder) {
@@ -56,17 +69,55 @@ final class Turns {
     }
 
     private void await(Runnable waiting) {
-      Concurrency clock = peers.concurrency();
       Turn first = first();
-      long movedNanos = clock.nanoTime();
-      while (!(first.equals(this) && hold(LEASE))
-          && clock.nanoTime() - movedNanos < PATIENCE.toNanos()) {
+      while (!(first.equals(this) && moveUp()) && waited().compareTo(PATIENCE) < 0) {
         waiting.run();
-        clock.sleep(POLL);
+        clock.sleep(first.equals(this) ? pause() : POLL);
         Turn next = first();
-        movedNanos = next.equals(first) ? movedNanos : clock.nanoTime();
+        movedNanos = next.equals(first) ? Math.max(movedNanos, first.movedNanos) : clock.nanoTime();
         first = next;
       }
+    }
+
+    private Duration waited() {
+      return Duration.ofNanos(clock.nanoTime() - movedNanos);
+    }
+
+    /** Each question is an entry in the catalog's log. Only the next in line delays the appends. */
+    private Duration pause() {
+      long nanos = waited().toNanos() / (place == 1 ? 8 : 2);
+      return Duration.ofNanos(Math.clamp(nanos, POLL.toNanos(), LONGEST_POLL.toNanos()));
+    }
+
+    /** Goes as far as the places ahead are free, and returns whether its turn has come. */
+    private boolean moveUp() {
+      if (!hasAsked) {
+        // Mostly nobody waits.
+        hasAsked = true;
+        var _ = moveTo(1);
+      }
+      while (moveTo(place - 1)) {
+        if (place == 0) {
+          return true;
+        }
+      }
+      if (clock.nanoTime() - renewedNanos > RENEWAL.toNanos()) {
+        renewedNanos = clock.nanoTime();
+        var _ = hold(place, LEASE);
+      }
+      return false;
+    }
+
+    private boolean moveTo(int ahead) {
+      if (!hold(ahead, LEASE)) {
+        return false;
+      }
+      int left = place;
+      var _ = clock.fork(() -> hold(left, Duration.ZERO));
+      place = ahead;
+      movedNanos = clock.nanoTime();
+      renewedNanos = movedNanos;
+      return true;
     }
 
     private Turn first() {
@@ -75,14 +126,15 @@ final class Turns {
 
     private boolean renew() {
       do {
-        peers.concurrency().sleep(LEASE.dividedBy(3));
-      } while (!closed && hold(LEASE));
+        clock.sleep(RENEWAL);
+      } while (!closed && hold(place, LEASE));
       return true;
     }
 
-    private boolean hold(Duration time) {
+    private boolean hold(int at, Duration time) {
       try {
-        return peers.catalog().acquireLease(name, holder, time);
+        return at != NO_PLACE
+            && peers.catalog().acquireLease(at == 0 ? name : name + "-" + at, holder, time);
       } catch (SpinecutException unreachable) {
         return false;
       }
@@ -91,7 +143,7 @@ final class Turns {
     @Override
     public void close() {
       closed = true;
-      var _ = hold(Duration.ZERO);
+      var _ = hold(place, Duration.ZERO);
       line.remove(this);
     }
   }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Runs blocking code one thread at a time, in an order that the seed alone decides. A thread runs
  * until it waits; then the clock jumps to the next thread that is due.
  */
-final class Scheduler {
+public final class Scheduler {
   /** Unwinds the threads of a killed process. It is an Error, so that no handler sees it. */
   static final class Killed extends Error {
     private static final long serialVersionUID = 1;
@@ -52,12 +52,12 @@ final class Scheduler {
   private long steps;
   private @Nullable Throwable bug;
 
-  Scheduler(long seed) {
+  public Scheduler(long seed) {
     random = new SplittableRandom(seed);
   }
 
   /** The thread that made the scheduler. */
-  Program driver() {
+  public Program driver() {
     return driver;
   }
 
@@ -83,7 +83,7 @@ final class Scheduler {
   }
 
   /** Ends every thread, and throws what any of them threw that no failure explains. */
-  void finish() {
+  public void finish() {
     processes.forEach(Program::kill);
     while (processes.stream().anyMatch(process -> !process.strands.isEmpty())) {
       await(1);
@@ -124,7 +124,7 @@ final class Scheduler {
   }
 
   /** One run of a node's program. */
-  final class Program implements Concurrency {
+  public final class Program implements Concurrency {
     private final Set<Strand> strands = new LinkedHashSet<>();
     private boolean alive = true;
     private long pausedUntilNanos;
