@@ -1,7 +1,5 @@
 package io.spinecut.query.operator.order;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.NumberMath;
 import io.spinecut.query.column.Numbers;
@@ -24,6 +22,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedCollection;
+import java.util.StringJoiner;
 import org.pcollections.TreePSet;
 
 /**
@@ -65,13 +64,32 @@ public record ItemSet(
       this(order, width, keep, MAX_ITEMS, 0);
     }
 
-    /** The set of one item that has the same {@link #text}. */
-    public ItemSet joined(ItemSet set) {
-      if (set.tooLarge) {
+    /** For each set, that of one item: its {@link #text}, with a constant between the values. */
+    public Operator<Cells<ItemSet>> joined(Operator<Cells<ItemSet>> sets, Operator<Texts> gap) {
+      return Operator.local(
+          "join items",
+          List.of("cells of cells"),
+          List.of(sets, gap),
+          Support.within(0),
+          frame -> {
+            Cells<ItemSet> cells = frame.get(sets);
+            int first = frame.scratch().next(cells.valid(), 0);
+            String between = first < 0 ? "" : frame.get(gap).get(first);
+            long length = between.codePointCount(0, between.length());
+            return new Cells<>(
+                cells.valid(), row -> joined(cells.values().apply(row), between, length));
+          });
+    }
+
+    private ItemSet joined(ItemSet set, String gap, long length) {
+      if (set.items.size() < 2) {
         return set;
       }
+      if (set.characters - spare + length * (set.items.size() - 1) > MAX_CHARACTERS) {
+        return overflow();
+      }
       List<Datum> item = new ArrayList<>(set.items.getFirst());
-      item.set(width - 1, new Datum.Plain(Answer.Type.STRING, set.text()));
+      item.set(width - 1, new Datum.Plain(Answer.Type.STRING, set.text(gap)));
       return add(empty(), item);
     }
 
@@ -188,31 +206,13 @@ public record ItemSet(
 
   /** The last values of its items, one after another. */
   public String text() {
-    StringBuilder text = new StringBuilder();
-    items.forEach(item -> text.append(item.getLast().text()));
-    return text.toString();
+    return text("");
   }
 
-  /** The same for each row's set, with a constant between them. */
-  public static Operator<Texts> separated(
-      Operator<Cells<ItemSet>> sets, Operator<Texts> separator) {
-    return Operator.local(
-        "separated",
-        List.of(),
-        List.of(sets, separator),
-        frame -> {
-          Cells<ItemSet> cells = frame.get(sets);
-          Texts gaps = frame.get(separator);
-          return Texts.computed(
-              frame.scratch(),
-              row ->
-                  cells.get(row) instanceof ItemSet set
-                      ? String.join(
-                              set.items.size() > 1 ? gaps.get(row) : "",
-                              set.items.stream().map(it -> it.getLast().text()).toList())
-                          .getBytes(UTF_8)
-                      : new byte[0]);
-        });
+  private String text(String gap) {
+    StringJoiner text = new StringJoiner(gap);
+    items.forEach(item -> text.add(item.getLast().text()));
+    return text.toString();
   }
 
   /** The rows on which two sets have an item in common. */

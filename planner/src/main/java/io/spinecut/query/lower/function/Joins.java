@@ -51,7 +51,7 @@ final class Joins {
   private static final String ADVICE =
       "take fewer, with [position() <= 10], or give each item a row";
 
-  /** Each item of a set starts with the separator, unless that is written longer than this. */
+  /** Each item of a set starts with the separator, if that is written, and no longer than this. */
   private static final int LONGEST_COPIED = 256;
 
   private final Text separator;
@@ -138,7 +138,7 @@ final class Joins {
           case Parted parted -> ofParts(context, parted, backward);
           default -> throw new IllegalArgumentException("not a row's own sequence");
         };
-    if (writtenLength() > LONGEST_COPIED) {
+    if (!isCopied()) {
       return new Textual(separatedAtTheEnd(context, sets), sets.present(), false);
     }
     Mask done = Mask.NONE;
@@ -160,21 +160,14 @@ final class Joins {
   }
 
   private Text separatedAtTheEnd(Context context, ItemSets sets) {
-    long gap = writtenLength();
-    var fits =
-        Carrying.test(
-            "fits with gaps of " + gap,
-            sets.cells(),
-            set ->
-                !set.tooLarge()
-                    && set.characters() + gap * (set.items().size() - 1) <= ItemSet.MAX_CHARACTERS);
-    ItemSets.refuse(
-        context,
-        sets.present().and(Mask.of(fits).not()).operator(),
-        sets.union().most(),
-        "string-join",
-        ADVICE);
-    return Text.of(ItemSet.separated(Carrying.where(fits, sets.cells()), separator.whole(context)));
+    var joined = sets.union().joined(sets.cells(), separator.whole(context));
+    return new ItemSets(sets.union(), joined)
+        .checked(context, "string-join", ADVICE)
+        .concatenated();
+  }
+
+  private boolean isCopied() {
+    return separator.constant() != null && writtenLength() <= LONGEST_COPIED;
   }
 
   /** The separator's characters if it stands in the query, and otherwise 0. */
@@ -205,12 +198,13 @@ final class Joins {
   }
 
   private ItemSets inOrder(Context context, Each each, List<SortKey> order, boolean backward) {
-    if (writtenLength() > LONGEST_COPIED
-        || !(OwnGroups.of(context, each) instanceof OwnGroups groups)) {
+    if (!(OwnGroups.of(context, each) instanceof OwnGroups groups)) {
       return alongPath(context, each, order, backward);
     }
     Atom string = join(groups.rows(), each.body(), backward);
-    return groups.joined(byKey().placed(groups.rows(), order, string, backward));
+    return groups.joined(
+        byKey().placed(groups.rows(), order, string, backward),
+        isCopied() ? Strings.EMPTY : separator.whole(context));
   }
 
   private ItemSets alongPath(Context context, Each each, List<SortKey> order, boolean backward) {
@@ -286,15 +280,14 @@ final class Joins {
   private ItemSets placed(Context context, List<SortKey> order, Atom string, boolean backward) {
     Context present = context.where(string.present());
     List<Atom> values = new ArrayList<>(order.stream().map(SortKey::value).toList());
-    List<Atom> parts =
-        List.of(Textual.of(writtenLength() > LONGEST_COPIED ? Text.of("") : separator), string);
+    List<Atom> parts = List.of(Textual.of(isCopied() ? separator : Text.of("")), string);
     values.add(Textual.of(DerivedTexts.join(present, parts, Text.of(""))));
     return ItemSets.singletons(present, union(order, backward), values);
   }
 
   private ItemSet.Union union(List<SortKey> order, boolean backward) {
     // Every item starts with the separator, and the first one's is no part of the result.
-    int spare = writtenLength();
+    int spare = isCopied() ? writtenLength() : 0;
     return new ItemSet.Union(
         SortKey.ordering(backward ? SortKey.reversed(order) : order),
         order.size() + 1,

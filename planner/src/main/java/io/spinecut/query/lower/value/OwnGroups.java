@@ -1,13 +1,14 @@
 package io.spinecut.query.lower.value;
 
+import io.spinecut.query.column.Texts;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Value.Arranged;
 import io.spinecut.query.lower.value.Value.Each;
 import io.spinecut.query.operator.order.ItemSet;
-import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.physical.Field;
+import io.spinecut.query.physical.Operator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -72,10 +73,10 @@ public record OwnGroups(Context owners, Each each, Context rows) {
    * Each owner's union of the sets on its rows, good only to be {@linkplain ItemSets#concatenated
    * concatenated}. That is done where the group is, so a task gets a string for each of its owners.
    */
-  public ItemSets joined(ItemSets sets) {
+  public ItemSets joined(ItemSets sets, Operator<Texts> gap) {
     ItemSet.Union union = sets.union();
     Groups groups = new Groups(rows.where(sets.present()), List.of(owner()));
-    var joined = Carrying.map("join items", groups.carry(union, sets.cells()), union::joined);
+    var joined = union.joined(groups.carry(union, sets.cells()), gap);
     List<Field> key = GroupMembers.fields(owners, List.of(RANK));
     return new ItemSets(
         union,
