@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionTest {
   private static final long SECOND = 1_000_000_000;
@@ -248,6 +249,58 @@ class AdmissionTest {
     beginOverload();
     crowd(10);
     assertThat(admission.enter("ada", 0, COSTLY).turn).isCompleted();
+  }
+
+  /**
+   * The crowd of load/02: 250 users send 1,500 queries a second, of which 15% take a second. One
+   * worker serves all that run in equal shares. The quiet user's queries are all cheap.
+   */
+  @Test
+  @ExpectedToFail("overload: until costly queries have ended, he looks like the median user")
+  void aQuietUserWhoBeginsWithARushIsNotRefusedWithIt() {
+    admission = new Admission(64, 1_024, 1_000, () -> nanos);
+    Random random = new Random(1);
+    var cheap = new QueryCosts.Kind("tiny", 2);
+    List<Job> open = new ArrayList<>();
+    int refused = 0;
+    for (int millis = 0; millis < 10_000; millis += 2) {
+      nanos += SECOND / 500;
+      for (int each = 0; each < 3; each++) {
+        boolean isCostly = random.nextInt(100) < 15;
+        tryToEnter("u" + (int) Math.pow(251, random.nextDouble()), isCostly ? COSTLY : cheap)
+            .ifPresent(ticket -> open.add(new Job(ticket, isCostly ? SECOND : SECOND / 3_000)));
+      }
+      if (millis % 500 == 0) {
+        Optional<Ticket> own = tryToEnter("quiet", cheap);
+        own.ifPresent(ticket -> open.add(new Job(ticket, SECOND / 3_000)));
+        refused += own.isEmpty() ? 1 : 0;
+      }
+      long share = SECOND / 500 / Math.max(1, admission.running());
+      open.removeIf(job -> job.endsWith(share));
+    }
+    assertThat(refused).as("of 20").isZero();
+  }
+
+  private final class Job {
+    private final Ticket ticket;
+    private final long neededNanos;
+    private long hadNanos;
+
+    Job(Ticket ticket, long neededNanos) {
+      this.ticket = ticket;
+      this.neededNanos = neededNanos;
+    }
+
+    boolean endsWith(long share) {
+      boolean isLost = ticket.turn.isCompletedExceptionally() || ticket.eviction.isDone();
+      hadNanos += !isLost && ticket.turn.isDone() ? share : 0;
+      if (!isLost && hadNanos < neededNanos) {
+        return false;
+      }
+      Work work = new Work(Math.min(hadNanos, neededNanos), admission.running() > 1 ? 1 : 0);
+      admission.leave(ticket, isLost ? work.unfinished() : work);
+      return true;
+    }
   }
 
   /** It leaves the line full, of users who have had nothing. */
