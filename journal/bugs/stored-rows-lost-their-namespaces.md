@@ -5,7 +5,7 @@ request's own, where a prefix could mean something else, and if that was JSON th
 
 **Cause.** Rows are read by `serialize`, which leaves out declarations, and only those of one root were copied.
 
-**Fix.** One pass over the tiles' lists of names gathers every declaration of each XML document that is read, and the new root gets them all (`XmlRoot`). Where a prefix or the default has two meanings, the request is refused with
-`AMBIGUOUS_NAMESPACES`. That also refuses sources in which the rows themselves would have been safe.
+**Fix.** One pass over the tiles' lists of names gathers every declaration of each XML document that is read, and the new root gets them all (`XmlRoot`). Where a prefix or the default has two meanings, the request was refused at first.
+Now [`serialize` can declare them](k-10-three-things-are-left-out.md), so each row of such a source does. Where the default varies, a row without one gets `xmlns=""`, since `nest` may put it below a row that has one.
 
-**Test.** `ClusterDerivationTest.namesKeepTheirNamespacesOrAreRefused`, with the trial's cases.
+**Test.** `ClusterDerivationTest.namesKeepTheirNamespaces`, with the trial's cases, and `aPrefixMayHaveTwoMeanings`.

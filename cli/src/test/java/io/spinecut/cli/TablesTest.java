@@ -201,7 +201,6 @@ class TablesTest {
   }
 
   @Test
-  @ExpectedToFail("k/10: serialize leaves out namespace declarations")
   void aSerializedElementDeclaresItsPrefix() throws IOException {
     String file = file("a.xml", "<r xmlns:k='u'><k:a/></r>");
     assertThat(shell().run("eval", file, "serialize(/r/*)").out()).contains("xmlns:k=\"u\"");

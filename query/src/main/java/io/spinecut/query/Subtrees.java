@@ -2,10 +2,12 @@ package io.spinecut.query;
 
 import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.NodeTest;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.StoredCells;
+import io.spinecut.query.operator.text.Serialization.Declaring;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
@@ -86,6 +88,18 @@ public final class Subtrees implements PrimitiveIterator.OfLong {
   public static Query mapped(Query query, String function) {
     return query.within(it ->
         new Expr.SimpleMap(it.position(), it, call(function, new Expr.ContextItem(it.position()))));
+  }
+
+  /** The query with another function in the last call of {@code serialize} that its text has. */
+  public static Query declaring(Query query, Declaring declaring) {
+    int position = query.text().lastIndexOf(Declaring.ITS_SCOPE.function());
+    return query.within(it -> renamed(it, position, declaring.function()));
+  }
+
+  private static Expr renamed(Expr expr, int position, String function) {
+    return expr instanceof Expr.Call call && call.position() == position
+        ? new Expr.Call(position, function, call.arguments())
+        : Exprs.map(expr, it -> renamed(it, position, function));
   }
 
   private static Expr withoutElements(Expr nodes) {

@@ -8,6 +8,7 @@ import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.NodeTest;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.model.Answer;
+import io.spinecut.query.operator.text.Serialization.Declaring;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.tree.DocumentName;
@@ -57,8 +58,8 @@ public final class WholeNodes {
   }
 
   /** Has the text of each item. It fails with {@code TYPE_ERROR} at one that is no element. */
-  public Query serialized() {
-    return asTable(Subtrees.mapped(query, "serialize"));
+  public Query serialized(Declaring declaring) {
+    return asTable(Subtrees.mapped(query, declaring.function()));
   }
 
   /** Empty if none of these columns can have such a node. */

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -207,6 +208,22 @@ class SubtreesTest {
               <t xmlns="d" xmlns:p="3"><p:u xmlns:z="4"/></t>
               <t xmlns="d" xmlns:p="1" k="v"/>
               """);
+    }
+  }
+
+  @Test
+  void soDoesOneThatIsSerializedFarBelowThem() {
+    String chain =
+        IntStream.range(0, 20_000)
+            .mapToObj(level -> "<a xmlns:p%d='%d'>".formatted(level % 2, level))
+            .collect(Collectors.joining("", "", "<b/>" + "</a>".repeat(20_000)));
+    for (int chunkBytes : List.of(5_000, 1 << 20)) {
+      assertThat(strings(ingest(chain, Format.XML, chunkBytes), "//b/serialize(.)"))
+          .containsExactly("<b xmlns:p0=\"19998\" xmlns:p1=\"19999\"/>");
+      LocalDocument crowded =
+          ingest(chain.replaceAll("p.='(\\d+)", "p$1='urn:$1"), Format.XML, chunkBytes);
+      assertThatThrownBy(() -> strings(crowded, "//b/serialize(.)"))
+          .hasMessageContaining("serialize gives at most");
     }
   }
 

@@ -52,6 +52,13 @@ public final class Recording {
     bytes.write(part.bytes(), part.start(), part.end());
   }
 
+  /** Adds a namespace declaration of the element just opened. It is written as an attribute is. */
+  public void declare(String name, String namespace) {
+    open(opening(new Label(NodeKind.ATTRIBUTE, name, JsonType.NONE)));
+    add(Slice.of(namespace));
+    close();
+  }
+
   public void close() {
     bytes.write(CLOSING, 0, 1);
   }

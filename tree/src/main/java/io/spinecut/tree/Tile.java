@@ -2,6 +2,7 @@ package io.spinecut.tree;
 
 import io.spinecut.tree.bits.Bits;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -91,6 +92,11 @@ public interface Tile {
 
   /** Visits each namespace declaration: its name, such as {@code xmlns:p}, and its value. */
   void forEachNamespace(BiConsumer<String, String> visitor);
+
+  /** The same declarations, by the row that their element has in the expanded view. */
+  default Map<Integer, Map<String, String>> namespacesByRow() {
+    return expanded().namespacesByRow();
+  }
 
   /** The values of one attribute, on the rows of its elements, or null if no row here has it. */
   @Nullable ValueColumn attribute(String name);

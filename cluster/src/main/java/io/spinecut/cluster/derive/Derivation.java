@@ -5,6 +5,7 @@ import io.spinecut.cluster.rounds.proto.Frame;
 import io.spinecut.cluster.storage.proto.Origin;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
+import io.spinecut.query.operator.text.Serialization.Declaring;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.tree.DocumentName;
 import java.util.List;
@@ -19,8 +20,8 @@ public interface Derivation {
     /** The same for each that a name in the query stands for. */
     List<Boolean> areXml(DocumentName name);
 
-    /** The tags of the new root, if the rows are XML. */
-    Frame root();
+    /** The new root, if the rows are XML. */
+    Root root();
 
     /** The query's first row, if it has one. */
     Answer first(Query query);
@@ -30,6 +31,9 @@ public interface Derivation {
 
     Shelf shelf();
   }
+
+  /** A new document's root, and the namespaces that it leaves its rows to declare. */
+  record Root(Frame frame, Declaring rows) {}
 
   /** What it has found, and advice for the user. */
   record Outcome(Origin.Builder origin, List<String> hints) {}

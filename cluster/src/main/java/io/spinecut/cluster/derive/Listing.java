@@ -79,9 +79,11 @@ public final class Listing implements Derivation {
                 source.areXml(name).stream()
                     .map(Listing::documentNode)
                     .collect(Collectors.toSet()));
-    if (startsAsXml(nodes.kinds(), source)
-        && storeElements(nodes, source) instanceof Query.Result xml) {
-      return draft(xml, source.root(), source, crew);
+    if (startsAsXml(nodes.kinds(), source)) {
+      Root root = source.root();
+      if (storeElements(nodes, root, source) instanceof Query.Result xml) {
+        return draft(xml, root.frame(), source, crew);
+      }
     }
     return draft(storeValues(nodes, source), LINES, source, crew);
   }
@@ -126,9 +128,9 @@ public final class Listing implements Derivation {
   }
 
   /** Null if other nodes turn out to be among them. */
-  private static Query.@Nullable Result storeElements(WholeNodes nodes, Source source) {
+  private static Query.@Nullable Result storeElements(WholeNodes nodes, Root root, Source source) {
     try {
-      return source.store(nodes.serialized());
+      return source.store(nodes.serialized(root.rows()));
     } catch (SpinecutException e) {
       if (nodes.kinds().size() == 1 || !e.code().equals("TYPE_ERROR")) {
         throw e;

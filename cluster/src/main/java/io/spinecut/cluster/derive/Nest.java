@@ -10,7 +10,9 @@ import io.spinecut.cluster.storage.proto.Origin;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.table.JsonCells;
 import io.spinecut.query.Query;
+import io.spinecut.query.Subtrees;
 import io.spinecut.query.model.Answer;
+import io.spinecut.query.operator.text.Serialization.Declaring;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.results.rows.Column;
@@ -81,9 +83,9 @@ public final class Nest implements Derivation {
       throw SpinecutException.invalid(
           "BAD_REQUEST", "XML rows go straight into their parents, so their children take no key");
     }
-    Frame frame = source.isXml() ? source.root() : ARRAY;
+    Root root = source.isXml() ? source.root() : new Root(ARRAY, Declaring.NOTHING);
     String key = source.isXml() ? "" : JsonCells.quoted(children.orElse(DEFAULT_CHILDREN));
-    Query.Result result = read(source, query);
+    Query.Result result = read(source, Subtrees.declaring(query, root.rows()));
     StoredTable table = Objects.requireNonNull(result.table());
     if (table.rows() == 0) {
       throw bad("the path selects no rows", result);
@@ -100,7 +102,8 @@ public final class Nest implements Derivation {
       requireFreeKey(source);
     }
     if (pairAsWritten(source, table.columns())) {
-      table = Objects.requireNonNull(read(source, listing(" ! string()")).table());
+      Query written = Subtrees.declaring(listing(" ! string()"), root.rows());
+      table = Objects.requireNonNull(read(source, written).table());
     }
     try (var nesting =
         new Nesting(
@@ -110,7 +113,7 @@ public final class Nest implements Derivation {
             table.blocks(),
             source.shelf(),
             key)) {
-      long orphans = nesting.run(frame).getOrphans();
+      long orphans = nesting.run(root.frame()).getOrphans();
       return new Outcome(
           Origin.newBuilder().setRows(table.rows()).setOrphans(orphans), result.hints());
     }

@@ -5,7 +5,6 @@ import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.ingest.Exports;
 import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.cluster.rounds.Crew;
-import io.spinecut.cluster.rounds.proto.Frame;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
 import io.spinecut.query.Query;
@@ -67,7 +66,7 @@ final class StoredSource implements Derivation.Source, AutoCloseable {
   }
 
   @Override
-  public Frame root() {
+  public Derivation.Root root() {
     XmlRoot root = new XmlRoot();
     for (Version version : inXml()) {
       AtomicReference<Vocabulary.Found> found = new AtomicReference<>();
@@ -78,7 +77,7 @@ final class StoredSource implements Derivation.Source, AutoCloseable {
               Page.FIRST);
       root.add(exports.emptyRoot(version), Objects.requireNonNull(found.get()).declarations());
     }
-    return root.frame();
+    return root.finish();
   }
 
   @Override

@@ -6,9 +6,10 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.source.Output;
 import io.spinecut.formats.xml.XmlWriter;
 import io.spinecut.query.operator.sink.Vocabulary;
+import io.spinecut.query.operator.text.Serialization.Declaring;
 import io.spinecut.tree.Slice;
-import io.spinecut.tree.error.SpinecutException;
 import java.io.ByteArrayOutputStream;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,9 +17,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * The root of a new XML document: a copy of its first source's. Rows come without their namespace
- * declarations, so this declares all that the sources do. That keeps every name's meaning, unless a
- * prefix has several.
+ * The root of a new XML document: a copy of its first source's. It declares all that the sources
+ * do, so that the rows need not. Where a prefix has several meanings, each row declares its own.
  */
 final class XmlRoot {
   /** An attribute, as an export writes it. */
@@ -29,12 +29,13 @@ final class XmlRoot {
   /** By the name of the declaration. */
   private final Map<String, String> namespaces = new TreeMap<>();
 
+  private final Set<String> ambiguous = new HashSet<>();
   private String tag = "";
 
   /** Takes one source's root as an empty element, and all that the source declares. */
   void add(String emptyRoot, Vocabulary.Bounded<Vocabulary.Declaration> declared) {
     if (!declared.isComplete()) {
-      throw ambiguous("the source has thousands of different namespace declarations");
+      ambiguous.add(DEFAULT); // Any may be.
     }
     if (tag.isEmpty()) {
       tag = emptyRoot.substring(1, emptyRoot.length() - "/>".length());
@@ -53,27 +54,30 @@ final class XmlRoot {
 
   private void bind(String name, String namespace) {
     if (!namespaces.computeIfAbsent(name, _ -> namespace).equals(namespace)) {
-      throw ambiguous("'" + name + "' is not the same throughout the source");
+      ambiguous.add(name);
     }
-  }
-
-  private static SpinecutException ambiguous(String cause) {
-    return SpinecutException.invalid(
-        "AMBIGUOUS_NAMESPACES",
-        cause
-            + ", so an element that is moved could change its namespace. 'export --path' writes each with its own declarations");
   }
 
   private static Set<String> attributesOf(String tag) {
     return ATTRIBUTE.matcher(tag).results().map(it -> it.group(1)).collect(Collectors.toSet());
   }
 
-  Frame frame() {
+  Derivation.Root finish() {
+    return new Derivation.Root(
+        frame(),
+        ambiguous.isEmpty()
+            ? Declaring.NOTHING
+            : ambiguous.contains(DEFAULT)
+                ? Declaring.ITS_SCOPE_AND_A_DEFAULT
+                : Declaring.ITS_SCOPE);
+  }
+
+  private Frame frame() {
     var head = new ByteArrayOutputStream();
     Output out = new Output(head).write('<').write(tag);
     Set<String> present = attributesOf(tag);
     namespaces.forEach((name, namespace) -> {
-      if (!present.contains(name) && !namespace.isEmpty()) {
+      if (ambiguous.isEmpty() && !present.contains(name) && !namespace.isEmpty()) {
         new XmlWriter(out).namespace(name, Slice.of(namespace));
       }
     });

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nests rows, and stores answers as documents, through the HTTP API. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -109,7 +108,7 @@ class ClusterDerivationTest {
   }
 
   @Test
-  void namesKeepTheirNamespacesOrAreRefused() {
+  void namesKeepTheirNamespaces() {
     admin.ingest(
         "inner",
         "<r>" + "<f/>".repeat(20_000) + "<w xmlns:k='u&amp;k'><c id='1' k:a='1'/></w></r>");
@@ -121,14 +120,17 @@ class ClusterDerivationTest {
 
     admin.ingest("other", "<r xmlns='d' xmlns:k='other'><c xmlns='d'/></r>");
     into("other", "moved", "//c").expect(201);
-    assertThat(into("other", "moved", "doc('inner')//c").refusal(400))
-        .isEqualTo("AMBIGUOUS_NAMESPACES");
-    admin.ingest("other", "<r a=' xmlns=\"d\"'><c xmlns='d'/><c/></r>");
-    assertThat(into("other", "moved", "//c").refusal(400)).isEqualTo("AMBIGUOUS_NAMESPACES");
+    into("other", "moved", "doc('inner')//c").expect(201);
+    assertThat(content("moved").replace('"', '\''))
+        .isEqualTo(
+            "<r xmlns='d' xmlns:k='other'><c xmlns='' xmlns:k='u&amp;k' id='1' k:a='1'/></r>");
+    admin.ingest("other", "<r a=' xmlns=\"d\"'><c xmlns='d' id='1'/><c up='1'/></r>");
+    nest("other", "moved", Map.of("rows", "//c", "id", "@id", "parent", "@up")).expect(201);
+    assertThat(content("moved").replace('"', '\''))
+        .endsWith("><c xmlns='d' id='1'><c xmlns='' up='1'/></c></r>");
   }
 
   @Test
-  @ExpectedToFail("refused sources: rows are read without their namespace declarations")
   void aPrefixMayHaveTwoMeanings() {
     String text = "<r><c xmlns:k=\"u\" k:a=\"1\"/><c xmlns:k=\"v\" k:a=\"2\"/></r>";
     admin.ingest("twice", text);

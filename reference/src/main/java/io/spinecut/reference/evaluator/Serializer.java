@@ -2,10 +2,13 @@ package io.spinecut.reference.evaluator;
 
 import static java.util.stream.Collectors.joining;
 
+import io.spinecut.query.logical.Axis;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** {@code serialize}, by recursion and with none of the product's writers. */
 final class Serializer {
@@ -17,7 +20,17 @@ final class Serializer {
     if (node.kind != NodeKind.ELEMENT && node.kind != NodeKind.DOCUMENT) {
       throw SpinecutException.invalid("TYPE_ERROR", "serialize takes an element");
     }
-    return text(node);
+    return alone(node);
+  }
+
+  /** An element that is taken out of its document declares all that is in scope. */
+  private static String alone(TreeNode node) {
+    if (node.kind != NodeKind.ELEMENT || node.jsonType != JsonType.NONE) {
+      return text(node);
+    }
+    Map<String, String> scope = new LinkedHashMap<>();
+    node.along(Axis.ANCESTOR_OR_SELF).reversed().forEach(it -> scope.putAll(it.declarations));
+    return element(node, scope);
   }
 
   /** The start of an array's, an object's or their document's text: more than a page shows. */
@@ -28,22 +41,33 @@ final class Serializer {
   private static String text(TreeNode node) {
     return switch (node.kind) {
       case ELEMENT ->
-          node.jsonType == JsonType.NONE ? element(node) : json(node, Integer.MAX_VALUE);
+          node.jsonType == JsonType.NONE
+              ? element(node, node.declarations)
+              : json(node, Integer.MAX_VALUE);
       case TEXT -> inContent(node.content);
       case COMMENT -> "<!--" + node.content + "-->";
       case PROCESSING_INSTRUCTION -> "<?" + node.name + " " + node.content + "?>";
-      case ATTRIBUTE -> " %s=\"%s\"".formatted(node.name, inAttribute(node.content));
+      case ATTRIBUTE -> attribute(node.name, node.content);
       default -> children(node);
     };
+  }
+
+  private static String attribute(String name, String value) {
+    return " %s=\"%s\"".formatted(name, inAttribute(value));
   }
 
   private static String children(TreeNode node) {
     return node.children.stream().map(Serializer::text).collect(joining());
   }
 
-  private static String element(TreeNode node) {
+  private static String element(TreeNode node, Map<String, String> declarations) {
     String start =
-        "<" + node.name + node.attributes.stream().map(Serializer::text).collect(joining());
+        "<"
+            + node.name
+            + declarations.entrySet().stream()
+                .map(it -> attribute(it.getKey(), it.getValue()))
+                .collect(joining())
+            + node.attributes.stream().map(Serializer::text).collect(joining());
     return start + (node.children.isEmpty() ? "/>" : ">" + children(node) + "</" + node.name + ">");
   }
 
@@ -59,7 +83,7 @@ final class Serializer {
                 || (it.kind == NodeKind.ELEMENT && it.jsonType == JsonType.NONE))) {
       throw Values.typeError("a new element takes XML elements and text");
     }
-    return nodes.stream().map(Serializer::text).collect(joining());
+    return nodes.stream().map(Serializer::alone).collect(joining());
   }
 
   static String spaced(List<Object> items) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.NodeKind;
+import java.util.LinkedHashMap;
 
 /** Builds a tree from events in document order. Adjacent text merges, and empty text is no node. */
 final class TreeBuilder {
@@ -23,6 +24,11 @@ final class TreeBuilder {
     TreeNode attribute = new TreeNode(NodeKind.ATTRIBUTE, name, JsonType.NONE, current);
     attribute.content = value;
     current.attributes.add(attribute);
+  }
+
+  void declare(String name, String namespace) {
+    current.declarations = new LinkedHashMap<>(current.declarations);
+    current.declarations.put(name, namespace);
   }
 
   void text(String text) {

@@ -27,6 +27,7 @@ public final class TreeNode {
   final List<TreeNode> attributes = new ArrayList<>(0);
   final List<TreeNode> children = new ArrayList<>(0);
   String content = "";
+  Map<String, String> declarations = Map.of();
 
   /** The position after the last node below this one. */
   int end;

@@ -70,6 +70,8 @@ public final class TreeReader {
       String name = xml.getAttributeLocalName(i);
       if (!name.equals("xmlns") && !name.startsWith("xmlns:")) {
         tree.attribute(name, xml.getAttributeValue(i));
+      } else {
+        tree.declare(name, xml.getAttributeValue(i));
       }
     }
   }

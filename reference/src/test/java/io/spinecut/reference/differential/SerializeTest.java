@@ -53,6 +53,16 @@ class SerializeTest {
   }
 
   @Test
+  void xmlWithNamespaces() {
+    check(
+        """
+        <r xmlns='d' xmlns:p='1&amp;'><a xmlns:q='2' q:k=''><a xmlns=''><b xmlns:p='3'>x</b><p:b/></a>
+        <b>y</b></a><b>z</b><c xmlns:p='1&amp;'><d><a/><q:e xmlns:q='4'><f/></q:e></d><b/></c></r>\
+        """,
+        Notation.XML);
+  }
+
+  @Test
   void json() {
     check(
         """

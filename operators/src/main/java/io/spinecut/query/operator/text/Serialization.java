@@ -24,22 +24,46 @@ import java.util.function.IntFunction;
  * a {@link Recording} of each side of the hole.
  */
 public final class Serialization extends TextScan<byte[], Texts> {
+  /** What an element of XML declares. */
+  public enum Declaring {
+    /** For JSON, and for an element that goes where all is declared. */
+    NOTHING("text of a row"),
+    /** The outermost has every namespace in scope, and the others their own declarations. */
+    ITS_SCOPE("serialize"),
+    /** The same with {@code xmlns=""} if it has no default, so that it can go below any element. */
+    ITS_SCOPE_AND_A_DEFAULT("text of a row with a default namespace");
+
+    private final String function;
+
+    Declaring(String function) {
+      this.function = function;
+    }
+
+    /** The name of the function that does so. A query can write only {@code serialize}. */
+    public String function() {
+      return function;
+    }
+  }
+
   private static final byte[] NOTHING = {};
 
   private final int mostRecorded;
   private final Codes codes;
+  private final boolean declares;
 
   /**
    * @param wanted elements, or the document node
    * @param mostBytes a text that is longer than this is right only so far
    */
-  public Serialization(Operator<long[]> wanted, int mostBytes, Codes codes) {
+  public Serialization(Operator<long[]> wanted, int mostBytes, Codes codes, Declaring declaring) {
     super(
         "serialization",
         codes.isEmpty() ? mostBytes : List.of(mostBytes, codes),
         new Source(
             Nodes.labelled(Subtrees.ROWS),
-            Strings.EMPTY,
+            declaring == Declaring.NOTHING
+                ? Strings.EMPTY
+                : new NamespaceScan(mostBytes, declaring == Declaring.ITS_SCOPE_AND_A_DEFAULT),
             StringValues.Change.NONE,
             wanted,
             Scans.any(Axis.ANCESTOR, wanted),
@@ -47,10 +71,12 @@ public final class Serialization extends TextScan<byte[], Texts> {
         NOTHING);
     this.mostRecorded = Recording.GROWTH * (mostBytes + 1);
     this.codes = codes;
+    this.declares = declaring != Declaring.NOTHING;
   }
 
   private Subtrees subtrees(Frame frame) {
-    return new Subtrees(frame.tile(), mostRecorded, label -> codes.read(frame::document, label));
+    return new Subtrees(
+        frame.tile(), mostRecorded, label -> codes.read(frame::document, label), declares);
   }
 
   @Override
@@ -80,8 +106,16 @@ public final class Serialization extends TextScan<byte[], Texts> {
     frame.tile().ranks(ranks);
     byte[] inHole = frame.boundary(this).inside().before();
     var player = Recording.Player.create();
+    Texts scopes = frame.get(source.values());
+    Slice scope = new Slice();
     IntFunction<byte[]> write =
-        row -> Bits.get(wanted, row) ? player.play(subtrees.below(ranks[row], inHole)) : NOTHING;
+        row -> {
+          if (!Bits.get(wanted, row)) {
+            return NOTHING;
+          }
+          scopes.read(row, scope);
+          return player.play(subtrees.below(ranks[row], inHole, scope));
+        };
     return Texts.of(frame.scratch(), new Kept(frame.scratch().rows(), write), false);
   }
 

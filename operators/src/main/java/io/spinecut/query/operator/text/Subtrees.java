@@ -13,6 +13,7 @@ import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class Subtrees {
   static final LabelTest ROWS =
       LabelTest.of(EnumSet.complementOf(EnumSet.of(NodeKind.HOLE)).toArray(NodeKind[]::new));
-  private static final int SPARE_ROWS = 128;
+  static final int SPARE_ROWS = 128;
 
   private final Tile tile;
   private final int mostBytes;
   private final UnaryOperator<Label> reading;
+  private final Map<Integer, Map<String, String>> declarations;
   private final char[] depths;
   private final long[] ranks;
   private final int[] codes;
@@ -41,7 +43,8 @@ final class Subtrees {
   private int afterLast;
 
   /** {@code reading} gives a stored label as it is to be written. */
-  Subtrees(Tile view, int mostBytes, UnaryOperator<Label> reading) {
+  Subtrees(Tile view, int mostBytes, UnaryOperator<Label> reading, boolean declares) {
+    this.declarations = declares ? view.namespacesByRow() : Map.of();
     this.reading = reading;
     this.tile = view.expanded();
     this.mostBytes = mostBytes;
@@ -60,7 +63,7 @@ final class Subtrees {
     }
   }
 
-  private static char[] depths(Tile tile, int room) {
+  static char[] depths(Tile tile, int room) {
     long[] opens = new long[Bits.words(2 * room)];
     tile.parentheses(opens);
     char[] depths = new char[room];
@@ -74,23 +77,25 @@ final class Subtrees {
 
   /** All, if there is no hole. */
   byte[] beforeHole() {
-    return recording(0, tile.hole() < 0 ? tile.rows() : tile.hole(), -1, new byte[0]);
+    return recording(0, tile.hole() < 0 ? tile.rows() : tile.hole(), -1, new byte[0], null);
   }
 
   byte[] afterHole() {
-    return recording(tile.hole(), tile.rows(), -1, new byte[0]);
+    return recording(tile.hole(), tile.rows(), -1, new byte[0], null);
   }
 
-  /** The subtree of the node with a {@linkplain Tile#rank rank}. */
-  byte[] below(long rank, byte[] inHole) {
+  /**
+   * The subtree of the node with a {@linkplain Tile#rank rank}, which declares its {@code scope}.
+   */
+  byte[] below(long rank, byte[] inHole, Slice scope) {
     boolean follows =
         afterLast + 1 < tile.rows() && ranks[afterLast] <= rank && rank < ranks[afterLast + 1];
     int row = follows ? afterLast : Searches.lastAtMost(ranks, tile.rows(), rank);
-    return recording(row, tile.rows(), depths[row], inHole);
+    return recording(row, tile.rows(), depths[row], inHole, scope);
   }
 
   /** Some rows, each with the closes that follow it, until no node is open below a depth. */
-  private byte[] recording(int from, int to, int depth, byte[] inHole) {
+  private byte[] recording(int from, int to, int depth, byte[] inHole, @Nullable Slice scope) {
     int row = from;
     for (;
         row < to && (row == from || depths[row] > depth) && recording.size() < mostBytes;
@@ -103,6 +108,11 @@ final class Subtrees {
         }
         recording.open(openings[codes[row]]);
         open++;
+      }
+      if (row == from && scope != null) {
+        recording.add(scope);
+      } else if (!declarations.isEmpty()) {
+        declarations.getOrDefault(row, Map.of()).forEach(recording::declare);
       }
       if (label.kind() == NodeKind.HOLE) {
         recording.add(Utf8.view(inHole));

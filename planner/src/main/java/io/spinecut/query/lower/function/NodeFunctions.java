@@ -23,6 +23,8 @@ import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.operator.scalar.InDocuments;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.Serialization;
+import io.spinecut.query.operator.text.Serialization.Declaring;
+import io.spinecut.tree.JsonType;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -40,13 +42,15 @@ final class NodeFunctions {
         "has-children",
         (context, value) ->
             Truth.of(Atoms.truth(context, ofNode(context, value, NodeFunctions::hasChildren))));
-    library.add(
-        "serialize",
-        (context, value) ->
-            Atoms.apply(
-                context,
-                ofNode(context, value, NodeFunctions::serialize),
-                (_, atom) -> Textual.of(Atoms.text(atom))));
+    for (Declaring declaring : Declaring.values()) {
+      library.add(
+          declaring.function(),
+          (context, value) ->
+              Atoms.apply(
+                  context,
+                  ofNode(context, value, (inner, self) -> serialize(inner, self, declaring)),
+                  (_, atom) -> Textual.of(Atoms.text(atom))));
+    }
     library.addOfItem("base-uri", (context, value) -> documentName(context, value, Labels.ROWS));
     library.addOfItem(
         "document-uri", (context, value) -> documentName(context, value, Labels.DOCUMENT));
@@ -87,7 +91,7 @@ final class NodeFunctions {
     return Truth.of(Mask.of(Labels.CHILDREN).scan(Axis.CHILD));
   }
 
-  static Atom serialize(Context context, Nodes self) {
+  static Atom serialize(Context context, Nodes self, Declaring declaring) {
     Mask containers = self.attribute() == null ? Mask.of(Labels.CONTAINERS) : Mask.NONE;
     context.check(
         containers.not(), "TYPE_ERROR", "serialize takes an element: use string() on other nodes");
@@ -97,9 +101,14 @@ final class NodeFunctions {
         nested,
         "NESTED_SUBTREES",
         "this node is inside another that is serialized, and writing each whole is quadratic: use outermost(...)");
+    boolean hasXml =
+        context.compilation().profile().mayHaveType(Labels.ELEMENTS.toTest(), JsonType.NONE);
     var text =
         new Serialization(
-            asked.and(nested.not()).operator(), Text.MAX_BYTES, CodeColumns.below(context));
+            asked.and(nested.not()).operator(),
+            Text.MAX_BYTES,
+            CodeColumns.below(context),
+            hasXml ? declaring : Declaring.NOTHING);
     var tooLong = Strings.longerThan(Text.MAX_BYTES, text);
     context.check(
         Mask.of(tooLong),

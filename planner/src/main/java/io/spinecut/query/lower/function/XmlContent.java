@@ -15,6 +15,7 @@ import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.operator.text.Serialization.Declaring;
 import io.spinecut.query.physical.Constant;
 import io.spinecut.query.rewrite.NewElements;
 import io.spinecut.query.syntax.Constructors;
@@ -67,7 +68,7 @@ final class XmlContent {
     return Sequences.choose(
         texts,
         escaped(ofTexts, Atoms.valueOf(ofTexts, self), false),
-        NodeFunctions.serialize(rows.where(elements), self));
+        NodeFunctions.serialize(rows.where(elements), self, Declaring.ITS_SCOPE));
   }
 
   private static Atom joined(Context context, Value items, String separator) {

@@ -11,6 +11,7 @@ import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.Serialization;
+import io.spinecut.query.operator.text.Serialization.Declaring;
 import io.spinecut.query.operator.text.TextUse;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Field.NodeCase;
@@ -52,7 +53,7 @@ final class References {
     Codes codes = CodeColumns.below(context);
     if (!context.compilation().showsWholeValues()) {
       Function<Mask, Operator<Texts>> start =
-          rows -> new Serialization(rows.operator(), NodeCase.TEXT_BYTES, codes);
+          rows -> new Serialization(rows.operator(), NodeCase.TEXT_BYTES, codes, Declaring.NOTHING);
       return new NodeCase(
           present.operator(),
           start.apply(shown),
@@ -70,7 +71,8 @@ final class References {
                 + " others that are listed, and writing each whole is")
             + " quadratic: list outermost(...), or some members of each, as in [$x/id, $x/text]");
     Operator<Texts> text =
-        new Serialization(shown.and(nested.not()).operator(), Text.MAX_BYTES, codes);
+        new Serialization(
+            shown.and(nested.not()).operator(), Text.MAX_BYTES, codes, Declaring.NOTHING);
     return new NodeCase(present.operator(), text, Whole.EVERYTHING, _ -> text, null, Codes.NONE);
   }
 

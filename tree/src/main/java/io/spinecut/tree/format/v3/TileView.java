@@ -14,6 +14,7 @@ import io.spinecut.tree.format.v3.TileHeader.Count;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -156,6 +157,11 @@ abstract sealed class TileView implements Tile permits UnfoldedTile, ExpandedTil
   @Override
   public final void forEachNamespace(BiConsumer<String, String> visitor) {
     stored.forEachNamespace(visitor);
+  }
+
+  @Override
+  public final Map<Integer, Map<String, String>> namespacesByRow() {
+    return stored.namespaces().byRow(expanded());
   }
 
   @Override
