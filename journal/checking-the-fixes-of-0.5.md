@@ -71,7 +71,6 @@ Again most of those were in the fixes themselves. Their recorded loads broke no 
 **Could answer wrongly**
 
 - Three on timestamps and dates were bugs: see [timestamps/01](bugs/timestamps-01-text-and-instants.md) and [dates/01](bugs/dates-01-a-time-for-a-date.md).
-- *Seen:* a column `version` sorts as 3.10, 3.1, 3.11, 3.9.
 
 **Could fail or hang**
 

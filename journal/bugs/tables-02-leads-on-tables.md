@@ -15,8 +15,11 @@
 
 **Wrong guess.** Keeping the codes under an append of JSON turned its numbers into strings, nested ones too (queries10/08).
 
-**Open.** Under any other name, `3.1` and `3.10` are one number. Taking a last zero among fractions of several lengths for a sign of codes would split the prices `12.5` and `12.50` instead.
+**Numberings.** Under any other name, `3.1` and `3.10` were still one number, and even as codes they sorted 3.10, 3.1, 3.11, 3.9. A last zero among fractions of several lengths is too weak a sign, since it would split the prices `12.5` and `12.50`.
+`Fractions` asks for a tenth beside a one-digit fraction of the same whole part, in a file with nothing that only amounts have. `Numberings` orders such a column by its parts. `max` and the bound `3.9` take numbers, so they are refused with a rewrite.
 
-**Cost.** The two new refusals. Nothing was timed.
+**Open.** `2.5` and `2.50` under a name that says nothing are one number, and so are `3.1` and `3.10` if no one file has both kinds. No fix is possible: two files of prices from different programs have the same cells.
 
-**Tests.** `CodeColumnsTest`, of which `andUnderAnyOtherName` is expected to fail, `CsvHeadingTest`, `TablesTest` and `lookalikes.jsonl.xq`.
+**Cost.** The new refusals, and one more look at each number of CSV. Nothing was timed.
+
+**Tests.** `CodeColumnsTest`, of which `andWhateverTheirDigits` is expected to fail, `CsvHeadingTest`, `TablesTest` and `lookalikes.jsonl.xq`.

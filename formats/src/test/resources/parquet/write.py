@@ -57,6 +57,11 @@ indexed.rename_axis(None).to_parquet("index-without-a-name.parquet")
 pq.write_table(pa.table(indexed).slice(1), "index-of-other-rows.parquet")
 huge = {"i": pl.Int128, "u": pl.List(pl.UInt128), "b": pl.Binary}
 pl.DataFrame([[-(2**127) + 1], [[2**128 - 2]], [bytes(16)]], huge).write_parquet("huge.parquet")
+short = {
+    "single": pa.array([123456792.0, 1e20, 1234567.9], pa.float32()),
+    "half": pa.array([0.1, 65504, -2.3], pa.float32()).cast(pa.float16()),
+}
+pq.write_table(pa.table(short), "short-floats.parquet", store_schema=False)
 # The infinities as DuckDB writes them.
 ends = {
     "day": pa.array([2**31 - 1, 1 - 2**31], pa.date32()),

@@ -53,6 +53,10 @@ class CsvHeadingTest {
           country,1950,2020/Peru,5,6 ~ {'country':'Peru','1950':5,'2020':6}
           co2,10,20/1,2,3 ~ {'co2':1,'10':2,'20':3}
           word,sort/word,noun ~ {'word':'word','sort':'noun'}
+          id, town/1,"Rome, NY" ~ {'id':1,'town':'Rome, NY'}
+          id, town/1, "Rome, NY" ~ {'id':1,'town':'Rome, NY'}
+          word/the/word ~ {'word':'the'}{'word':'word'}
+          n,firm,m/10,A,1/20,B,7/30,Total,4 ~ {'n':10,'firm':'A','m':1}{'n':20,'firm':'B','m':7}{'n':30,'firm':'Total','m':4}
           sep=,/land,2020/x,5 ~ {'land':'x','2020':5}
           sep=,/tags/a;b/c;d ~ {'tags':'a;b'}{'tags':'c;d'}
           sep=,/in|out,n/x|y,3 ~ {'in|out':'x|y','n':3}
@@ -125,6 +129,23 @@ class CsvHeadingTest {
   @ExpectedToFail("answers9/05: this heading looks just like the row setosa,0")
   void aHeadingThatCouldBeARowIsRead() {
     assertThat(Converted.of(CSV, false, "species,0\nsetosa,50\n").outcome()).doesNotStartWith("!");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          day,k,n/2024-01-05,x,7/2024-01-09,y,5/2024-01-31,Total,12 ~ totals
+          area,k,n/East,x,7/East,y,5/East,Subtotal,12 ~ totals
+          n,k/7,x/5,y/12,Total ~ totals
+          k,n/x,6.99995/y,5e-05/Total,7 ~ totals
+          k,n/x, -2/y, 9/Total, 7 ~ totals
+          id/1/2/id ~ heading is repeated
+          """)
+  void theFourthLineIsNoRow(String source, String cause) {
+    assertThat(Converted.of(CSV, false, source.replace('/', '\n')).outcome())
+        .contains("Line 4", cause);
   }
 
   @Test

@@ -102,6 +102,17 @@ class ParquetTest {
   }
 
   @Test
+  void aShortFloatIsWhatPythonSendsForIt() throws IOException {
+    assertThat(Converted.of(PARQUET, file("short-floats")).outcome())
+        .isEqualTo(
+            rows(
+                """
+                {'single':123456792,'half':0.1}{'single':1.0E20,'half':65504.0}
+                {'single':1234567.9,'half':-2.3}
+                """));
+  }
+
+  @Test
   void anInfiniteTimeIsTheLastOrTheFirst() throws IOException {
     assertThat(Converted.of(PARQUET, file("ends")).outcome())
         .isEqualTo(

@@ -84,6 +84,14 @@ final class ProfileAnswers implements Profile {
   }
 
   @Override
+  public boolean isNumbering(String name) {
+    return (Boolean)
+        known.computeIfAbsent(
+            List.of("numbering", name),
+            _ -> answerer.apply((it, out) -> out.writeBoolean(it.isNumbering(name))).readBoolean());
+  }
+
+  @Override
   public Codes codes(LabelTest test) {
     return (Codes)
         known.computeIfAbsent(

@@ -30,16 +30,25 @@ public record CsvColumns(Map<String, Content> byName) {
    * @param hasSeconds whether it has durations from Parquet, which up to 0.4.0 kept their own unit
    * @param isTyped whether a format that has types has numbers of its name, so that text makes no
    *     codes
+   * @param isNumbering whether its codes count releases or sections, so that 3.10 follows 3.9
    */
-  public record Content(boolean hasText, boolean hasNumbers, boolean hasSeconds, boolean isTyped) {
-    public static final Content TYPED = new Content(false, true, false, true);
+  public record Content(
+      boolean hasText,
+      boolean hasNumbers,
+      boolean hasSeconds,
+      boolean isTyped,
+      boolean isNumbering) {
+    public static final Content TYPED = new Content(false, true, false, true, false);
+    public static final Content SECONDS = new Content(false, true, true, false, false);
+    public static final Content NUMBERING = new Content(true, true, false, false, true);
 
     public Content {
       hasText = hasText && !isTyped;
+      isNumbering = isNumbering && hasText;
     }
 
     public Content(boolean hasText, boolean hasNumbers) {
-      this(hasText, hasNumbers, false, false);
+      this(hasText, hasNumbers, false, false, false);
     }
 
     public Content or(Content other) {
@@ -47,7 +56,8 @@ public record CsvColumns(Map<String, Content> byName) {
           hasText || other.hasText,
           hasNumbers || other.hasNumbers,
           hasSeconds || other.hasSeconds,
-          isTyped || other.isTyped);
+          isTyped || other.isTyped,
+          isNumbering || other.isNumbering);
     }
   }
 
@@ -128,6 +138,10 @@ public record CsvColumns(Map<String, Content> byName) {
         .toList();
   }
 
+  public boolean isNumbering(String name) {
+    return byName.get(name) instanceof Content content && content.isNumbering;
+  }
+
   private static boolean passes(LabelTest test, String name, JsonType type) {
     return test.matches(new Label(NodeKind.ELEMENT, name, type));
   }
@@ -177,7 +191,10 @@ public record CsvColumns(Map<String, Content> byName) {
       out.writeString(name);
       out.writeBoolean(content.hasText);
       out.writeVarint(
-          (content.hasNumbers ? 1 : 0) | (content.hasSeconds ? 2 : 0) | (content.isTyped ? 4 : 0));
+          (content.hasNumbers ? 1 : 0)
+              | (content.hasSeconds ? 2 : 0)
+              | (content.isTyped ? 4 : 0)
+              | (content.isNumbering ? 8 : 0));
     });
   }
 
@@ -188,7 +205,13 @@ public record CsvColumns(Map<String, Content> byName) {
       boolean hasText = in.readBoolean();
       int numbers = in.readCount();
       columns.put(
-          name, new Content(hasText, (numbers & 1) != 0, (numbers & 2) != 0, (numbers & 4) != 0));
+          name,
+          new Content(
+              hasText,
+              (numbers & 1) != 0,
+              (numbers & 2) != 0,
+              (numbers & 4) != 0,
+              (numbers & 8) != 0));
     }
     return new CsvColumns(columns);
   }

@@ -156,6 +156,11 @@ public final class DocumentSet implements Layout {
     }
 
     @Override
+    public boolean isNumbering(String name) {
+      return some.stream().anyMatch(it -> it.profile.isNumbering(name));
+    }
+
+    @Override
     public Codes codes(LabelTest test) {
       Map<List<String>, List<Integer>> byNames = new LinkedHashMap<>();
       for (Member member : some) {

@@ -41,6 +41,11 @@ public interface Profile {
     return Codes.NONE;
   }
 
+  /** Whether a column of this name holds codes among which 3.10 follows 3.9. */
+  default boolean isNumbering(String name) {
+    return false;
+  }
+
   /** For a {@link DocumentSet}, its versions. */
   default DocumentList documents() {
     return DocumentList.UNNAMED;

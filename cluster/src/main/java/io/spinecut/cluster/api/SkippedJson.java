@@ -37,7 +37,9 @@ public final class SkippedJson {
                       "seconds",
                       it.hasSeconds(),
                       "typed",
-                      it.isTyped())));
+                      it.isTyped(),
+                      "numbering",
+                      it.isNumbering())));
       json.put("columns", columns);
     }
     return json;
@@ -75,7 +77,8 @@ public final class SkippedJson {
               has.path("text").asBoolean(),
               has.path("numbers").asBoolean(),
               has.path("seconds").asBoolean(),
-              has.path("typed").asBoolean()));
+              has.path("typed").asBoolean(),
+              has.path("numbering").asBoolean()));
     }
     return new SkippedLines(count, first, json.path("cause").asText(), new CsvColumns(columns));
   }

@@ -7,20 +7,23 @@ import io.spinecut.tree.CsvColumns;
 /** Learns from a column's cells whether it holds codes. */
 final class CsvColumn {
   private final boolean zerosCount;
+  private final Fractions fractions;
   private boolean hasText;
   private boolean hasNumbers;
 
   /**
-   * @param zerosCount whether 3.10 is known not to mean 3.1
+   * @param isFolder whether it is in a folder's name, where 3.10 never means 3.1
    */
-  CsvColumn(boolean zerosCount) {
-    this.zerosCount = zerosCount;
+  CsvColumn(String name, boolean isFolder) {
+    zerosCount = isFolder || ColumnNames.isOfNumbering(name);
+    fractions = new Fractions(name);
   }
 
   /** Takes a cell as JSON. */
   void add(byte[] json, int from, int to) {
     if (isScalar(json[from])) {
       hasNumbers = true;
+      fractions.add(json, from, to);
       hasText =
           hasText || hasOddExponent(json, from, to) || (zerosCount && endsInZero(json, from, to));
     } else if (json[from] == '"' && !hasText) {
@@ -63,6 +66,8 @@ final class CsvColumn {
   }
 
   CsvColumns.Content content() {
-    return new CsvColumns.Content(hasText, hasNumbers);
+    return fractions.areOfNumbering()
+        ? CsvColumns.Content.NUMBERING
+        : new CsvColumns.Content(hasText, hasNumbers);
   }
 }

@@ -64,7 +64,7 @@ final class CsvRows implements TableRows {
     written = heading.names().stream().map(ColumnNames::trimmed).toList();
     names = ColumnNames.distinct(written);
     names.forEach(name -> addKey(name, heading.line()));
-    columns = names.stream().map(name -> new CsvColumn(ColumnNames.isOfNumbering(name))).toList();
+    columns = names.stream().map(name -> new CsvColumn(name, false)).toList();
     totals = new CsvTotals(names.size());
     cells = new Cells(names.size());
     startAt(heading.line());
@@ -148,7 +148,7 @@ final class CsvRows implements TableRows {
       // The heading too leaves an empty line, so that a table with no rows isn't an empty file.
       isPastHeading = true;
       text.truncate(start);
-    } else if (keys.size() > 1 && cells.count == keys.size() && cells.areNames) {
+    } else if (cells.count == keys.size() && cells.areNames && !isListOfWords()) {
       text.truncate(start);
       badLines.bad(cells.line, MALFORMED, "the heading is repeated; give joined files one by one");
     } else if (cells.fault != null || cells.count != keys.size()) {
@@ -165,6 +165,15 @@ final class CsvRows implements TableRows {
     }
     text.appendCodePoint('\n');
     return true;
+  }
+
+  /** In such a one, the heading's word may well be a value too. */
+  private boolean isListOfWords() {
+    CsvColumns.Content first = columns.getFirst().content();
+    return keys.size() == 1
+        && (first.hasText()
+            || !first.hasNumbers()
+            || CellKind.of(written.getFirst()) != CellKind.TEXT);
   }
 
   private String wrongLength() {

@@ -42,8 +42,10 @@ record CsvSample(String separator, List<String> names, List<List<String>> rows) 
   }
 
   private boolean splitsQuotes() {
-    return names.stream().filter(it -> it.chars().filter(c -> c == '"').count() % 2 == 1).count()
-        > 1;
+    return Stream.concat(Stream.of(names), rows.stream())
+        .anyMatch(row ->
+            row.stream().filter(it -> it.chars().filter(c -> c == '"').count() % 2 == 1).count()
+                > 1);
   }
 
   private boolean hasOnlyInAmounts(String mark) {

@@ -3,6 +3,7 @@ package io.spinecut.formats.input;
 import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Finds a row of totals: one with such a label, and with the sum of the cells above one of its own.
@@ -20,30 +21,27 @@ final class CsvTotals {
 
   private final double[] latest;
   private final double[] cells;
-  private final char[] label = new char[LONGEST_LABEL];
 
-  /** Of the row's first cell that is no number, or -1. */
-  private int labelLength = -1;
+  /** By column: the cell in hand if it is a short text, and its length or else 0. */
+  private final char[][] labels;
 
-  private int labelColumn;
+  private final int[] labelLengths;
   private long rows;
 
   CsvTotals(int columns) {
     sums = new double[columns];
     latest = new double[columns];
     cells = new double[columns];
+    labels = new char[columns][LONGEST_LABEL];
+    labelLengths = new int[columns];
   }
 
-  /** Takes the cells of a row from the first on. */
+  /** Takes each cell of a row. */
   void add(int column, char[] chars, int from, int length) {
-    labelLength = column == 0 ? -1 : labelLength;
     double number = length > LONGEST_NUMBER ? Double.NaN : number(chars, from, from + length);
     cells[column] = Double.isNaN(number) ? 0 : number;
-    if (Double.isNaN(number) && labelLength < 0) {
-      labelLength = length > LONGEST_LABEL ? 0 : length;
-      labelColumn = column;
-      System.arraycopy(chars, from, label, 0, labelLength);
-    }
+    labelLengths[column] = Double.isNaN(number) && length <= LONGEST_LABEL ? length : 0;
+    System.arraycopy(chars, from, labels[column], 0, labelLengths[column]);
   }
 
   /** Commas are passed over, which suits grouped digits and a fixed count of decimals. */
@@ -51,15 +49,19 @@ final class CsvTotals {
     double digits = 0;
     double unit = 1;
     boolean hasPoint = false;
+    boolean hasDigit = false;
     for (int at = from; at < to; at++) {
       char next = chars[at];
       if (next >= '0' && next <= '9') {
         digits = 10 * digits + (next - '0');
         unit *= hasPoint ? 10 : 1;
+        hasDigit = true;
+      } else if ((next == 'e' || next == 'E') && hasDigit) {
+        return digits / unit * Math.pow(10, number(chars, at + 1, to));
       } else if (next == '.') {
         hasPoint = true;
-      } else if (next == '-' && at == from) {
-        unit = -1;
+      } else if ((next == '-' || next == '+') && !hasDigit) {
+        unit = next == '-' ? -1 : 1;
       } else if (next != ',' && next != ' ' && next != '$' && next != '€' && next != '£') {
         return Double.NaN;
       }
@@ -69,15 +71,13 @@ final class CsvTotals {
 
   /** Ends a well-formed row, and says whether it holds totals. */
   boolean endRow() {
-    boolean hasSum = false;
-    for (int at = labelColumn + 1; at < cells.length && rows > 1; at++) {
-      // The rank 3 is the sum of the ranks 1 and 2.
-      hasSum |=
-          cells[at] != rows + 1 && (isNear(cells[at], sums[at]) || isNear(cells[at], latest[at]));
+    int lastSum = cells.length - 1;
+    while (lastSum >= 0 && !hasSum(lastSum)) {
+      lastSum--;
     }
-    if (hasSum
-        && labelLength > 0
-        && LABEL.matcher(CharBuffer.wrap(label, 0, labelLength)).matches()) {
+    // Before its label, a sum may be a rank or an id, unless the label ends the row.
+    if (lastSum >= 0
+        && (IntStream.range(0, lastSum).anyMatch(this::hasLabel) || hasLabel(cells.length - 1))) {
       Arrays.fill(latest, 0);
       return true;
     }
@@ -87,6 +87,19 @@ final class CsvTotals {
     }
     rows++;
     return false;
+  }
+
+  private boolean hasSum(int column) {
+    double cell = cells[column];
+    // The rank 3 is the sum of the ranks 1 and 2.
+    return rows > 1
+        && cell != rows + 1
+        && (isNear(cell, sums[column]) || isNear(cell, latest[column]));
+  }
+
+  private boolean hasLabel(int column) {
+    return labelLengths[column] > 0
+        && LABEL.matcher(CharBuffer.wrap(labels[column], 0, labelLengths[column])).matches();
   }
 
   private static boolean isNear(double cell, double sum) {

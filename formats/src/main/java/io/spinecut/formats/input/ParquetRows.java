@@ -92,7 +92,7 @@ final class ParquetRows implements TableRows {
     Map<String, CsvColumns.Content> durations = new HashMap<>();
     for (int at = 0; at < names.size(); at++) {
       if (hint.child(at).hasDurations()) {
-        durations.put(names.get(at), new CsvColumns.Content(false, true, true, false));
+        durations.put(names.get(at), CsvColumns.Content.SECONDS);
       }
     }
     return new CsvColumns(durations);

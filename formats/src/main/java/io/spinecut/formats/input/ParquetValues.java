@@ -15,6 +15,8 @@ import io.spinecut.formats.source.ValueBuffer;
 import io.spinecut.tree.error.SpinecutException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 /** Parquet's types as JSON. */
 final class ParquetValues {
   private static final byte[] NULL = {'n', 'u', 'l', 'l'};
+  private static final float LAST_OF_ALL_WHOLE_FLOATS = 1 << 24;
+  private static final int TYPED_DIGITS = 6;
   private static final Instant FIRST_TIME = Instant.parse("0001-01-01T00:00:00Z");
   private static final Instant LAST_TIME = Instant.parse("9999-12-31T23:59:59.999999Z");
 
@@ -184,6 +188,10 @@ final class ParquetValues {
         case String string -> string(string, text);
         case Long _, Integer _, Short _, Byte _, Boolean _ -> ascii(value.toString(), text);
         case BigDecimal exact -> ascii(exact.toPlainString(), text);
+        case Float real when Float.isFinite(real) ->
+            ascii(
+                leaf.logicalType() instanceof LogicalType.Float16Type ? half(real) : single(real),
+                text);
         case Number real when Double.isFinite(real.doubleValue()) -> ascii(real.toString(), text);
         case Number _, UUID _ -> string(value.toString(), text);
         case LocalDate day -> string(finite(day).toString(), text);
@@ -200,6 +208,34 @@ final class ParquetValues {
         default -> throw unsupported(leaf);
       }
     };
+  }
+
+  /**
+   * Its shortest digits may round a whole number, which is then written exactly. Up to six digits
+   * are as somebody typed them, since the type always keeps those.
+   */
+  private static String single(float value) {
+    String shortest = Float.toString(value);
+    if (Math.abs(value) <= LAST_OF_ALL_WHOLE_FLOATS) {
+      return shortest;
+    }
+    BigDecimal printed = new BigDecimal(shortest).stripTrailingZeros();
+    BigDecimal exact = new BigDecimal(value);
+    return printed.precision() <= TYPED_DIGITS || printed.compareTo(exact) == 0
+        ? shortest
+        : exact.toPlainString();
+  }
+
+  /** The library has widened it from 16 bits, which made 0.1 into 0.099975586. */
+  private static String half(float value) {
+    for (int digits = 1; value != Math.rint(value); digits++) {
+      BigDecimal rounded =
+          new BigDecimal(value).round(new MathContext(digits, RoundingMode.HALF_EVEN));
+      if (Float.floatToFloat16(rounded.floatValue()) == Float.floatToFloat16(value)) {
+        return rounded.toPlainString();
+      }
+    }
+    return Float.toString(value);
   }
 
   private static BigInteger littleEndian(byte[] bytes, boolean isSigned) {

@@ -81,14 +81,14 @@ final class Partitions implements TableRows {
       JsonText.ascii(text.length() > 0 || !table.names().isEmpty() ? "," : "", text);
       var _ = JsonText.string(name.toCharArray(), 0, name.length(), text);
       text.appendCodePoint(':');
-      contents.put(name, write(value, text));
+      contents.put(name, write(name, value, text));
     });
     JsonText.ascii("}\n", text);
     return text;
   }
 
-  private static CsvColumns.Content write(String value, ValueBuffer text) {
-    var column = new CsvColumn(true);
+  private static CsvColumns.Content write(String name, String value, ValueBuffer text) {
+    var column = new CsvColumn(name, true);
     int start = text.length();
     if (value.isEmpty() || value.equals(NULL)) {
       JsonText.ascii("null", text);

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** CSV columns that also hold text, however the table is cut or split into files. */
@@ -101,16 +102,80 @@ class CodeColumnsTest {
 
   @Test
   void releasesAreCodesByTheirColumnsName() throws IOException {
-    var read = LocalSet.of(table(16, "python_version,conversion\n3.1,3.1\n3.10,3.10\n"));
-    assertThat(run("distinct-values(//python_version)", read)).isEqualTo("'3.1' '3.10'");
-    assertThat(run("distinct-values(//conversion)", read)).isEqualTo("3.1");
+    var read = LocalSet.of(table(16, "python_version,conversion\n3.5,3.5\n3.50,3.50\n"));
+    assertThat(run("distinct-values(//python_version)", read)).isEqualTo("'3.5' '3.50'");
+    assertThat(run("distinct-values(//conversion)", read)).isEqualTo("3.5");
   }
 
   @Test
-  @ExpectedToFail("tables/02: under any other name, 3.1 and 3.10 pass for one amount")
   void andUnderAnyOtherName() throws IOException {
     var read = LocalSet.of(table(16, "python\n3.1\n3.10\n"));
     assertThat(run("count(distinct-values(//python))", read)).isEqualTo("2");
+  }
+
+  @Test
+  @ExpectedToFail("tables/02: without a tenth release, 2.5 and 2.50 look just like one amount")
+  void andWhateverTheirDigits() throws IOException {
+    var read = LocalSet.of(table(16, "rust\n2.5\n2.50\n"));
+    assertThat(run("count(distinct-values(//rust))", read)).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "3.10/3.25",
+        "3.10/4.5",
+        "3.10/3.9/7.50",
+        "3.10/3.9/1.05",
+        "3.10/3.9/-1",
+        "3.25/3.9"
+      })
+  void amountsStayNumbers(String cells) throws IOException {
+    var read = LocalSet.of(table(16, "price\n" + cells.replace('/', '\n')));
+    assertThat(run("data((//price)[1])", read)).doesNotContain("'");
+    assertThat(run("(sort(//price)[last()] = max(//price))", read)).isEqualTo("true");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          sort(//v) ! string() ~ '' '2.7' '3.1' '3.9' '3.10' '3.10.1' '3.11' '10' 'N/A'
+          sort(distinct-values(//v)) ~ '2.7' '3.1' '3.9' '3.10' '3.10.1' '3.11' '10' 'N/A'
+          for $r in /json/_[n < 5] order by $r/v descending return data($r/v) ~ '3.11' '3.10' '3.9' '3.1'
+          for $r in /json/_[n < 5] group by $k := $r/v order by $k return $k ~ '3.1' '3.9' '3.10' '3.11'
+          data(/json/_[n < 9][v > '3.9']/v) ~ '3.10' '3.11' '3.10.1' '10'
+          data(/json/_[n < 5]['3.10' > v]/v) ~ '3.1' '3.9'
+          data(/json/_[n < 9][v < least]/v) ~ '3.1' '2.7'
+          count(/json/_[n < 5][v >= 3]), count(/json/_[n < 5][number(v) > 3.5]) ~ 4 1
+          """)
+  void releasesAreOrderedByTheirParts(String query, String answer) throws IOException {
+    for (String name : List.of("version", "python")) {
+      assertThat(run(query.replaceAll("\\bv\\b", name), releases(name))).isEqualTo(answer);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"max(/json/_[n < 5]/version)", "count(/json/_[n < 5][version >= 3.9])"})
+  void andNotAsNumbers(String query) {
+    assertThatThrownBy(() -> run(query, releases("version")))
+        .hasMessageContainingAll("3.10 follows 3.9", "number(x)");
+  }
+
+  @Test
+  void versionsNeedNoTenthToShowIt() throws IOException {
+    var read = LocalSet.of(table(16, "version,cross_section\n3.11,3.11\n3.9,3.9\n"));
+    assertThat(run("data(sort(//version))", read)).isEqualTo("'3.9' '3.11'");
+    assertThat(run("data(sort(//cross_section))", read)).isEqualTo("3.11 3.9");
+  }
+
+  private static LocalSet releases(String name) throws IOException {
+    String rows = "3.10,1/3.1,2/3.11,3/3.9,4/3.10.1,5/2.7,6/10,7/,8/N|A,9/";
+    LocalDocument table =
+        table(16, name + ",n,least\n" + rows.replace("/", ",3.9\n").replace('|', '/'));
+    return new LocalSet(Manifest.fromBytes(table.manifest().toBytes()), table.chunks());
   }
 
   @Test

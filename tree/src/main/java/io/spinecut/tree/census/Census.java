@@ -79,6 +79,11 @@ public final class Census implements Profile {
   }
 
   @Override
+  public boolean isNumbering(String name) {
+    return columns.isNumbering(name);
+  }
+
+  @Override
   public Codes codes(LabelTest test) {
     return columns.isEmpty() ? Codes.NONE : Codes.of(columns.codes(test));
   }

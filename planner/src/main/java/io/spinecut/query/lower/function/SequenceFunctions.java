@@ -17,6 +17,7 @@ import io.spinecut.query.lower.value.DistinctValues;
 import io.spinecut.query.lower.value.Extremes;
 import io.spinecut.query.lower.value.ItemTypes;
 import io.spinecut.query.lower.value.Mapping;
+import io.spinecut.query.lower.value.Numberings;
 import io.spinecut.query.lower.value.Selection;
 import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Singles;
@@ -155,6 +156,7 @@ final class SequenceFunctions {
     if (sample instanceof Truth || (sample instanceof Textual text && !text.untyped())) {
       return Singles.isAtMostOne(atoms) ? atoms : Extremes.extremeOfAll(context, atoms, greatest);
     }
+    Numberings.refuseExtremes(context, atoms);
     return total(
         context, numbers(context, atoms, true), greatest ? Gathers.MAXIMUM : Gathers.MINIMUM);
   }

@@ -80,7 +80,12 @@ public final class CodeColumns {
     }
     return stored
         .turning(rows, STRING, NUMBER, BOOLEAN)
-        .having(new StringFacts(forms, allNames(labels, all::anyHas), !numbers.isEmpty()));
+        .having(
+            new StringFacts(
+                forms,
+                allNames(labels, all::anyHas),
+                !numbers.isEmpty(),
+                allNames(labels, profile::isNumbering)));
   }
 
   private static Mask cells(Codes codes) {
@@ -172,7 +177,7 @@ public final class CodeColumns {
   }
 
   /** The rows with a string that passes a test. */
-  private static Mask having(Context context, Textual value, String name, Predicate<Slice> test) {
+  static Mask having(Context context, Textual value, String name, Predicate<Slice> test) {
     Mask strings = Coercions.ofType(value, STRING).present();
     var start = value.text().use(context.where(strings), TextUse.head(StringKind.MOST_BYTES));
     return strings.and(Mask.of(Strings.test(name, start, test)));
@@ -209,8 +214,11 @@ public final class CodeColumns {
         value, value.types().turning(numbers, NUMBER, STRING).turning(truths, BOOLEAN, STRING));
   }
 
-  /** For a sort or an ordering, with the codes that spell numbers as numbers. */
+  /** For a sort or an ordering, with codes as the numbers or the numbering that they spell. */
   static Value asOrdered(Context context, Value atoms) {
+    if (Numberings.areAll(atoms)) {
+      return Numberings.keys(context, atoms);
+    }
     return StringFacts.among(atoms).mayBeAmounts()
         ? Sequences.convertUntyped(context, atoms, CodeColumns::withNumbers)
         : atoms;

@@ -144,6 +144,11 @@ public final class Compilation {
     }
 
     @Override
+    public boolean isNumbering(String name) {
+      return stored.isNumbering(name);
+    }
+
+    @Override
     public Codes codes(LabelTest test) {
       return stored.codes(test);
     }

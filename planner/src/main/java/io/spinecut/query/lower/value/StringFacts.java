@@ -9,13 +9,15 @@ import java.util.List;
  *
  * @param areCodes whether all are from {@link CodeColumns}
  * @param mayBeAmounts whether some are from such a column that has plain numbers
+ * @param areNumberings whether all are from {@link Numberings}
  */
-record StringFacts(StringForms forms, boolean areCodes, boolean mayBeAmounts) {
+record StringFacts(
+    StringForms forms, boolean areCodes, boolean mayBeAmounts, boolean areNumberings) {
   static final StringFacts NONE = of(StringForms.NONE);
   static final StringFacts ANY = of(StringForms.ANY);
 
   static StringFacts of(StringForms forms) {
-    return new StringFacts(forms, false, false);
+    return new StringFacts(forms, false, false, false);
   }
 
   /** Of the strings among some atoms. */
@@ -34,6 +36,9 @@ record StringFacts(StringForms forms, boolean areCodes, boolean mayBeAmounts) {
 
   StringFacts or(StringFacts other) {
     return new StringFacts(
-        forms.or(other.forms), areCodes && other.areCodes, mayBeAmounts || other.mayBeAmounts);
+        forms.or(other.forms),
+        areCodes && other.areCodes,
+        mayBeAmounts || other.mayBeAmounts,
+        areNumberings && other.areNumberings);
   }
 }

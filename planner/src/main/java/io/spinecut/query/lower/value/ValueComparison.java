@@ -104,6 +104,9 @@ final class ValueComparison {
         switch (ItemTypes.sample(others)) {
           case Numeric number when Atoms.isNumber(number) -> {
             refuseNonNumbers(nodes, any, NONE, STRING, NUMBER, BOOLEAN);
+            if (isOrder()) {
+              Numberings.refuseBeside(context, nodes, others);
+            }
             yield typed.apply(numbers(nodes, NONE, STRING, NUMBER, BOOLEAN, NULL), others);
           }
           case Numeric date ->
@@ -116,6 +119,9 @@ final class ValueComparison {
                   others);
           case Truth _ -> withTruths(nodes, others, any);
           default -> {
+            if (isOrder() && Numberings.areAll(nodes)) {
+              yield typed.apply(byParts(nodes), Numberings.keysOfStrings(context, others));
+            }
             if (isOrder()) {
               refuseOrder(
                   nodes,
@@ -274,6 +280,11 @@ final class ValueComparison {
   }
 
   private Mask withNodes(Value left, Value right, ValueComparison backward) {
+    if (isOrder() && (Numberings.areAll(left) || Numberings.areAll(right))) {
+      refuseContainers(left, () -> Sequences.exists(context, right));
+      refuseContainers(right, () -> Sequences.exists(context, left));
+      return typed.apply(byParts(left), byParts(right));
+    }
     if (isOrder()) {
       return byTypes(
           CodeColumns.asOrdered(context, left), CodeColumns.asOrdered(context, right), backward);
@@ -285,6 +296,10 @@ final class ValueComparison {
     check(right, () -> has(left, NUMBER), CodeColumns::refuseOtherSpellings, STRING);
     return byTypes(
         CodeColumns.asStrings(context, left), CodeColumns.asStrings(context, right), backward);
+  }
+
+  private Value byParts(Value nodes) {
+    return spellings(Numberings.keys(context, nodes), NONE, STRING);
   }
 
   private Mask byTypes(Value left, Value right, ValueComparison backward) {
