@@ -501,16 +501,18 @@ public final class QueryService implements AutoCloseable {
   }
 
   private QueryOutcome outcomeOf(Execution execution) {
-    if (reuse != null
-        && execution.key.laterPage() == null
-        && !execution.evaluation.endsWithin(Reuse.RENEW)) {
-      new Rivals(reuse.homes, execution)
-          .watch(() -> {
-            leases.renew(execution);
-            start(execution);
-          });
+    return reuse == null || execution.evaluation.endsWithin(Reuse.RENEW)
+        ? execution.evaluation.join()
+        : new Rivals(reuse.homes, execution).watch(() -> resume(execution));
+  }
+
+  /** An execution that has ended is not started. */
+  private void resume(Execution execution) {
+    leases.renew(execution);
+    if (execution.key.storing() instanceof Storing storing && storing.isDone(execution.entry)) {
+      executions.end(execution, () -> Outcomes.shown(execution.entry));
     }
-    return execution.evaluation.join();
+    start(execution);
   }
 
   private static QueryOutcome timed(

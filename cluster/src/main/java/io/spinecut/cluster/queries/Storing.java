@@ -20,6 +20,11 @@ public record Storing(StoredResults results, boolean whole) {
     return ResultName.of(entry, Outcomes.ENGINE, whole);
   }
 
+  /** Whether some coordinator has stored them. */
+  boolean isDone(QueryEntry entry) {
+    return results.confirm(nameOf(entry)).isPresent();
+  }
+
   /** Stores the table of an answered query, once the storing that was accepted has its turn. */
   Query.Result later(QueryEntry entry, Function<Page, Query.Result> run, BooleanSupplier stopped) {
     results.requireAccepted(nameOf(entry));
