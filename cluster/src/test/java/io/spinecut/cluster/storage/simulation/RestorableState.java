@@ -7,12 +7,14 @@ import io.spinecut.cluster.catalog.state.MemoryStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** A catalog's state, which can go back to a backup. */
 final class RestorableState {
   private List<Consumer<CatalogState>> history = new ArrayList<>();
   private CatalogState state = new CatalogState(new MemoryStore());
   private Command.Stamp stamp = Command.Stamp.getDefaultInstance();
+  private UnaryOperator<Command> rewriting = UnaryOperator.identity();
 
   /** Begins again from the same history, in which a voter has held the catalog back at a format. */
   void holdBackAt(int format) {
@@ -30,7 +32,13 @@ final class RestorableState {
     apply(state.raiseTo(CatalogState.FORMAT).toBuilder().setStamp(stamp).build());
   }
 
-  Result apply(Command command) {
+  /** Has commands arrive as another release would have sent them. */
+  void rewrite(UnaryOperator<Command> change) {
+    rewriting = change;
+  }
+
+  Result apply(Command sent) {
+    Command command = rewriting.apply(sent);
     history.add(it -> it.apply(command));
     stamp = command.getStamp();
     return state.apply(command);

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The copies, the health and the compaction of versions that share files. */
 final class SharedFilesTest {
@@ -171,6 +172,27 @@ final class SharedFilesTest {
     assertThat(document.holders(first, "")).isEmpty();
     document.invariants.healed(document.cluster.workers);
     document.assertExact(document.latest());
+  }
+
+  @Test
+  @ExpectedToFail("appends: a compaction by 0.4.0 doesn't say that its version was appended")
+  void soIsOneThatTheLastReleaseCompacted() {
+    Version first = document.growWasteful();
+    document.catalog.noteConversion(document.latest().getUploadId(), 1);
+    document.cluster.state.rewrite(sent -> {
+      Command.Builder older = sent.toBuilder();
+      if (sent.getConvert().hasPlacement()) {
+        older.getConvertBuilder().getPlacementBuilder().clearAppended();
+      }
+      return older.build();
+    });
+    document.settle();
+    document.cluster.state.rewrite(sent -> sent);
+
+    document.catalog.setRetention(NAME, 1);
+    document.settle();
+
+    assertThat(document.holders(first, "")).isEmpty();
   }
 
   @Test
