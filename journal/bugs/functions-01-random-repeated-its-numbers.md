@@ -11,7 +11,11 @@ The document that a query is sent to and its first such call keep 0.4.0's number
 
 **Not taken.** With the document's index as the offset, a sample would change when the collection grows. A copy of the function for each call could grow exponentially.
 
-**Left.** A document has other numbers in a query that is sent to another. The recursive calls inside one recursion count as one caller, since a fold has one result for each node.
+**Second fix** (clients11/01, found by a model testing the clients). `doc('users')` had other numbers in a query that was sent to another document, so a test set overlapped its training set.
+Only a document that one of the query's collections has is now offset, whichever document is asked (`SeveralDocumentsTest.randomNumbersDoNotDependOnWhichDocumentIsAsked`).
+Offsetting every document by its name would be simpler to state, but would change every sample that 0.4.0 drew, and so mix those sets too.
+
+**Left.** Two documents that are read without `collection` have the same numbers at the same positions, as in 0.4.0. A document has other numbers in a collection. The recursive calls inside one recursion count as one caller, since a fold has one result for each node.
 
 **Cost.** One look-up in an array for each number. It wasn't timed.
 

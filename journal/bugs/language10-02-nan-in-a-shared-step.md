@@ -1,9 +1,13 @@
-# language10/02: NaN in a shared step is taken for a long JSON number (open)
+# language10/02: NaN in a shared step was taken for a long JSON number
 
 **Found by** a model testing the fixes to queries.
 
-**Symptom.** On XML, `for $p in //p return data($p/../p/(@label, number(@v))[1])` fails with `NOT_A_NUMBER` if one number is NaN. Without `data()` it is answered.
+**How it showed.** On XML, `for $p in //p return data($p/../p/(@label, number(@v))[1])` failed with `NOT_A_NUMBER` if one number was NaN.
 
-**Cause,** by reading: `Borrowed.withJsonNumbers` carries NaN as the text of a JSON number.
+**Cause.** Numbers travel among strings as the spellings of JSON numbers, and `NaN` is none.
 
-**Fix.** None has been tried. A test that is expected to fail names this ID.
+**Fix.** `Borrowed.valuesOfAnyType` turns that spelling back into NaN.
+
+**Cost.** One comparison for each listed value.
+
+**Tests.** `OpenRefusalsTest.soIsOneWhoseDefaultIsNaN`, and `with-default` in `loops.grammar`.

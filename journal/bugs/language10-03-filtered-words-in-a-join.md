@@ -6,6 +6,9 @@
 
 **Cause.** `PairedNodes.bind` carried the words along the join, which gave the same value again, for ever.
 
-**Fix.** It no longer carries them. The query is refused with `UNSUPPORTED`; with the filter in the condition it is answered. Answering it as written wasn't tried.
+**Fix.** It no longer carries them, which left the query refused. Filtered words weren't known as words, so their test never became a join inside their node. They are now (`OuterWords`).
+A `some`, an `every` or a predicate without an equality goes through the pairs of the rows and the words.
 
-**Test.** `OpenRefusalsTest`.
+**Cost.** Those pairs are listed, within the limit on pairs.
+
+**Tests.** `OpenRefusalsTest.filteredWordsAreTestedOnAJoinsPairs`, which replaces one that asserted the refusal, and `on-pairs` in `loops.grammar`.

@@ -22,7 +22,8 @@ on a small document took about 0.4 s, where it took 0.3 s. The engine's version 
 Such a query now [runs again](../limits-of-ordinary-data.md), and there the values of the context item and of variables wait for every guard, if they overlap too much without (`Context.essential`).
 Fields still don't, which keeps the plan low.
 
-**Third fix, and still open.** A child with the name of the nodes in hand, as a reply has, now waits too. After thirty such tests, a child of another name that nests deeply can still fail.
-The census doesn't say which names nest. Translating each test twice, so that fields wait only for tests that wait for nothing, should end it, but wasn't tried. `OpenRefusalsTest` has both cases.
+**Third fix.** A child with the name of the nodes in hand, as a reply has, now waits too.
+
+**Fourth fix.** After thirty such tests, a child of another name that nests deeply still failed, and the census doesn't say which names nest. But the failed check does: the query runs again, and the tests that failed wait for every guard (`Scrutiny`). That costs a run, only where there was an error. `OpenRefusalsTest` has both cases.
 
 **Tests.** `LongConditionsTest.aLateTestGuardsAWholeValue`, and the random `LongSeriesTest`.

@@ -13,7 +13,9 @@ For a comparison with each item, a text of over 4 KiB has its words sorted once 
 
 **Cost.** Those two take an exchange.
 
-**Still open** (shared texts). `contains($p/t, $x)` searches the whole text for each item: 15,000 items and 105 KB took 1.6 s. That needs an index of the text's suffixes, which wasn't tried.
-A model testing the fix found two more (queries10/09). `$w[$i]` in a loop over children is now looked up. A test of the words on a join's pairs still carries the text to each pair.
+**Shared texts** (queries10/09, found by a model testing the fix). `$w[$i]` in a loop over children is now looked up. A test of words on a join's pairs copied the text to each pair: past 4 KiB, `=` now looks the value up by owner and word, and other relations get the least and greatest word. That takes an exchange.
+`contains($p/t, $x)` searched the whole text for each item: 15,000 items and 105 KB took 1.6 s. Where 256 rows of a tile share such a text, it is read once for all of them (`SharedSearches`). An index of the text's suffixes would pay off only after thousands of rows. Neither was timed.
+
+**Still open.** `substring-before`, `substring-after`, `substring` and `concat` of a shared text read it for each item, and a function of it on a join's pairs copies it. Each would need a form of its own, and none was written.
 
 **Tests.** `QuadraticWorkTest` counts how often the text is read. `of-words` in `loops.grammar`.

@@ -15,6 +15,9 @@
 
 **Wrong guess.** Keeping the codes under an append of JSON turned its numbers into strings, nested ones too (queries10/08).
 
+**Still refused** (queries10/08). A cell and a JSON number are stored with one label, and plans, exports, `serialize` and `nest` all know codes by that label. Going by depth as well would spare only nested members, and not a table that was appended below the root.
+Going by chunk doesn't survive compaction. It needs a mark on each cell, and so a new format, which wasn't written. `TablesTest.aNestedNumberIsAppendedBesideCodesOfItsName` is expected to fail.
+
 **Numberings.** Under any other name, `3.1` and `3.10` were still one number, and even as codes they sorted 3.10, 3.1, 3.11, 3.9. A last zero among fractions of several lengths is too weak a sign, since it would split the prices `12.5` and `12.50`.
 `Fractions` asks for a tenth beside a one-digit fraction of the same whole part, in a file with nothing that only amounts have. `Numberings` orders such a column by its parts. `max` and the bound `3.9` take numbers, so they are refused with a rewrite.
 

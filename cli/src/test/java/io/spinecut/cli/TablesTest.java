@@ -124,6 +124,14 @@ class TablesTest {
   }
 
   @Test
+  @ExpectedToFail("queries10/08: codes go by name, so numbers of that name can't be appended")
+  void aNestedNumberIsAppendedBesideCodesOfItsName() throws IOException {
+    shell().output("ingest", "goods", file("a.csv", "id,price\n1,5\n2,on request\n"));
+    shell().output("ingest", "goods", file("b.jsonl", "{\"offer\":{\"price\":1.50}}"), "--append");
+    assertThat(shell().output("export", "goods")).contains("\"price\":\"5\"", "\"price\":1.50");
+  }
+
+  @Test
   void anAppendNeedsTheHeadingOfItsTable() throws IOException {
     shell().output("ingest", "people", file("a.csv", "who,town\nida,Bern\n"));
     for (String part : List.of("max,Oslo\neva,Graz\n", "who,Town\nmax,Oslo\n")) {

@@ -13,6 +13,7 @@ import io.spinecut.query.lower.AnyDocument;
 import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.lower.value.Guarding;
+import io.spinecut.query.lower.value.Scrutiny;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.physical.Assumptions;
 import io.spinecut.query.physical.Output;
@@ -25,6 +26,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,7 @@ final class Planner {
       WantedRows rows,
       @Nullable NameSearch search,
       SetPlan sets,
+      Scrutiny scrutiny,
       boolean general) {}
 
   /** Stands for a layout in keys, which must not keep it in memory, and on workers. */
@@ -105,7 +108,13 @@ final class Planner {
   /** The operators for a document about which nothing is known: the most that the query needs. */
   static Output forAnyDocument(Program plan, Form form, Guarding guarding) {
     return Compiler.lower(
-        plan, AnswerForm.EITHER, SetPlan.IN_PLACE, guarding, AnyDocument.AT_ALL, form.arguments());
+        plan,
+        AnswerForm.EITHER,
+        SetPlan.IN_PLACE,
+        guarding,
+        Scrutiny.NONE,
+        AnyDocument.AT_ALL,
+        form.arguments());
   }
 
   /** Whether gathering sets by key gives an accepted query another plan, on any document. */
@@ -145,6 +154,7 @@ final class Planner {
       WantedRows rows,
       @Nullable NameSearch search,
       SetPlan sets,
+      Scrutiny scrutiny,
       boolean general) {
     List<String> columns = query.columns();
     WantedRows wanted = columns == null ? WantedRows.FIRST : rows;
@@ -155,19 +165,27 @@ final class Planner {
             wanted,
             search,
             sets,
+            scrutiny,
             general),
         form.arguments(),
         () -> {
           AnswerForm answer = AnswerForm.of(columns == null, wanted.whole());
           Profile profile = general ? AnyDocument.like(layout.profile()) : layout.profile();
-          return Guarding.closest(guarding ->
-              Recipe.of(
-                  new Request(query.plan(), answer, sets, guarding, search),
-                  columns == null ? List.of() : columns,
-                  profile,
-                  layout,
-                  wanted,
-                  form.arguments()));
+          Function<Guarding, Recipe> planner =
+              guarding ->
+                  Recipe.of(
+                      new Request(query.plan(), answer, sets, guarding, scrutiny, search),
+                      columns == null ? List.of() : columns,
+                      profile,
+                      layout,
+                      wanted,
+                      form.arguments());
+          // A join's number holds only for the guards of the plan that gave it.
+          return scrutiny.join() == 0
+              ? Guarding.closest(planner)
+              : planner.apply(
+                  plan(form, query, layout, rows, search, sets, scrutiny.ofJoin(0), general)
+                      .guarding());
         });
   }
 }

@@ -18,6 +18,7 @@ import io.spinecut.query.logical.Source;
 import io.spinecut.query.lower.DeepStack;
 import io.spinecut.query.lower.value.Guarding;
 import io.spinecut.query.lower.value.ItemSets;
+import io.spinecut.query.lower.value.Scrutiny;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.model.Answer;
@@ -86,14 +87,42 @@ public final class Query {
     NEVER_RANKING
   }
 
-  /** One way to run. Each of its parts only moves on, so a query has few of them. */
-  private record Attempt(SetPlan sets, boolean general, Tactic tactic, @Nullable Query lazier) {
+  /**
+   * One way to run. Each of its parts only moves on, so a query has few of them.
+   *
+   * @param doubted the joins that are still to come under scrutiny
+   */
+  private record Attempt(
+      SetPlan sets,
+      boolean general,
+      Tactic tactic,
+      @Nullable Query lazier,
+      Scrutiny scrutiny,
+      List<Integer> doubted) {
+    Attempt(SetPlan sets, boolean general, Tactic tactic, @Nullable Query lazier) {
+      this(sets, general, tactic, lazier, Scrutiny.NONE, List.of());
+    }
+
     Attempt with(SetPlan other) {
       return new Attempt(other, general, tactic, lazier);
     }
 
     Attempt with(Tactic other) {
-      return new Attempt(sets, general, other, lazier);
+      return new Attempt(sets, general, other, lazier, scrutiny, doubted);
+    }
+
+    Attempt withTests(List<Integer> tests) {
+      return new Attempt(sets, general, tactic, lazier, scrutiny.withTests(tests), List.of());
+    }
+
+    Attempt withJoins(List<Integer> joins) {
+      return new Attempt(
+          sets,
+          general,
+          tactic,
+          lazier,
+          scrutiny.ofJoin(joins.getFirst()),
+          joins.subList(1, joins.size()));
     }
   }
 
@@ -215,7 +244,7 @@ public final class Query {
 
   /** What the query takes on one document, whose layout may let it leave out checks and passes. */
   public String explain(Layout layout) {
-    return Explanation.of(prepare(layout, Page.FIRST, false, false).plan);
+    return Explanation.of(prepare(layout, Page.FIRST, Scrutiny.NONE, false, false).plan);
   }
 
   /** Throws the query's error, if it has one, or whatever the executor throws. */
@@ -234,7 +263,12 @@ public final class Query {
       Query query = new Query(attempt.lazier == null ? this : attempt.lazier, attempt.sets, kept);
       try {
         Prepared prepared =
-            query.prepare(layout, page, attempt.general, attempt.tactic == Tactic.RANKING_FIRST);
+            query.prepare(
+                layout,
+                page,
+                attempt.scrutiny,
+                attempt.general,
+                attempt.tactic == Tactic.RANKING_FIRST);
         Driver driver =
             new Driver(
                 prepared.plan,
@@ -273,7 +307,7 @@ public final class Query {
   private @Nullable Attempt afterChecks(
       Attempt attempt, Driver driver, Plan plan, Layout layout, Page page) {
     if (!driver.hasFailed(_ -> true)) {
-      return null;
+      return attempt.doubted.isEmpty() ? null : attempt.withJoins(attempt.doubted);
     }
     if (driver.hasFailed(SetPlan.REPEATED_KEY::equals)) {
       return attempt.with(SetPlan.IN_PLACE_WITH_PAIRS);
@@ -286,6 +320,11 @@ public final class Query {
         && gatheringByKey() instanceof Query other) {
       return attempt.with(other.sets);
     }
+    // This document may leave room for a plan that doesn't fit on every one.
+    if (plan.isHopeful()
+        && with(SetPlan.BY_KEY, layout, page, attempt.general) instanceof Query other) {
+      return attempt.with(other.sets);
+    }
     if (plan.isHopeful()
         && with(sets.withCarefulPairs(), layout, page, attempt.general) instanceof Query other) {
       return attempt.with(other.sets);
@@ -295,14 +334,55 @@ public final class Query {
             instanceof Query other) {
       return attempt.with(other.sets);
     }
+    Attempt closer = scrutinizing(attempt, driver.doubts());
+    if (closer != null && fits(closer, layout, page)) {
+      return closer;
+    }
     if (attempt.lazier == null && lazier(layout, page, attempt.general) instanceof Query other) {
       return new Attempt(sets, attempt.general, attempt.tactic, other);
+    }
+    if (plan.isHopeful() || driver.doubts().stream().allMatch(it -> it.join() != 0)) {
+      throw inDoubt(driver);
     }
     // An error about a text node without a row would name its element, and whether it has a row
     // can depend on the cut.
     return !attempt.general && driver.supersteps() > 0 && accepted.expanded() && !plan.isExpanded()
         ? new Attempt(sets, true, attempt.tactic, attempt.lazier)
         : null;
+  }
+
+  /** For an error that may be only that of a join's plan, where no other is within the limits. */
+  private static SpinecutException inDoubt(Driver driver) {
+    try {
+      var _ = driver.answer();
+    } catch (SpinecutException e) {
+      return SpinecutException.invalid(
+          "QUERY_TOO_COMPLEX",
+          "these joins leave a plan no room for keys with several values, or to tell if an item that fails"
+              + " has a match: split the query in two. It met this: "
+              + e.getMessage());
+    }
+    throw new IllegalStateException("no check has failed");
+  }
+
+  /** Null unless the checks that have failed may pass in a plan that takes more care over them. */
+  private static @Nullable Attempt scrutinizing(Attempt attempt, List<Output.Doubt> failed) {
+    List<Integer> tests = failed.stream().map(Output.Doubt::test).filter(it -> it != 0).toList();
+    if (!attempt.scrutiny.tests().containsAll(tests)) {
+      return attempt.withTests(tests);
+    }
+    List<Integer> joins = failed.stream().map(Output.Doubt::join).distinct().toList();
+    return attempt.scrutiny.join() != 0 || joins.contains(0) ? null : attempt.withJoins(joins);
+  }
+
+  /** Whether its plan is within the limits, and so are those for the joins that follow. */
+  private boolean fits(Attempt attempt, Layout layout, Page page) {
+    try {
+      var _ = prepare(layout, page, attempt.scrutiny, attempt.general, false);
+      return attempt.doubted.isEmpty() || fits(attempt.withJoins(attempt.doubted), layout, page);
+    } catch (SpinecutException _) {
+      return false;
+    }
   }
 
   /** The {@link Lazier} query, or null unless that is another, and within the limits. */
@@ -314,7 +394,7 @@ public final class Query {
           return null;
         }
         Query other = new Query(new Query(source, lazier), sets, kept, inquiries);
-        var _ = other.prepare(layout, page, general, false);
+        var _ = other.prepare(layout, page, Scrutiny.NONE, general, false);
         return other;
       } catch (Refusal | SpinecutException _) {
         // With fewer copies it may fit.
@@ -329,7 +409,7 @@ public final class Query {
     if (error.code().equals(CarefulPairs.NEEDED)
         || (Heap.isTooLarge(error)
             && sets != sets.withCarefulPairs()
-            && prepare(layout, page, attempt.general, false).plan.listsPairs())) {
+            && prepare(layout, page, attempt.scrutiny, attempt.general, false).plan.listsPairs())) {
       return attempt.with(sets.withCarefulPairs());
     }
     if (attempt.tactic == Tactic.RANKING_FIRST
@@ -364,7 +444,7 @@ public final class Query {
     }
     try {
       Query other = new Query(this, plan, kept);
-      var _ = other.prepare(layout, page, general, false);
+      var _ = other.prepare(layout, page, Scrutiny.NONE, general, false);
       return other;
     } catch (SpinecutException _) {
       return null;
@@ -385,8 +465,9 @@ public final class Query {
     return accepted.columns() == null;
   }
 
-  private Prepared prepare(Layout layout, Page page, boolean general, boolean ranksFirst) {
-    return DeepStack.run(isDeep, () -> plan(layout, page, general, ranksFirst));
+  private Prepared prepare(
+      Layout layout, Page page, Scrutiny scrutiny, boolean general, boolean ranksFirst) {
+    return DeepStack.run(isDeep, () -> plan(layout, page, scrutiny, general, ranksFirst));
   }
 
   private void requireDocuments(Layout layout) {
@@ -402,7 +483,8 @@ public final class Query {
     }
   }
 
-  private Prepared plan(Layout layout, Page page, boolean general, boolean ranksFirst) {
+  private Prepared plan(
+      Layout layout, Page page, Scrutiny scrutiny, boolean general, boolean ranksFirst) {
     requireDocuments(layout);
     Advice advice = PLANNER.advise(form, layout);
     List<Misreading> misreadings =
@@ -417,6 +499,7 @@ public final class Query {
             WantedRows.of(page).rankingFirst(ranksFirst),
             search,
             sets,
+            scrutiny,
             general);
     Arguments arguments = form.arguments().with(Advice.verdict(misreadings, source));
     Shelf shelf = givesScalar() ? null : page.shelf();

@@ -5,6 +5,7 @@ import io.spinecut.query.engine.Shortcuts;
 import io.spinecut.query.engine.WantedRows;
 import io.spinecut.query.logical.LiteralSet;
 import io.spinecut.query.lower.DeepStack;
+import io.spinecut.query.lower.value.Guarding;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.results.store.Shelf;
@@ -28,7 +29,7 @@ import java.util.List;
  * A worker keeps the plan by those bytes, and binds it to each query's arguments, which follow
  * them.
  */
-record Recipe(Plan plan, byte[] shared) {
+record Recipe(Plan plan, Guarding guarding, byte[] shared) {
   /** Rises whenever the same recipe would give another plan, or a task's messages change. */
   private static final int ENGINE_VERSION = 28;
 
@@ -51,6 +52,7 @@ record Recipe(Plan plan, byte[] shared) {
     Plan plan = new Plan(request.lower(asked, arguments).withColumns(columns), rows, asked, layout);
     return new Recipe(
         plan,
+        request.guarding(),
         Wire.encode(out -> {
           out.writeBoolean(DeepStack.isNeededFor(request.plan()));
           request.write(out);

@@ -7,6 +7,7 @@ import io.spinecut.query.logical.Program;
 import io.spinecut.query.lower.Compiler;
 import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.lower.value.Guarding;
+import io.spinecut.query.lower.value.Scrutiny;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Output;
@@ -24,9 +25,14 @@ import org.jspecify.annotations.Nullable;
  * @param search null if the query can't be misread
  */
 record Request(
-    Program plan, AnswerForm answer, SetPlan sets, Guarding guarding, @Nullable NameSearch search) {
+    Program plan,
+    AnswerForm answer,
+    SetPlan sets,
+    Guarding guarding,
+    Scrutiny scrutiny,
+    @Nullable NameSearch search) {
   Output lower(Profile profile, Arguments arguments) {
-    Output output = Compiler.lower(plan, answer, sets, guarding, profile, arguments);
+    Output output = Compiler.lower(plan, answer, sets, guarding, scrutiny, profile, arguments);
     if (search == null) {
       return output;
     }
@@ -40,6 +46,7 @@ record Request(
     out.writeByte(answer.ordinal());
     out.writeByte(sets.ordinal());
     out.writeByte(guarding.ordinal());
+    scrutiny.write(out);
     out.writeBoolean(search != null);
     if (search != null) {
       search.write(out);
@@ -52,6 +59,7 @@ record Request(
         AnswerForm.values()[in.readByte()],
         SetPlan.values()[in.readByte()],
         Guarding.values()[in.readByte()],
+        Scrutiny.read(in),
         in.readBoolean() ? NameSearch.read(in) : null);
   }
 }

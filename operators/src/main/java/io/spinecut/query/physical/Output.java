@@ -85,5 +85,20 @@ public record Output(Result result, List<Check> checks, boolean expanded, boolea
       Operator<long[]> failing,
       Field subject,
       String code,
-      BiFunction<Answer.Cell, Arguments, String> message) {}
+      BiFunction<Answer.Cell, Arguments, String> message,
+      Doubt doubt) {
+    public Check with(Doubt other) {
+      return new Check(failing, subject, code, message, other);
+    }
+  }
+
+  /**
+   * Why a check may fail only for lack of room in the plan. Each number is 0 where that isn't so.
+   *
+   * @param join that of a join which checks its unpaired items too
+   * @param test that of a test which reads whole values that earlier ones would spare it
+   */
+  public record Doubt(int join, int test) {
+    public static final Doubt NONE = new Doubt(0, 0);
+  }
 }

@@ -53,7 +53,8 @@ public record NameSearch(List<LabelTest> tests) {
         failing,
         Field.of(new Field.StringCase(failing, message)),
         "MISLEADING_PATH",
-        (cell, _) -> ((Answer.Atom) cell).text());
+        (cell, _) -> ((Answer.Atom) cell).text(),
+        Output.Doubt.NONE);
   }
 
   public void write(DataOutput out) throws IOException {

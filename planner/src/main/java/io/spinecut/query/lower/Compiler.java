@@ -8,6 +8,7 @@ import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.lower.value.Compilation;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Guarding;
+import io.spinecut.query.lower.value.Scrutiny;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.operator.sink.JoinTable;
 import io.spinecut.query.physical.Arguments;
@@ -32,9 +33,10 @@ public final class Compiler {
       AnswerForm form,
       SetPlan sets,
       Guarding guarding,
+      Scrutiny scrutiny,
       Profile profile,
       Arguments arguments) {
-    return compile(plan, form, sets, guarding, profile, arguments).output;
+    return compile(plan, form, sets, guarding, scrutiny, profile, arguments).output;
   }
 
   /**
@@ -47,6 +49,7 @@ public final class Compiler {
             AnswerForm.EITHER,
             SetPlan.BY_KEY,
             Guarding.SHORT_GUARDS,
+            Scrutiny.NONE,
             AnyDocument.AT_ALL,
             arguments);
     return lowered.gathersByKey ? lowered.output : null;
@@ -59,6 +62,7 @@ public final class Compiler {
       AnswerForm form,
       SetPlan sets,
       Guarding guarding,
+      Scrutiny scrutiny,
       Profile profile,
       Arguments arguments) {
     try {
@@ -73,13 +77,7 @@ public final class Compiler {
                       profile,
                       (how, expanded) ->
                           new Compilation(
-                              arguments,
-                              profile,
-                              form,
-                              how,
-                              guarding,
-                              expanded,
-                              plan.namesDocuments()))));
+                              arguments, profile, form, how, guarding, scrutiny, expanded, plan))));
     } catch (Refusal refusal) {
       throw refusal.at(arguments.pointAt(plan.body().position()));
     }

@@ -13,6 +13,7 @@ import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.DistinctValues;
 import io.spinecut.query.lower.value.Equijoin;
 import io.spinecut.query.lower.value.Groups;
+import io.spinecut.query.lower.value.Guarding;
 import io.spinecut.query.lower.value.InstantKeys;
 import io.spinecut.query.lower.value.KeyLookup;
 import io.spinecut.query.lower.value.Keys;
@@ -55,7 +56,7 @@ final class Flwors {
   private static final Value PLACED_TUPLE =
       new Value.Row(List.of(new Nodes(Route.SELF, null)), List.of(), Set.of(), Mask.ALL);
 
-  /** No plan has room to join more inside a node by keys that may have several values. */
+  /** The lowest plan, which has to fit, joins no more inside a node by keys with several values. */
   private static final int MOST_INNER_LOOPS = 3;
 
   private final Translator translator;
@@ -350,7 +351,9 @@ final class Flwors {
                 it instanceof Clause.For own
                     && !outer.owner().variables().containsKey(own.variable()))
             .count();
-    if (loops > MOST_INNER_LOOPS && !context.compilation().hopes()) {
+    if (loops > MOST_INNER_LOOPS
+        && !context.compilation().hopes()
+        && context.compilation().guarding() == Guarding.SHORT_GUARDS) {
       return null;
     }
     // No variable that a query can write has a space in its name.

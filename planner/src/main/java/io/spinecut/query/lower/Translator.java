@@ -203,7 +203,15 @@ final class Translator implements Translation {
       case Expr.SetOperation(_, Expr.SetOperator operator, Expr left, Expr right) ->
           NodeSets.combine(context, operator, nodes(context, left), nodes(context, right));
       case Expr.If choice -> choose(context, choice);
-      case Expr.Quantified quantified -> quantify(context, quantified);
+      case Expr.Quantified quantified ->
+          context
+              .compilation()
+              .orElse(
+                  () -> quantify(context, quantified),
+                  () ->
+                      OuterWords.ownerOfWords(context, quantified.source()) == null
+                          ? null
+                          : asLoop(context, quantified));
       case Expr.Flwor flwor -> new Flwors(this, flwor).translate(context, flwor);
     };
   }
@@ -222,12 +230,17 @@ final class Translator implements Translation {
     }
     return context
         .compilation()
-        .orElse(
-            () -> filterInHand(context, filter, series),
-            () ->
-                Exprs.variables(filter.predicate()).isEmpty()
-                    ? null
-                    : indexing.item(context, filter.base(), filter.predicate()));
+        .orElse(() -> filterInHand(context, filter, series), () -> filterOutside(context, filter));
+  }
+
+  /** Null unless the predicate uses the rows in hand on a sequence of a context around them. */
+  private @Nullable Value filterOutside(Context context, Expr.Filter filter) {
+    if (Exprs.variables(filter.predicate()).isEmpty()) {
+      return null;
+    }
+    return OuterWords.asLoop(context, filter) instanceof Expr loop
+        ? translate(context, loop)
+        : indexing.item(context, filter.base(), filter.predicate());
   }
 
   private Value filterInHand(Context context, Expr.Filter filter, Predicates series) {
@@ -310,9 +323,7 @@ final class Translator implements Translation {
     if (!quantified.every()
         && ((Flwors.mayJoin(context, source) && context.isUsedBy(quantified.condition()))
             || OuterWords.asJoin(context, each, quantified.condition()) != null)) {
-      List<Clause> clauses = List.of(each, new Clause.Where(at, quantified.condition()));
-      Expr ones = new Expr.Flwor(at, clauses, new Expr.NumberLiteral(at, BigDecimal.ONE));
-      return Truth.of(Sequences.exists(context, translate(context, ones)));
+      return asLoop(context, quantified);
     }
     Value witnesses =
         Flwors.each(
@@ -324,6 +335,22 @@ final class Translator implements Translation {
               return Truth.of(Mask.ALL).where(quantified.every() ? holds.not() : holds);
             });
     Mask witnessed = Sequences.exists(context, witnesses);
+    return Truth.of(quantified.every() ? witnessed.not() : witnessed);
+  }
+
+  /** Looks for a witness with a FLWOR expression, which can make a join. */
+  private Value asLoop(Context context, Expr.Quantified quantified) {
+    int at = quantified.position();
+    Expr test =
+        quantified.every()
+            ? new Expr.Call(at, "not", List.of(quantified.condition()))
+            : quantified.condition();
+    List<Clause> clauses =
+        List.of(
+            new Clause.For(at, quantified.variable(), null, quantified.source()),
+            new Clause.Where(at, test));
+    Expr ones = new Expr.Flwor(at, clauses, new Expr.NumberLiteral(at, BigDecimal.ONE));
+    Mask witnessed = Sequences.exists(context, translate(context, ones));
     return Truth.of(quantified.every() ? witnessed.not() : witnessed);
   }
 

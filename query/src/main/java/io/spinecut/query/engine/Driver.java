@@ -8,6 +8,7 @@ import io.spinecut.query.model.Superstep;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.physical.Boundary;
 import io.spinecut.query.physical.Homomorphism;
+import io.spinecut.query.physical.Output;
 import io.spinecut.query.physical.RankRange;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.results.store.StoredTable;
@@ -216,6 +217,11 @@ public final class Driver implements AutoCloseable {
   /** Once it has run, whether some node has an error with such a code. */
   public boolean hasFailed(Predicate<String> codes) {
     return plan.fails(constants, codes);
+  }
+
+  /** Once it has run, that of each check that has failed. */
+  public List<Output.Doubt> doubts() {
+    return plan.doubts(constants);
   }
 
   /** Once it has run, returns the answer or throws the error. */

@@ -368,11 +368,22 @@ public final class Plan {
     return false;
   }
 
+  List<Output.Doubt> doubts(Frame frame) {
+    return IntStream.range(0, checks.size())
+        .filter(at -> !frame.get(checks.get(at)).entries().isEmpty())
+        .mapToObj(at -> output.checks().get(at).doubt())
+        .toList();
+  }
+
   private void raiseEarliestError(Frame frame) {
+    boolean isSure = doubts(frame).stream().anyMatch(it -> it.join() == 0);
     Shortlist.Entry earliest = null;
     Output.Check failed = null;
     int earliestSource = 0;
     for (int at = 0; at < checks.size(); at++) {
+      if (isSure && output.checks().get(at).doubt().join() != 0) {
+        continue;
+      }
       // Nodes come before groups, and a grouping's before those of any that is made of them.
       // What is wrong only with many strings together comes last.
       int source =

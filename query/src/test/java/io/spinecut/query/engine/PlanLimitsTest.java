@@ -11,12 +11,14 @@ import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.AnswerForm;
 import io.spinecut.query.lower.value.Compilation;
 import io.spinecut.query.lower.value.Guarding;
+import io.spinecut.query.lower.value.Scrutiny;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.operator.scan.Totals;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.syntax.Parser;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -100,8 +102,9 @@ class PlanLimitsTest {
                   AnswerForm.EITHER,
                   SetPlan.IN_PLACE,
                   Guarding.EXACT,
+                  Scrutiny.NONE,
                   false,
-                  false);
+                  Parser.parse("1"));
           IntStream.range(0, count).forEach(_ -> compilation.spend());
         });
   }

@@ -15,6 +15,8 @@ import io.spinecut.query.model.Page;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.tree.memory.Heap;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -134,9 +136,35 @@ class QuadraticWorkTest {
   }
 
   @Test
-  @ExpectedToFail("shared texts: a text is searched again for each item of a loop")
   void aTextIsNotSearchedAgainForEachItem() {
     assertThat(readingsOfTheText("for $x in $p/others/_ where contains($p/t, $x)"))
+        .isLessThan(WORDS / 10);
+  }
+
+  @Test
+  void aSharedTextHasWhatAPlainSearchFinds() {
+    SplittableRandom random = new SplittableRandom(1);
+    IntFunction<String> letters =
+        length -> list(length, "", _ -> random.nextInt(3) == 0 ? "é" : "a");
+    String text = letters.apply(5_000);
+    List<String> parts = IntStream.range(0, 3_000).mapToObj(at -> letters.apply(at % 30)).toList();
+    LocalDocument document =
+        json("[{'t':'%s','parts':['%s']}]".formatted(text, String.join("','", parts)));
+    String query =
+        "sum(for $p in /json/_, $x at $i in $p/parts/_ where contains($p/t, $x) return $i)";
+    assertThat(answer(query, document, new SerialExecutor(document.chunks())))
+        .isEqualTo(
+            IntStream.rangeClosed(1, parts.size())
+                .filter(at -> text.contains(parts.get(at - 1)))
+                .sum());
+  }
+
+  @Test
+  @ExpectedToFail("shared texts: a text is cut again for each item of a loop")
+  void norIsItCutAgain() {
+    assertThat(
+            readingsOfTheText(
+                "for $x in $p/others/_ where starts-with(substring-after($p/t, $x), ' ')"))
         .isLessThan(WORDS / 10);
   }
 
@@ -147,9 +175,15 @@ class QuadraticWorkTest {
   }
 
   @Test
-  @ExpectedToFail("shared texts: a text goes along with each of a join's pairs")
   void soAreWordsBesideThePairsOfAJoin() {
     assertThat(bytesToJoinInsideANode(" and concat($u/k, $o/z) = $w"))
+        .isLessThan(4 * bytesToJoinInsideANode(""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"!=", "<="})
+  void andByAnyOtherRelation(String relation) {
+    assertThat(bytesToJoinInsideANode(" and concat($u/k, $o/z) " + relation + " $w"))
         .isLessThan(4 * bytesToJoinInsideANode(""));
   }
 

@@ -9,8 +9,8 @@ import io.spinecut.formats.LocalDocument;
 import io.spinecut.formats.LocalIngest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries that get an error in place of their answer. Each kind follows a form that works. */
 class OpenRefusalsTest {
@@ -137,19 +137,60 @@ class OpenRefusalsTest {
   }
 
   @Test
-  @ExpectedToFail("language10/02: NaN can't go among a shared step's values as a JSON number")
   void soIsOneWhoseDefaultIsNaN() {
     assertThat(Answers.of("for $p in //p return data($p/../p/(../@n, number(@v))[1])", PARAGRAPHS))
         .isEqualTo("1; 1; NaN");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          some $y in $w satisfies $y = $q/@k => true; false
+          some $y in $w satisfies $y > $q/@k => false; true
+          every $y in $w satisfies $y != $q/@k => false; true
+          count($w[. = $q/@k]) => 1; 0
+          count($w[. > $q/@k]) => 0; 1
+          """)
+  void filteredWordsAreTestedOnAJoinsPairs(String test, String answer) {
+    String join =
+        "for $g in /r/g let $w := tokenize($g/t)[. != 'b'] for $q in /r/q where $q/@n = $g/@n";
+    LocalDocument words =
+        xml(
+            "<r><g n='1'><t>a b</t></g><g n='2'><t>b d</t></g><q n='1' k='a'/><q n='2' k='b'/></r>");
+    assertThat(Answers.of(join + " return " + test, words)).isEqualTo(answer);
+  }
+
   @Test
-  void filteredWordsOnAJoinsPairsAreRefusedWithAReason() {
-    String query =
-        "for $g in /r/g let $w := tokenize($g/t)[. != 'b'] for $q in /r/q where $q/@n = $g/@n"
-            + " return some $y in $w satisfies $y = $q/@k";
-    assertThat(Answers.of(query, xml("<r><g n='1'><t>a b</t></g><q n='1' k='a'/></r>")))
-        .isEqualTo("error UNSUPPORTED");
+  void anEqualityGuardsTheNextInEachOfManyJoins() {
+    String spared =
+        "count(for $a in /json/_, $b in /json/_ where $a/one = $b/k and $a/k + %d = $b/v + 0 return 1)";
+    assertThat(Answers.of(each(9, spared, " + "), ONE_WORD)).isEqualTo("2");
+    String fails =
+        " + count(for $a in /json/_, $b in /json/_ where $a/k = $b/k and $a/k = $b/v + 0 return 1)";
+    assertThat(Answers.of(each(9, spared, " + ") + fails, ONE_WORD))
+        .isEqualTo("error NOT_A_NUMBER");
+    assertThat(Answers.of(each(8, spared, " + ") + fails + " + " + spared.formatted(0), ONE_WORD))
+        .isEqualTo("error NOT_A_NUMBER");
+  }
+
+  @Test
+  void aSureErrorIsNotHiddenByOneOfAnUnpairedItem() {
+    String spared =
+        "count(for $a in /json/_, $b in /json/_ where $a/one = $b/k and $a/k + %d = $b/v + 0 return 1)";
+    assertThat(Answers.of(each(8, spared, " + ") + " + 1 div count(//none)", ONE_WORD))
+        .isEqualTo("error DIVISION_BY_ZERO");
+  }
+
+  @Test
+  void equalitiesNarrowFourLoopsInANodeWithRepeatedChildren() {
+    LocalDocument shop =
+        xml("<h><o><k>0</k><k>x</k></o>" + each(ROWS, "<o><k>k%d</k></o>", "") + "</h>");
+    String join =
+        "for $a in $h/o, $b in $h/o where $a/k = $b/k for $c in $h/o where $b/k = $c/k for $d in $h/o where $c/k = $d/k";
+    assertThat(Answers.of("for $h in //h return count(" + join + " return 1)", shop))
+        .isEqualTo("" + (ROWS + 1));
   }
 
   @Test
@@ -164,7 +205,6 @@ class OpenRefusalsTest {
   }
 
   @Test
-  @ExpectedToFail("engine4/01: late tests of whole values guard only a child of the same name")
   void soItDoesThatOfAChildOfAnyName() {
     assertThat(lastReplyAfter(30, "*[4]")).isEqualTo("1");
   }

@@ -98,9 +98,13 @@ final class Draws {
     return BigDecimal.valueOf(state, 15);
   }
 
-  private static long offset(TreeNode node) {
+  private long offset(TreeNode node) {
+    if (program.documentNames().stream()
+        .noneMatch(it -> it.isCollection() && it.matches(node.version().name()))) {
+      return 0;
+    }
     long offset = 0;
-    for (char letter : node.otherName().toCharArray()) {
+    for (char letter : node.version().name().toCharArray()) {
       offset = next(offset + letter);
     }
     return offset;

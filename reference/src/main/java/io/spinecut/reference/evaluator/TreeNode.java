@@ -37,7 +37,7 @@ public final class TreeNode {
 
   private final Map<NodeTest, List<TreeNode>> nodesByTest;
 
-  private record Naming(DocumentList.Entry version, int index, String own, List<TreeNode> all) {}
+  private record Naming(DocumentList.Entry version, int index, List<TreeNode> all) {}
 
   private @Nullable Naming naming;
 
@@ -122,8 +122,7 @@ public final class TreeNode {
   /** Has a query on one of these document nodes see the others. A tree is in one such list. */
   public static void name(DocumentList list, List<TreeNode> documents) {
     for (int at = 0; at < documents.size(); at++) {
-      documents.get(at).naming =
-          new Naming(list.entries().get(at), at, list.entries().get(list.own()).name(), documents);
+      documents.get(at).naming = new Naming(list.entries().get(at), at, documents);
     }
   }
 
@@ -137,13 +136,6 @@ public final class TreeNode {
       throw SpinecutException.invalid("UNSUPPORTED", "the document has no name");
     }
     return known.version;
-  }
-
-  /** Its document's name, or "" if the query was sent to that name. */
-  String otherName() {
-    return root().naming instanceof Naming known && !known.own.equals(known.version.name())
-        ? known.version.name()
-        : "";
   }
 
   /** Its place among the nodes of all those documents. */

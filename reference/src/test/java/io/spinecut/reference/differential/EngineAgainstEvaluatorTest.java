@@ -53,7 +53,7 @@ class EngineAgainstEvaluatorTest {
 
   @Test
   void innerLoopsAgree() {
-    check("inner loops", 335, 0.03, Cases::ofInnerLoops);
+    check("inner loops", 360, 0.03, Cases::ofInnerLoops);
   }
 
   @Test

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random queries whose paths start in any of four versions, of which two share their chunks. */
 class SeveralDocumentsTest {
@@ -186,6 +187,17 @@ class SeveralDocumentsTest {
     assertThat(outcome instanceof Outcome.Failure failure ? failure.code() : outcome.toString())
         .isEqualTo(answer);
     assertThat(trial.judge(query).name()).startsWith(Trial.EQUAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"doc('a')", "collection('*')"})
+  void randomNumbersDoNotDependOnWhichDocumentIsAsked(String start) {
+    List<Trial> documents =
+        VERSIONS.stream().map(_ -> Trial.of("[1, 2, 3]", Notation.JSON, IntStream.of(3))).toList();
+    Query query = Query.parse(start + "/json/_/random()");
+    assertThat(together(documents, 3, at -> at, 1).cuts().getFirst().run(query))
+        .isInstanceOf(Outcome.Rows.class)
+        .isEqualTo(together(documents, 0, at -> at, 1).cuts().getFirst().run(query));
   }
 
   private static Trial together(List<Trial> documents, int own, IntUnaryOperator cutOf, int cuts) {

@@ -131,7 +131,7 @@ public final class Strings {
 
   public static Operator<long[]> contains(Operator<Texts> text, Operator<Texts> part) {
     return TextFilters.binary(
-            "contains",
+            TextFilters.CONTAINS,
             text,
             part,
             (a, b) -> new Needle(b).test(a),

@@ -20,6 +20,8 @@ import java.util.function.Predicate;
 
 /** Filters on strings, which hand a column each test in a form that it can read. */
 public final class TextFilters {
+  static final String CONTAINS = "contains";
+
   private TextFilters() {}
 
   /** A string that stands in the query, so that its test is made once. */
@@ -88,31 +90,41 @@ public final class TextFilters {
             (frame, rows) -> {
               Texts first = frame.get(left);
               Texts second = frame.get(right);
-              Slice a = new Slice();
-              Slice b = new Slice();
               if (second.isConstant()) {
+                Slice b = new Slice();
                 second.read(0, b);
                 retain(frame, first, against.apply(b), opposite, rows);
-                return;
+              } else if (name.equals(CONTAINS)) {
+                long[] found = SharedSearches.takeFrom(rows, frame.scratch(), first, second);
+                retainEach(frame.scratch(), first, second, test, rows);
+                Bits.or(rows, found, rows, frame.scratch().rows());
+              } else {
+                retainEach(frame.scratch(), first, second, test, rows);
               }
-
-              if (CopiedTexts.of(first, rows) instanceof CopiedTexts lefts
-                  && CopiedTexts.of(second, rows) instanceof CopiedTexts rights) {
-                retainPairs(frame.scratch(), lefts, rights, test, rows);
-                return;
-              }
-              frame
-                  .scratch()
-                  .retain(
-                      rows,
-                      row -> {
-                        first.read(row, a);
-                        second.read(row, b);
-                        Cancellation.pollIfLong(Math.max(a.length(), b.length()));
-                        return test.test(a, b);
-                      });
             })
         .costly();
+  }
+
+  private static void retainEach(
+      Scratch scratch, Texts first, Texts second, BiPredicate<Slice, Slice> test, long[] rows) {
+    if (scratch.isEmpty(rows)) {
+      return;
+    }
+    if (CopiedTexts.of(first, rows) instanceof CopiedTexts lefts
+        && CopiedTexts.of(second, rows) instanceof CopiedTexts rights) {
+      retainPairs(scratch, lefts, rights, test, rows);
+      return;
+    }
+    Slice a = new Slice();
+    Slice b = new Slice();
+    scratch.retain(
+        rows,
+        row -> {
+          first.read(row, a);
+          second.read(row, b);
+          Cancellation.pollIfLong(Math.max(a.length(), b.length()));
+          return test.test(a, b);
+        });
   }
 
   private static void retainPairs(

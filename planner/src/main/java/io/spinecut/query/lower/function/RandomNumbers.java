@@ -5,6 +5,7 @@ import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atoms;
+import io.spinecut.query.lower.value.Compilation;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.Singles;
@@ -53,7 +54,7 @@ final class RandomNumbers {
         elements.not(),
         "TYPE_ERROR",
         "random() draws a number for each element. To sample other items, write hash(.) mod 100 = 0");
-    long[] offsets = offsets(rows.compilation().profile().documents());
+    long[] offsets = offsets(rows.compilation());
     return Atom.Numeric.of(
         Amounts.RANK
             .ofFloor(
@@ -64,15 +65,17 @@ final class RandomNumbers {
             .where(elements));
   }
 
-  /** Each follows from the document's name, and so not from what else the query reads. */
-  private static long[] offsets(DocumentList documents) {
-    String own = documents.entries().get(documents.own()).name();
-    return documents.entries().stream()
+  /**
+   * In a collection each follows from the document's name. None depends on which is the query's
+   * own.
+   */
+  private static long[] offsets(Compilation compilation) {
+    return compilation.profile().documents().entries().stream()
         .map(DocumentList.Entry::name)
         .mapToLong(name ->
-            name.equals(own)
-                ? 0
-                : name.chars().asLongStream().reduce(0, (all, it) -> mix(all + it)))
+            compilation.isInCollection(name)
+                ? name.chars().asLongStream().reduce(0, (all, it) -> mix(all + it))
+                : 0)
         .toArray();
   }
 

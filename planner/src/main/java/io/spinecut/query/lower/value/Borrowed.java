@@ -1,6 +1,7 @@
 package io.spinecut.query.lower.value;
 
 import io.spinecut.query.column.Cells;
+import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Route;
@@ -77,7 +78,7 @@ final class Borrowed {
   }
 
   /** The same values, with each number as a JSON number, which can share a column with strings. */
-  static Each withJsonNumbers(Context context, Value each) {
+  private static Each withJsonNumbers(Context context, Value each) {
     return (Each)
         Mapping.map(
             context,
@@ -90,6 +91,29 @@ final class Borrowed {
                         true,
                         JsonTypes.of(Set.of(JsonType.NUMBER), _ -> Mask.ALL))
                     : item);
+  }
+
+  /** As {@link #values}, where some are numbers and others not. */
+  static Parted valuesOfAnyType(Context context, List<Value> fields) {
+    Parted all = values(context, fields.stream().map(it -> withJsonNumbers(context, it)).toList());
+    if (ItemTypes.only(
+            new Value.Items(fields, true),
+            it -> it instanceof Atom.Numeric number && !number.nan().isNone())
+        == null) {
+      return all;
+    }
+    // It has travelled as the spelling of a JSON number, but is none.
+    Atom.Textual value = (Atom.Textual) all.body();
+    Mask nan =
+        Coercions.ofType(value, JsonType.NUMBER)
+            .present()
+            .and(
+                Comparisons.texts(
+                    all.enter(context), Relation.EQUAL, value.text(), Text.of("NaN")));
+    return all.with(
+        new Value.Items(
+            List.of(value.where(nan.not()), new Atom.Numeric(Amounts.NONE, nan, Atom.Unit.NUMBER)),
+            true));
   }
 
   private static Atom valueOf(Context context, Each each) {

@@ -2,6 +2,7 @@ package io.spinecut.query.lower.value;
 
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.logical.Labels;
+import io.spinecut.query.logical.Program;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Link;
 import io.spinecut.query.lower.path.Mask;
@@ -78,8 +79,10 @@ public final class Compilation {
   private final AnswerForm form;
   private final SetPlan sets;
   private final Guarding guarding;
+  private final Scrutiny scrutiny;
   private final boolean expanded;
   private final boolean namesDocuments;
+  private final List<DocumentName> documentNames;
   private final List<Output.Check> checks = new ArrayList<>();
   private boolean lacksRows;
   private boolean gathersByKey;
@@ -87,6 +90,20 @@ public final class Compilation {
   private boolean hasLookedUp;
   private int tables;
   private int rechecks;
+
+  /** How many joins could make their checks again, and how many guards there have been. */
+  private int joins;
+
+  private int guards;
+
+  /** The number of the join whose checks are being made again, or 0. */
+  private int rechecking;
+
+  private boolean isTrying;
+
+  /** Those of the join under scrutiny, once it has made them. */
+  private @Nullable List<Output.Check> scrutinized;
+
   private final List<JoinTable> sides = new ArrayList<>();
   private final Map<Object, Integer> sharedTables = new HashMap<>();
   private int position;
@@ -100,9 +117,12 @@ public final class Compilation {
       AnswerForm form,
       SetPlan sets,
       Guarding guarding,
+      Scrutiny scrutiny,
       boolean expanded,
-      boolean namesDocuments) {
-    this.namesDocuments = namesDocuments;
+      Program plan) {
+    this.namesDocuments = plan.namesDocuments();
+    this.documentNames = plan.documentNames();
+    this.scrutiny = scrutiny;
     this.arguments = arguments;
     this.profile = expanded ? new ExpandedProfile(profile) : profile;
     this.form = form;
@@ -178,6 +198,11 @@ public final class Compilation {
     return namesDocuments;
   }
 
+  /** Whether a {@code collection} of the query has the document of a name. */
+  public boolean isInCollection(String document) {
+    return documentNames.stream().anyMatch(it -> it.isCollection() && it.matches(document));
+  }
+
   /** To the node of the query's own document. */
   public Route root() {
     return roots(null);
@@ -205,8 +230,17 @@ public final class Compilation {
     return profile.mayOccur(labels.toTest());
   }
 
-  Guarding guarding() {
+  public Guarding guarding() {
     return guarding;
+  }
+
+  /** What is translated from now on belongs to the next test of a series. */
+  void passGuard() {
+    guards += rechecking == 0 ? 1 : 0;
+  }
+
+  boolean scrutinizesTest() {
+    return scrutiny.tests().contains(guards);
   }
 
   boolean showsWholeValues() {
@@ -303,8 +337,8 @@ public final class Compilation {
   /** Whether a part can be translated. It leaves no checks, and makes none again. */
   public boolean accepts(Supplier<Value> part) {
     int kept = checks.size();
-    int before = rechecks;
-    rechecks = MOST_RECHECKS;
+    boolean before = isTrying;
+    isTrying = true;
     try {
       var _ = part.get();
       return true;
@@ -312,7 +346,7 @@ public final class Compilation {
       return false;
     } finally {
       checks.subList(kept, checks.size()).clear();
-      rechecks = before;
+      isTrying = before;
     }
   }
 
@@ -428,7 +462,14 @@ public final class Compilation {
             failing.operator(),
             Field.of(new Field.StringCase(failing.operator(), subject)),
             code,
-            (cell, query) -> message(message, (Answer.Atom) cell) + "\n" + query.pointAt(place)));
+            (cell, query) -> message(message, (Answer.Atom) cell) + "\n" + query.pointAt(place),
+            new Output.Doubt(
+                0,
+                code.equals(Text.TOO_LONG)
+                        && takesLongStrings()
+                        && guarding == Guarding.SHORT_GUARDS
+                    ? guards
+                    : 0)));
   }
 
   /** Makes the query fail with a message that is a constant, unless that is empty. */
@@ -440,7 +481,8 @@ public final class Compilation {
             failing,
             Field.of(new Field.StringCase(failing, verdict)),
             code,
-            (cell, query) -> ((Answer.Atom) cell).text() + "\n" + query.pointAt(place)));
+            (cell, query) -> ((Answer.Atom) cell).text() + "\n" + query.pointAt(place),
+            Output.Doubt.NONE));
   }
 
   private static String message(String template, Answer.Atom subject) {
@@ -490,30 +532,56 @@ public final class Compilation {
   }
 
   /**
-   * Has others made in place of the checks after the first so many, given the constant that says if
-   * any of those fails. They stay if that is refused, or no plan has room for the others.
+   * Has others made in place of a join's checks after the first so many, given the constant that
+   * says if any of those fails. Where the plan has no room for that they stay, but in doubt.
    */
   public void recheck(int kept, Consumer<Mask> closer) {
-    if (kept == checks.size() || ++rechecks > MOST_RECHECKS) {
+    if (kept == checks.size() || isTrying || scrutinized != null) {
       return;
     }
-    List<Output.Check> before = checks();
+    int around = rechecking;
+    rechecking = around == 0 ? ++joins : around;
+    try {
+      if (around == 0 && rechecking == scrutiny.join()) {
+        rechecks = 0;
+        var _ = replace(kept, _ -> closer.accept(Mask.ALL), Integer.MAX_VALUE);
+        scrutinized = List.copyOf(checks.subList(kept, checks.size()));
+      } else if (!hasRoomToRecheck(around) || !replace(kept, closer, TALLEST_RECHECK)) {
+        checks
+            .subList(kept, checks.size())
+            .replaceAll(it -> it.with(new Output.Doubt(rechecking, it.doubt().test())));
+      }
+    } finally {
+      rechecking = around;
+    }
+  }
+
+  private boolean hasRoomToRecheck(int around) {
+    boolean isScrutinized = around != 0 && around == scrutiny.join();
+    return (guarding == Guarding.EXACT || isScrutinized) && ++rechecks <= MOST_RECHECKS;
+  }
+
+  /** False if the checks stay, since the others are refused or too tall. */
+  private boolean replace(int kept, Consumer<Mask> closer, int tallest) {
+    List<Output.Check> before = List.copyOf(checks);
     Mask failing = withdrawChecks(kept);
     try {
       if (!failing.isNone()) {
         closer.accept(failing);
       }
       if (Operators.heightNow(checks.stream().skip(kept).map(Output.Check::failing).toList())
-          > TALLEST_RECHECK) {
+          > tallest) {
         throw Refusal.tooComplex("too many checks wait for one another");
       }
+      return true;
     } catch (Refusal | SpinecutException _) {
       checks.clear();
       checks.addAll(before);
+      return false;
     }
   }
 
   public List<Output.Check> checks() {
-    return List.copyOf(checks);
+    return scrutinized == null ? List.copyOf(checks) : scrutinized;
   }
 }

@@ -173,6 +173,7 @@ public record Context(
    * a long series the later guards {@linkplain Guarding may} only say where it can fail.
    */
   public Context guardedBy(Mask guard) {
+    compilation.passGuard();
     return isLeftOut(guard) && !guard.isConstant()
         ? at(focus, live.and(guard.sealed()), wanted.and(guard.loosened()), grouping)
         : where(guard);
@@ -180,6 +181,7 @@ public record Context(
 
   /** The same for a series of predicates, given the context of an earlier one. */
   public Context after(Context earlier) {
+    compilation.passGuard();
     return isLeftOut(wanted) && focus.isApart() == earlier.focus.isApart()
         ? at(focus, live.sealed(), earlier.wanted.and(wanted.loosened()), grouping)
         : this;
@@ -203,7 +205,7 @@ public record Context(
   /**
    * The rows that need their whole string values, where those of all the wanted ones overlap too
    * much. Only the nodes in hand, and others of their name, wait for every guard: their fields are
-   * many, and seldom overlap.
+   * many, and wait only in a test under {@link Scrutiny}.
    */
   Mask essential() {
     boolean inHand =
@@ -211,7 +213,8 @@ public record Context(
             || variables.values().stream().anyMatch(it -> focus.isOnRowsOf(it.focus));
     boolean mayNest =
         focus.around() instanceof Context outer && outer.wanted.labels().equals(wanted.labels());
-    return (inHand || mayNest) && compilation.guarding() == Guarding.SHORT_GUARDS
+    return (inHand || mayNest || compilation.scrutinizesTest())
+            && compilation.guarding() == Guarding.SHORT_GUARDS
         ? wanted.and(live)
         : wanted;
   }

@@ -131,13 +131,7 @@ public final class Flattening {
           parts.add(new Flat(context.where(Sequences.exists(context, one)), order, one));
       case Items(List<Value> choices, boolean exclusive)
           when exclusive && !context.wanted().isNone() && Borrowed.canListAny(context, choices) ->
-          add(
-              context,
-              order,
-              Borrowed.values(
-                  context,
-                  choices.stream().map(it -> Borrowed.withJsonNumbers(context, it)).toList()),
-              backward);
+          add(context, order, Borrowed.valuesOfAnyType(context, choices), backward);
       case Items(List<Value> choices, boolean exclusive)
           when exclusive
               && !context.wanted().isNone()
@@ -186,9 +180,11 @@ public final class Flattening {
               nodes,
               Borrowed.reference(Mask.ALL, rows.values())));
     } else {
-      Each values =
-          ItemTypes.mixesNumbersWithTexts(each) ? Borrowed.withJsonNumbers(context, each) : each;
-      add(context, order, Borrowed.values(context, List.of(values)), backward);
+      Parted values =
+          ItemTypes.mixesNumbersWithTexts(each)
+              ? Borrowed.valuesOfAnyType(context, List.of(each))
+              : Borrowed.values(context, List.of(each));
+      add(context, order, values, backward);
     }
   }
 

@@ -6,6 +6,7 @@ import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Carried;
+import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.PositionRange;
 import io.spinecut.query.lower.path.Route;
@@ -28,6 +29,7 @@ import java.util.StringJoiner;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What {@code tokenize} gives: the parts of each row's string. They get no rows just to be counted,
@@ -204,7 +206,7 @@ public record Words(Route toText, Textual string, Regex separator) implements Va
               atText(context, (words, rows) -> Atom.Truth.of(words.search(rows, relation, other))))
           .value();
     }
-    if (isShared() && !toText.hasJoin()) {
+    if (isShared()) {
       return compareShared(context, relation, other);
     }
     if (isConstant() && string.text().constant() == null && !other.isConstant()) {
@@ -213,18 +215,50 @@ public record Words(Route toText, Textual string, Regex separator) implements Va
     return search(context, relation, other);
   }
 
-  /** A long string's parts are sorted once, and each row that shares it looks its value up. */
+  /** Only a short string goes to each row that shares it. */
   private Mask compareShared(Context context, Relation relation, Atom other) {
-    Context there = context.enter(new Nodes(toText, null));
+    Context there = rowsOfText(context);
+    if (toText.hasJoin() && !there.isInDocument()) {
+      return search(context, relation, other);
+    }
     Operator<Texts> text = Atoms.text(string).whole(there);
     Mask isLong = there.candidates(false).and(Mask.of(SortedWords.isWorthSorting(text)));
+    Mask ofShort =
+        new Words(toText, string.where(isLong.not()), separator).search(context, relation, other);
+    if (toText.hasJoin()) {
+      return ofShort.or(compareAcrossJoin(context, there.where(isLong), relation, other));
+    }
     var sorted =
         toText.backward(
             new Carried<>(AsBytes.STRINGS), SortedWords.of(isLong.operator(), text, separator));
     var values = AsBytes.bytes(other.present().operator(), Atoms.text(other).whole(context));
-    return new Words(toText, string.where(isLong.not()), separator)
-        .search(context, relation, other)
-        .or(Mask.of(SortedWords.compare(sorted, relation, values)));
+    return ofShort.or(Mask.of(SortedWords.compare(sorted, relation, values)));
+  }
+
+  /**
+   * Each pair would get a copy even of sorted parts. So it looks its value up, or gets the
+   * extremes.
+   */
+  private Mask compareAcrossJoin(Context context, Context texts, Relation relation, Atom other) {
+    Parted words = (Parted) new Words(string, separator).onRows(texts);
+    if (relation != Relation.EQUAL) {
+      return Stream.of(false, true)
+          .filter(greatest -> relation.holds(greatest ? 1 : -1))
+          .map(greatest ->
+              Comparisons.atoms(
+                  context, relation, ItemSets.extreme(texts, words, greatest).via(toText), other))
+          .reduce(Mask.NONE, Mask::or);
+    }
+    Atom owner = SortKey.DOCUMENT_ORDER.value();
+    KeyedRows parts =
+        new KeyedRows(
+            words.enter(texts),
+            List.of(),
+            List.of(owner.via(words.rows().toOwner()), (Atom) words.body()),
+            null);
+    Mask asking = other.present().and(toText.backward(Gathers.ANY, texts.wanted()));
+    return new KeyedRows(context.where(asking), List.of(), List.of(owner.via(toText), other), null)
+        .meeting(parts);
   }
 
   private Mask search(Context context, Relation relation, Atom other) {
