@@ -19,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -118,6 +120,10 @@ public final class CatalogView {
   private final Catalog catalog;
   private final SharedCall<Map<String, Token>> freshTokens;
   private final SharedCall<Boolean> refreshes = new SharedCall<>(this::fetch, Duration.ZERO, false);
+
+  /** By upload ID. An upload never changes its document. */
+  private final Map<String, String> documents = new ConcurrentHashMap<>();
+
   private volatile Copy copy = Copy.EMPTY;
   private volatile int format;
   private volatile long suspendedRetentions;
@@ -144,17 +150,40 @@ public final class CatalogView {
     Copy next = before;
     Changes changes;
     do {
-      changes = catalog.changes(next.epoch, next.revision);
+      changes = changes(next.epoch, next.revision);
       if (changes.getEpoch() != next.epoch) {
         next = Copy.EMPTY.with(changes);
       } else if (changes.getRevision() > next.revision) {
         next = next.with(changes);
       }
     } while (changes.getMore());
+    if (format < 6 && changes.getFormat() >= 6 && before.revision > 0) {
+      learnDocuments(next.epoch);
+    }
     copy = next;
     format = changes.getFormat();
     suspendedRetentions = changes.getSuspendedRetentions();
     return next.epoch != before.epoch || next.changedRevision != before.changedRevision;
+  }
+
+  private Changes changes(long epoch, long revision) {
+    Changes changes = catalog.changes(epoch, revision);
+    documents.putAll(changes.getDocumentsMap());
+    changes.getRemovedPlacementsList().forEach(documents::remove);
+    return changes;
+  }
+
+  /** The placements that came in an earlier format came without them. */
+  private void learnDocuments(long epoch) {
+    Changes page = changes(epoch, 0);
+    while (page.getMore()) {
+      page = changes(page.getEpoch(), page.getRevision());
+    }
+  }
+
+  /** Whether a placement's document passes a test. Before format 6 that is unknown, and all do. */
+  public boolean isOf(Placement placement, Predicate<String> document) {
+    return !isFormat6() || document.test(documents.getOrDefault(placement.getUploadId(), ""));
   }
 
   /**
@@ -211,6 +240,15 @@ public final class CatalogView {
   /** How many documents have a retention that a restore has suspended. */
   public long suspendedRetentions() {
     return suspendedRetentions;
+  }
+
+  /** The same among some documents. If there are any at all, this asks the catalog. */
+  public long suspendedRetentions(Predicate<String> document) {
+    return suspendedRetentions == 0
+        ? 0
+        : catalog.documents().stream()
+            .filter(it -> it.getRetentionSuspended() && document.test(it.getName()))
+            .count();
   }
 
   public Position position() {

@@ -50,6 +50,24 @@ class CatalogViewTest {
   }
 
   @Test
+  void itLearnsTheDocumentsOfPlacementsFromBeforeAnUpgrade() {
+    CatalogState state = new CatalogState(new MemoryStore());
+    Catalog older = new CatalogClient(state::apply, new Random(1));
+    CatalogView rising = new CatalogView(older);
+    state.apply(state.raiseTo(5));
+    registerWorkers(older, 3);
+    String own = Samples.ingest(older, "own").getUploadId();
+    Samples.ingest(older, "other");
+    rising.refresh();
+    state.apply(state.raiseTo(CatalogState.FORMAT));
+    rising.refresh();
+    assertThat(rising.placements())
+        .filteredOn(it -> rising.isOf(it, "own"::equals))
+        .map(it -> it.getUploadId())
+        .containsExactly(own);
+  }
+
+  @Test
   void followsMembersAndTheirDisks() {
     registerWorkers(catalog, 3);
     assertThat(view.refresh()).isTrue();

@@ -16,6 +16,7 @@ import io.spinecut.tree.memory.MemoryPool;
 import io.spinecut.tree.memory.MemoryUse;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
@@ -24,6 +25,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A coordinator's Prometheus metrics. docs/reference/monitoring.md lists them. */
 public final class Metrics implements QueryService.Observer, AutoCloseable {
+  private static final Set<String> HEALTH =
+      Set.of(
+          "spinecut_data_at_risk",
+          "spinecut_accepts_ingest",
+          "spinecut_catalog_has_leader",
+          "spinecut_catalog_voters_up",
+          "spinecut_workers_up",
+          "spinecut_workers_down");
+
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Timer waits =
@@ -85,6 +95,12 @@ public final class Metrics implements QueryService.Observer, AutoCloseable {
   String scrape(ClusterStatus now) {
     status = now;
     return registry.scrape();
+  }
+
+  /** Only those that say nothing of the documents, or of what is asked of them. */
+  String scrapeHealth(ClusterStatus now) {
+    status = now;
+    return registry.scrape("text/plain; version=0.0.4; charset=utf-8", HEALTH);
   }
 
   private void countDisk(QueryOutcome outcome) {

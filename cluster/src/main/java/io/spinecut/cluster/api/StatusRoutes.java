@@ -7,6 +7,7 @@ import io.javalin.http.HandlerType;
 import io.spinecut.cluster.catalog.CatalogAdmin;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.proto.VoterStatus;
 import io.spinecut.cluster.queries.QueryService;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -72,26 +74,34 @@ public final class StatusRoutes {
         HandlerType.GET,
         "/metrics",
         Role.READ,
-        (context, _) ->
+        (context, caller) ->
             context
                 .contentType("text/plain; version=0.0.4; charset=utf-8")
-                .result(metrics.scrape(look())));
+                .result(
+                    isLimited(caller)
+                        ? metrics.scrapeHealth(look(_ -> true))
+                        : metrics.scrape(look(_ -> true))));
+  }
+
+  private static boolean isLimited(Caller caller) {
+    return !caller.documents().isEmpty();
   }
 
   /** A worker is stopped on the word "drained", so for that even a recent view is too old. */
-  private ClusterStatus look() {
+  private ClusterStatus look(Predicate<Placement> counts) {
     List<VoterStatus> seats = voters.statusOfSeats();
     boolean stale = view.isStale();
-    ClusterStatus recent = look(seats, true);
+    ClusterStatus recent = look(seats, true, counts);
     if (recent.leader().isEmpty()) {
-      return look(seats, false);
+      return look(seats, false, counts);
     }
     return stale || recent.members().stream().anyMatch(recent::isDrained)
-        ? look(seats, view.catchUp(CATCH_UP))
+        ? look(seats, view.catchUp(CATCH_UP), counts)
         : recent;
   }
 
-  private ClusterStatus look(List<VoterStatus> seats, boolean inTouch) {
+  private ClusterStatus look(
+      List<VoterStatus> seats, boolean inTouch, Predicate<Placement> counts) {
     Inspector.Findings inspected = inspector.latest();
     List<ClusterStatus.Seen> members =
         view.members().stream()
@@ -103,7 +113,7 @@ public final class StatusRoutes {
         seats,
         inTouch,
         members,
-        Health.of(view, member -> up.contains(member.getDiskId()), inspected),
+        Health.of(view, member -> up.contains(member.getDiskId()), inspected, counts),
         openFiles.get(),
         inspected,
         queries.running(),
@@ -111,14 +121,19 @@ public final class StatusRoutes {
   }
 
   private void status(Context context, Caller caller) {
-    ClusterStatus status = look();
+    Predicate<Placement> isSeen = it -> !isLimited(caller) || view.isOf(it, caller::sees);
+    ClusterStatus status = look(isSeen);
     ObjectNode body =
         Json.object()
             .put("summary", status.summary())
             .put("dataAtRisk", !status.risks().isEmpty())
             .put("acceptsIngest", status.acceptsIngest())
-            .put("versions", Backlog.versions(view).size())
-            .put("suspendedRetentions", view.suspendedRetentions());
+            .put("versions", Backlog.versions(view).stream().filter(isSeen).count())
+            .put(
+                "suspendedRetentions",
+                isLimited(caller) && status.inTouch()
+                    ? view.suspendedRetentions(caller::sees)
+                    : view.suspendedRetentions());
     body.putObject("catalog")
         .put("leader", status.leader())
         .put("voters", status.voters().size())
@@ -144,7 +159,9 @@ public final class StatusRoutes {
           .forEach(it ->
               named.addObject().put("document", it.getDocument()).put("version", it.getNumber()));
     }
-    Backlog backlog = Backlog.of(view);
+    Backlog whole = Backlog.of(view);
+    var backlog =
+        new Backlog(whole.placements().stream().filter(isSeen).toList(), whole.olderNodes());
     ArrayNode older =
         body.putObject("conversion")
             .put("versionsLeft", backlog.placements().size())
@@ -183,7 +200,7 @@ public final class StatusRoutes {
   private static void whoami(Context context, Caller caller) {
     ObjectNode body =
         Json.object().put("user", caller.name()).put("role", caller.role().toString());
-    if (!caller.documents().isEmpty()) {
+    if (isLimited(caller)) {
       body.put("documents", caller.documents());
     }
     Json.reply(context, 200, body);

@@ -35,12 +35,22 @@ public record Health(
 
   /** The same, less the copies that this coordinator has itself found incomplete. */
   public static Health of(CatalogView view, Predicate<Member> up, Inspector.Findings found) {
+    return of(view, up, found, _ -> true);
+  }
+
+  /** The same, with the chunks of only some placements in its counts. */
+  public static Health of(
+      CatalogView view,
+      Predicate<Member> up,
+      Inspector.Findings found,
+      Predicate<Placement> counts) {
     long chunks = 0;
     long underReplicated = 0;
     long unavailable = 0;
     Set<String> unavailableUploads = new TreeSet<>();
     Set<Long> disksInUse = new HashSet<>();
     for (Placement placement : view.placements()) {
+      boolean isCounted = counts.test(placement);
       for (int at = 0; at < placement.getGroupsCount(); at++) {
         int index = at;
         Group group = placement.getGroups(index);
@@ -52,7 +62,7 @@ public record Health(
                 .map(Member::getMachine)
                 .distinct()
                 .count();
-        int files = Math.max(group.getChunks(), index == 0 ? 1 : 0);
+        int files = isCounted ? Math.max(group.getChunks(), index == 0 ? 1 : 0) : 0;
         chunks += files;
         underReplicated += machines < Conventions.COPIES ? files : 0;
         if (machines == 0 && files > 0) {

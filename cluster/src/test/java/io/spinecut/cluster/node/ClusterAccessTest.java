@@ -205,10 +205,17 @@ class ClusterAccessTest {
   }
 
   @Test
-  @ExpectedToFail("k/20: a token for some documents sees the cluster's totals")
   void aTokenForSomeDocumentsCountsOnlyTheirVersions() {
     ApiUser narrow = holder(Map.of("user", "fay", "role", "read", "documents", "fay-*"));
     assertThat(narrow.get("/v1/status").expect(200).path("versions").asInt()).isZero();
+    admin.ingest("fay-1", "<r/>");
+    await(() -> narrow.get("/v1/status").expect(200).path("versions").asInt() == 1);
+    assertThat(narrow.get("/v1/status").expect(200).path("chunks").path("total").asInt()).isOne();
+    assertThat(narrow.get("/metrics").body())
+        .contains("spinecut_data_at_risk", "spinecut_workers_up")
+        .doesNotContain("spinecut_chunks", "spinecut_quer", "jvm_");
+    assertThat(admin.get("/metrics").body()).contains("spinecut_chunks", "spinecut_quer");
+    admin.delete("/v1/documents/fay-1").expect(200);
   }
 
   @Test

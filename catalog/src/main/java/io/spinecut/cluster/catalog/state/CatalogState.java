@@ -76,7 +76,7 @@ public final class CatalogState {
     placementRules = new Placements(timeline, members, placements);
     documents = new Documents(store, timeline, tallies, placementRules, placements, uploadRecords);
     uploads = new Uploads(store, timeline, tallies, placementRules, documents, uploadRecords);
-    ledger = new Ledger(store, timeline, documents);
+    ledger = new Ledger(store, timeline, tallies, documents);
     tokens = new TokenTable(store, timeline, tallies, feed);
     mandates = new Mandates(timeline, members, placements, documents, uploads, tokens);
     requests = new Table<>(store, "request", Result.parser());
@@ -274,7 +274,9 @@ public final class CatalogState {
       // An upgrade begins with a backup, which earlier formats didn't note.
       documents.backups().noteBegun();
       documents.backups().noteSaved(timeline.revision());
+      ledger.beginQuotas();
       ledger.handOverToBackup();
+      tokens.beginTimers();
     }
     if (timeline.isTallied() && !wasTallied) {
       documents.beginTallies();
@@ -508,6 +510,9 @@ public final class CatalogState {
       return 0;
     }
     Optional<Placement> placement = placements.get(id);
+    if (placement.isPresent() && timeline.isFormat6()) {
+      uploads.get(id).ifPresent(upload -> page.putDocuments(id, upload.getDocument()));
+    }
     placement.ifPresentOrElse(page::addPlacements, () -> page.addRemovedPlacements(id));
     return placement.map(Placement::getSerializedSize).orElse(0);
   }

@@ -9,6 +9,7 @@ import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.SetReview;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -30,10 +31,14 @@ final class Ledger {
   /** An entry is written again at each renewal, so larger options are kept apart from it. */
   private static final int MOST_OPTION_BYTES_INSIDE = 4 << 10;
 
+  /** Every voter keeps them for as long as their query's answer. */
+  static final long MOST_OPTION_BYTES_OF_A_USER = 1L << 30;
+
   /** The comment that begins a query which a program asks for its own needs. */
   private static final String UNLISTED = "(: unlisted :)";
 
   private final Timeline timeline;
+  private final Tallies tallies;
   private final Documents documents;
   private final Table<QueryEntry> entries;
   private final Table<BytesValue> options;
@@ -44,7 +49,8 @@ final class Ledger {
   /** For a running query whose other rows will be wanted, how long its answer is to hold them. */
   private final Table<Int64Value> wantedRows;
 
-  Ledger(Store store, Timeline timeline, Documents documents) {
+  Ledger(Store store, Timeline timeline, Tallies tallies, Documents documents) {
+    this.tallies = tallies;
     this.timeline = timeline;
     this.documents = documents;
     entries = new Table<>(store, "query", QueryEntry.parser());
@@ -305,6 +311,7 @@ final class Ledger {
 
   private QueryEntry expire(QueryEntry entry) {
     if (entry.getOptionsApart()) {
+      tally(entry, -whole(entry).getOptions().size());
       options.delete(entry.getUser(), entry.getId());
     }
     var _ = takeRowsMillis(entry);
@@ -327,6 +334,7 @@ final class Ledger {
       ByteString fingerprint,
       Supplier<QueryVersions> versions) {
     RestoreFence.check(timeline, request.getId());
+    checkQuota(request);
     QueryEntry entry =
         versions
             .get()
@@ -344,8 +352,32 @@ final class Ledger {
     if (!timeline.isTallied() || entry.getOptions().size() <= MOST_OPTION_BYTES_INSIDE) {
       return entry;
     }
+    tally(entry, entry.getOptions().size());
     options.put(BytesValue.of(entry.getOptions()), entry.getUser(), entry.getId());
     return entry.toBuilder().clearOptions().setOptionsApart(true).build();
+  }
+
+  private void checkQuota(QueryEntry request) {
+    int bytes = request.getOptions().size();
+    if (bytes > MOST_OPTION_BYTES_INSIDE
+        && bytes + tallies.get(Tallies.Of.OPTION_BYTES, request.getUser())
+            > MOST_OPTION_BYTES_OF_A_USER) {
+      throw new SpinecutException(
+          SpinecutException.Kind.OVERLOADED,
+          "TOO_MANY_PARAMETERS",
+          "Your queries' parameters fill the 1 GiB that is kept for a user. Each frees its part a day"
+              + " after its answer. Until then, store long lists as a document, and join with that.");
+    }
+  }
+
+  private void tally(QueryEntry entry, long optionBytes) {
+    if (timeline.isFormat6()) {
+      tallies.add(Tallies.Of.OPTION_BYTES, entry.getUser(), optionBytes);
+    }
+  }
+
+  void beginQuotas() {
+    tallies.addAll(Tallies.Of.OPTION_BYTES, options.sums(it -> it.getValue().size()));
   }
 
   private QueryEntry finish(

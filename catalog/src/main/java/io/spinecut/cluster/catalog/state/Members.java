@@ -119,13 +119,22 @@ final class Members {
     if (ordered) {
       noteOrder(member.getId());
       if (timeline.isFormat6() && draining && change.getDiskLost()) {
-        lostDisks.put(Int64Value.of(member.getDiskId()), member.getId());
+        noteLost(member);
       }
       next.setOrderedRevision(timeline.nextRevision());
     }
     return draining
         ? next.setState(Member.State.DRAINING).setHealthWhileDraining(health)
         : next.setState(health).clearHealthWhileDraining();
+  }
+
+  /** Its drain, if it has one, ends if it comes back with another disk. */
+  void noteLost(Member worker) {
+    lostDisks.put(Int64Value.of(worker.getDiskId()), worker.getId());
+  }
+
+  boolean isLost(Member worker) {
+    return lostDisks.get(worker.getId()).isPresent();
   }
 
   private void noteOrder(String id) {

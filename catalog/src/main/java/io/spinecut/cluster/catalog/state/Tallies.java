@@ -21,6 +21,8 @@ final class Tallies {
     SHARERS,
     /** From format 6: removals by users, and conversions. It only rises. */
     RETIREMENTS,
+    /** From format 6: the large options of the queries that have not expired, by user. */
+    OPTION_BYTES,
     LIVE_ADMIN_TOKENS,
     SUSPENDED_RETENTIONS
   }

@@ -105,6 +105,16 @@ public final class TokenTable {
         .orElseGet(() -> save(token.toBuilder().setId(id).setCreatedAt(timeline.wallMillis())));
   }
 
+  /** Earlier formats set no timer, so the leader's wall clock says once how long each has left. */
+  void beginTimers() {
+    for (Token token : tokens.values()) {
+      if (token.getExpiresAt() != 0 && !token.getRevoked()) {
+        long left = Math.max(0, token.getExpiresAt() - timeline.wallMillis());
+        timeline.schedule(timeline.now() + left, Timeline.Purpose.TOKEN, token.getId());
+      }
+    }
+  }
+
   /** From now on, no coordinator's wrong clock can admit it. */
   void expire(String id) {
     get(id).ifPresent(token -> save(token.toBuilder().setExpired(true)));

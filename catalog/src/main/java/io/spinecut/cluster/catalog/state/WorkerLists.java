@@ -2,11 +2,12 @@ package io.spinecut.cluster.catalog.state;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.protobuf.StringValue;
+import io.spinecut.cluster.catalog.proto.AwaitedDrain;
 import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.WorkerList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -14,20 +15,23 @@ import java.util.stream.Stream;
  * copies of newer versions, and of the drains that were ordered since.
  */
 final class WorkerLists {
+  /** A running worker registers sooner than this. No drain begins long after the restore. */
+  private static final long DRAIN_WAIT_MILLIS = 10_000;
+
   private final Timeline timeline;
   private final Members members;
 
   /** The position in an earlier epoch up to which all is known. */
   private final Table<WorkerList> known;
 
-  /** The IDs of the workers whose drains are yet to be ordered again. */
-  private final Table<StringValue> awaited;
+  /** The drains that are yet to be ordered again, by ID. */
+  private final Table<AwaitedDrain> awaited;
 
   WorkerLists(Store store, Timeline timeline, Members members) {
     this.timeline = timeline;
     this.members = members;
     known = new Table<>(store, "known-workers", WorkerList.parser());
-    awaited = new Table<>(store, "awaited-drain", StringValue.parser());
+    awaited = new Table<>(store, "awaited-drain", AwaitedDrain.parser());
   }
 
   void noteEndOfEpoch() {
@@ -43,12 +47,14 @@ final class WorkerLists {
             > 0) {
       known.put(earlier.toBuilder().clearWorkers().clearRetired().build());
       unordered(earlier.getWorkersList()).forEach(this::recallWorker);
-      unordered(earlier.getWorkersList())
-          .filter(MemberStates::isDraining)
+      List<Member> retired = unordered(earlier.getRetiredList()).toList();
+      List<Member> draining =
+          unordered(earlier.getWorkersList()).filter(MemberStates::isDraining).toList();
+      retired.forEach(it -> recallRetired(it, draining));
+      draining.stream()
           .flatMap(it -> members.get(it.getId()).stream())
           .filter(WorkerLists::isWorker)
           .forEach(this::await);
-      unordered(earlier.getRetiredList()).forEach(this::recallRetired);
       orderDrains();
     }
     return position().addAllRetired(members.retired()).build();
@@ -65,8 +71,20 @@ final class WorkerLists {
     }
   }
 
-  private void recallRetired(Member worker) {
-    members.holder(worker.getDiskId()).ifPresentOrElse(this::await, () -> members.retire(worker));
+  /** Its drain was that disk's alone, and a new one under the same ID must not inherit it. */
+  private void recallRetired(Member worker, List<Member> draining) {
+    Optional<Member> holder = members.holder(worker.getDiskId());
+    if (holder.isPresent()) {
+      members.noteLost(holder.get());
+      await(holder.get());
+      return;
+    }
+    members.retire(worker);
+    members
+        .get(worker.getId())
+        .filter(MemberStates::isDraining)
+        .filter(_ -> draining.stream().noneMatch(it -> it.getId().equals(worker.getId())))
+        .ifPresent(it -> set(it, Member.State.ACTIVE));
   }
 
   private Stream<Member> workers() {
@@ -78,7 +96,12 @@ final class WorkerLists {
   }
 
   private void await(Member worker) {
-    awaited.put(StringValue.of(worker.getId()), worker.getId());
+    var drain =
+        AwaitedDrain.newBuilder()
+            .setId(worker.getId())
+            .setDiskId(worker.getDiskId())
+            .setAwaitedUntil(timeline.now() + DRAIN_WAIT_MILLIS);
+    awaited.put(drain.build(), worker.getId());
   }
 
   /**
@@ -86,15 +109,16 @@ final class WorkerLists {
    * leave enough live machines for an ingest.
    */
   void orderDrains() {
-    List<StringValue> ids = awaited.values();
-    if (ids.isEmpty()) {
+    List<AwaitedDrain> drains = awaited.values();
+    if (drains.isEmpty()) {
       return;
     }
     Multiset<String> machines = HashMultiset.create();
     workers().filter(WorkerLists::takesCopies).forEach(it -> machines.add(it.getMachine()));
-    for (StringValue id : ids) {
-      Member worker = members.get(id.getValue()).orElse(null);
+    for (AwaitedDrain drain : drains) {
+      Member worker = members.holder(drain.getDiskId()).orElse(null);
       if (worker != null
+          && timeline.now() <= drain.getAwaitedUntil()
           && !MemberStates.isDraining(worker)
           && !members.isOrderedSinceRestore(worker.getId())) {
         int share = takesCopies(worker) ? 1 : 0;
@@ -105,7 +129,7 @@ final class WorkerLists {
         }
         set(worker, Member.State.DRAINING);
       }
-      awaited.delete(id.getValue());
+      awaited.delete(drain.getId());
     }
   }
 
@@ -119,6 +143,7 @@ final class WorkerLists {
             .setId(worker.getId())
             .setDiskId(worker.getDiskId())
             .setState(state)
+            .setDiskLost(members.isLost(worker))
             .build());
   }
 

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restore does to versions that share files, and to those that it has forgotten. */
@@ -340,8 +341,8 @@ final class RestoredCatalogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void butWaitsUntilThreeOtherMachinesAreUp(boolean isUndone) {
+  @CsvSource({"soon, 0", "undone, 1", "late, 3"})
+  void butWaitsAMomentForThreeOtherMachinesToBeUp(String history, int spared) {
     document.retire(document.running().getLast());
     Runnable restore = document.backUp();
     List<Worker> earlier = document.running();
@@ -352,14 +353,34 @@ final class RestoredCatalogTest {
     restore.run();
     document.heal();
     assertThat(draining()).isEmpty();
-    document.ingest(RECORDS, RECORDS);
 
-    if (isUndone) {
+    if (history.equals("undone")) {
       catalog.undoDrain(earlier.getFirst().id, earlier.getFirst().store().diskId());
+    } else if (history.equals("late")) {
+      document.ingest(RECORDS, RECORDS);
+      document.cluster.sleep(Duration.ofMinutes(1));
     }
     later.forEach(Worker::start);
-    assertThat(draining())
-        .isEqualTo(earlier.stream().skip(isUndone ? 1 : 0).map(it -> it.id).toList());
+    assertThat(draining()).isEqualTo(earlier.stream().skip(spared).map(it -> it.id).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aNewDiskInheritsNoDrainFromOneThatWasForgotten(boolean isInBackup, boolean comesFirst) {
+    Worker worker = document.running().getLast();
+    Runnable restore = document.backUp();
+    worker.setState(Member.State.DRAINING);
+    restore = isInBackup ? document.backUp() : restore;
+    document.destroy(worker);
+    catalog.removeMember(worker.id);
+    document.heal();
+    restore.run();
+    if (!comesFirst) {
+      document.heal();
+    }
+    worker.start();
+    document.heal();
+    assertThat(draining()).isEmpty();
   }
 
   private List<String> draining() {
