@@ -14,10 +14,20 @@ A model read the history for tests that had lost cases or sizes, and listed them
 
 Turning reuse on for every query of the cluster's tests was the first plan. A test that kills a worker and asks again would then pass without running a task, and nothing would say so.
 
-## Still weaker
+## The rest
 
-A model that wrote none of these changes read them, and confirmed k/05, k/06, k/56 and k/59. It found three newer tests eased, which were mended. It lists these as still weaker:
+A model that wrote none of those changes read them, and confirmed k/05, k/06, k/56 and k/59. It found three newer tests eased, which were mended, and listed these as still weaker.
 
-- k/50 counts requests without a reply, but not answers within 1 s. k/51 wants a compaction only of the client that is built for one.
-- k/52, k/54, k/55, k/58 and k/65 are as they were. The long tests of consensus passed on an earlier build of 0.5.0, before the fixes of k/27 and k/75.
-- `loops.grammar` has gained forms and no cases, so its older forms get about 70% of their draws.
+| ID | What was done | What it showed |
+|---|---|---|
+| k/50 | `check overload` again wants an answer within a first request's second, in each phase | **It fails on three cores:** there were none in one phase and one in the other. 12 requests got no reply |
+| k/51 | A run of `check faults` fails unless the randomly appended document is compacted | A bug: [a version used up its compactions](bugs/k-51-a-version-used-up-its-compactions.md) |
+| k/52 | The checker's records have a further field with numbers, quoted and not. One question counts and sums them, and another must be refused exactly where both kinds meet | They pass. The four older tests keep their letters, since their old queries are now refused, as `strings.jsonl.xq` checks |
+| k/54 | `StoredFormatsTest` again reads logs that show neither build | 889d63f6's passes. d4ca42f7's loses a version, and is expected to fail |
+| k/55 | The test that a finished export gives no way into its removed version is back | It is expected to fail: mixed8/02 |
+| k/57 | The resume allows each file one request, and a late one of the refused run | It passes, with one request for each |
+| k/58 | The excuse is gone | A bug: [the sort was refused](bugs/k-58-sorting-a-nodes-distinct-timestamps.md) |
+| k/60 | The two false claims about cost are back | They are expected to fail, and are among the slow cases. A look-up's six supersteps stay, as the manual gives them |
+| k/63 | The checker has one more reader of every kind of question, with reuse | `LargeResultTest` and `SmallHeapClusterTest` keep it off. They were written before reuse, and would run less with it |
+| k/65 | CI runs the long tests of consensus last, by themselves | The three with real voters passed three times on three cores, twice with nothing else on them |
+| | The reference evaluator no longer uses the engine's `Lazier`, and `loops.grammar` has cases in proportion to its forms | |

@@ -261,16 +261,20 @@ final class ObjectStoreTest {
           head -> head.contains("r/9.jsonl") ? FaultyRelay.Fault.DENY : FaultyRelay.Fault.NONE);
       assertThat(trial.refusal(URL + "r/", "--append", "--id=k"))
           .contains("r/9.jsonl: the server answered 403");
-      Set<String> reads = ConcurrentHashMap.newKeySet();
+      Map<String, Integer> reads = new ConcurrentHashMap<>();
       trial.relay.spoil(head -> {
-        head.lines().limit(1).forEach(reads::add);
+        head.lines()
+            .limit(1)
+            .filter(line -> line.contains(".jsonl"))
+            .forEach(line -> reads.merge(line, 1, Integer::sum));
         return FaultyRelay.Fault.NONE;
       });
       for (int i = 0; i < 2; i++) {
         assertThat(trial.ingest("d", URL + "r/", "--append", "--id=k").out())
             .startsWith("d version 2:");
       }
-      assertThat(reads).filteredOn(head -> head.contains(".jsonl")).hasSizeBetween(1, 8);
+      // A second request for a file may be a late one of the refused run.
+      assertThat(reads.values()).hasSizeBetween(1, 8).allMatch(requests -> requests <= 2);
       assertThat(trial.text("d")).isEqualTo(days[0] + String.join("", days));
       var _ = put("r/3.jsonl", days[3].replace('n', 'm'));
       assertThat(trial.refusal(URL + "r/", "--append", "--id=k"))

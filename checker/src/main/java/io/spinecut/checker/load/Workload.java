@@ -147,6 +147,8 @@ public final class Workload implements AutoCloseable {
         5);
     quitters = new Quitters(api, "quit-" + seed);
     start(quitters::take, new Random(seeds.nextLong()), 10);
+    Client reusing = new Client(api.reusing(), new Random(seeds.nextLong()));
+    start((_, random) -> read(reusing, random), new Random(seeds.nextLong()), 1);
   }
 
   /** Sends one coordinator several queries at once, which differ only in their literals. */

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The items of a record's arrays take one pass, though the records have their name. */
 class NestedRecordsTest {
@@ -72,6 +73,13 @@ class NestedRecordsTest {
     assertThat(number(result)).isEqualTo(4_000);
     assertThat(result.supersteps()).isEqualTo(4);
     assertThat(number(run(query, CUT_RECORDS))).isEqualTo(40);
+  }
+
+  @Test
+  @ExpectedToFail(value = "k/60: a slow case", withExceptions = AssertionError.class)
+  void aKeyFromAnAncestorsArrayTakesOnePass() {
+    takesOnePass(
+        "max(for $b in /json/_/by/_ group by $k := $b/../../tags/_[1] return count($b))", 40);
   }
 
   private static Query.Result run(String query, LocalDocument document) {

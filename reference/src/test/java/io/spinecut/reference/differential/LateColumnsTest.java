@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A short page of many groups is ranked first, and is the same as that of one thread. */
 class LateColumnsTest {
@@ -102,6 +103,12 @@ class LateColumnsTest {
     Query query = Query.parse(report + "[$k, " + cell + "]");
     assertThat(partitions(query, new Page(0, 2)))
         .isLessThan(partitions(query, new Page(0, 1_000)) * 2 / 3);
+  }
+
+  @Test
+  @ExpectedToFail(value = "k/60: a slow case", withExceptions = AssertionError.class)
+  void norIsAGroupsFirstMember() {
+    whatOnlyThePageShowsIsNotExchangedForEveryGroup("string($p[1]/day)");
   }
 
   @Test
