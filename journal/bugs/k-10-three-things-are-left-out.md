@@ -1,11 +1,25 @@
-# k/10: three things are left out without an error
+# k/10: three things were left out without an error
 
-**Found** by a model that listed what the manual had left open. All three are open. Each was studied, and no fix was built.
+**Found** by a model that listed what the manual had left open.
 
-| What is left out | What stands in the way |
+## Namespace declarations, by `serialize`
+
+**Cause.** Declarations are no nodes, and an element's own tile doesn't have those of its ancestors.
+
+**Fix.** `NamespaceScan` carries them down. The outermost element declares all that is in scope, as in `export --path`, and the others their own. Only the prefixes in use wouldn't do, since a value such as `xsi:type="k:T"` uses one too.
+A summary is bounded by the limit on the text. Each name counts with its longest namespace so far, or else the cut would decide what is too long. The reference evaluator now keeps declarations too.
+
+**Cost.** One more scan for `serialize` on XML, and longer texts. It wasn't timed.
+
+**Tests.** `SerializeTest.xmlWithNamespaces`, `SubtreesTest.soDoesOneThatIsSerializedFarBelowThem` and `TablesTest.aSerializedElementDeclaresItsPrefix`.
+
+## Still open
+
+The interface prescribes both of these, so no fix can keep it.
+
+| What is left out | Why |
 |---|---|
-| The attributes of an append's root | The target may have others of the same names, and its children would change if they got them. A refusal would stop daily files such as `<feed day="2">`, which 0.4.0 takes |
-| A whole record after the damage on a line, which is reported as skipped | In `{"a":{"a":2}` nothing tells a second record from a member of the cut one. Keeping it could store a record that nobody wrote |
-| Namespace declarations, by `serialize` | It can be fixed. It needs a scan that carries the ancestors' declarations down, and a place for them in a `Recording`. `nest` and `--into` read rows by `serialize`, and must not repeat them on each |
+| The attributes of an append's root | The root is a wrapper. The target may have other values for the same names, and its children would change if they got them. A refusal would stop daily files such as `<feed day="2">`, which 0.4.0 takes |
+| A whole record after the damage on a line, which is reported as skipped | `--skip-bad-lines` promises to leave out just the malformed lines, whole, so a program that mends the reported lines would store such a record twice. And in `{"a":{"a":2}` nothing tells a second record from a member of the cut one |
 
-**Tests.** Three in `TablesTest`, which are expected to fail.
+**Tests.** Two in `TablesTest`, which are expected to fail.

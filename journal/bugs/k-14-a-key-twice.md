@@ -6,6 +6,6 @@
 
 **Fix.** A query first asks whether any row has the key, and `BAD_ROWS` then names `--children`. That costs one small query.
 
-**Left as it was.** `7`, `7.0` and `"7"` are one id, as they are equal in a join, and two rows with those get `REPEATED_ID`. What was wrong there was [codes in CSV](user-01-ids-in-csv-became-numbers.md).
+**No bug.** `7`, `7.0` and `"7"` are one id, since by the data model a string beside a number is the number that it spells. Two rows with those get `REPEATED_ID`, so none is merged or lost. What was wrong there was [codes in CSV](user-01-ids-in-csv-became-numbers.md).
 
 **Test.** `test_a_row_does_not_get_a_key_twice`.

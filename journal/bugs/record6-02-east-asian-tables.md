@@ -52,4 +52,6 @@ Workers have only UTF-8, and count the shorter code, so an error's byte offset m
 
 **Cost.** In Big5, Python's own layout of kana (249 codes) and eleven signs now read as in a browser. Stored documents don't change.
 
-**Tests.** `EncodingTest.knowsEncodingsByTheirUsualNames`, `aCharacterMayHaveCodesOfTwoLengths`.
+**Why no fix is possible for those (k/16).** Both layouts of Big5 give a character for the same bytes under the same label. And a version keeps characters, not bytes: a stored `—` may have been misread, or have come from `&#x2014;` or a source in UTF-8.
+
+**Tests.** `EncodingTest.knowsEncodingsByTheirUsualNames`, `aCharacterMayHaveCodesOfTwoLengths`. `readsBig5AsPythonWritesIt` is expected to fail.

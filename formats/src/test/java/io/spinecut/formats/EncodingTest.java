@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Encodings and compression. */
 class EncodingTest {
@@ -120,6 +121,12 @@ class EncodingTest {
         .isEqualTo("(a(b '" + text + "')(c))");
     assertThat(Cuts.everywhere((source + "&").getBytes(ISO_8859_1), XML))
         .contains("byte " + source.length());
+  }
+
+  @Test
+  @ExpectedToFail("record6/02: Python's Big5 has kana where a browser's has other characters")
+  void readsBig5AsPythonWritesIt() {
+    knowsEncodingsByTheirUsualNames("Big5", "c6 a6", "あ");
   }
 
   @ParameterizedTest

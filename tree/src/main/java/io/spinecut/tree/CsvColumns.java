@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The columns whose cells came without a type, and what each holds. A cell is stored as what it
@@ -84,39 +85,46 @@ public record CsvColumns(Map<String, Content> byName) {
   }
 
   /**
-   * Without the names under which a document has numbers from a format that has types.
+   * Without the names under which a document has numbers from a format that has types. Only the
+   * names that it lists count: the others share their types, so one number would strike them all.
    *
    * @param untyped that document's own columns
    */
-  public CsvColumns withoutTypedIn(Profile document, CsvColumns untyped) {
+  public CsvColumns withoutTypedIn(Description document, CsvColumns untyped) {
     Map<String, Content> kept = new HashMap<>(byName);
-    kept.keySet()
-        .removeIf(name -> {
-          LabelTest test = LabelTest.named(NodeKind.ELEMENT, name);
-          return !untyped.byName.containsKey(name)
-              && (document.mayHaveType(test, JsonType.NUMBER)
-                  || document.mayHaveType(test, JsonType.BOOLEAN));
-        });
+    untyped.otherNames(document, JsonType.NUMBER, JsonType.BOOLEAN).forEach(kept::remove);
     return new CsvColumns(kept);
+  }
+
+  /** The names that a document lists with any of some types, but for these columns. */
+  public Set<String> otherNames(Description document, JsonType... types) {
+    return document.names().stream()
+        .filter(it -> it.kind() == NodeKind.ELEMENT && !byName.containsKey(it.name()))
+        .filter(it -> !Collections.disjoint(it.types(), List.of(types)))
+        .map(Description.Name::name)
+        .collect(Collectors.toSet());
   }
 
   /**
    * Those of a document that a query made of these. It may have renamed amounts with a remark among
    * them, so every name that has both numerals and words goes on being ordered as they were.
+   *
+   * @param strings the names under which its sources have strings from a format that has types
    */
-  public CsvColumns handedOn(Profile made, Description names) {
+  public CsvColumns handedOn(Profile made, Description names, Set<String> strings) {
     Content amounts = new Content(true, true);
     Map<String, Content> all = new HashMap<>(byName);
     for (Description.Name name :
         byName.containsValue(amounts) ? names.names() : List.<Description.Name>of()) {
       StringForms forms = made.stringForms(LabelTest.named(NodeKind.ELEMENT, name.name()));
       if (name.kind() == NodeKind.ELEMENT
+          && !strings.contains(name.name())
           && forms.mayHave(StringKind.NUMERAL)
           && forms.mayHave(StringKind.OTHER)) {
         all.putIfAbsent(name.name(), amounts);
       }
     }
-    return new CsvColumns(all).withoutTypedIn(made, only(it -> !it.hasText && !it.hasSeconds));
+    return new CsvColumns(all).withoutTypedIn(names, only(it -> !it.hasText && !it.hasSeconds));
   }
 
   /** Those whose content passes a test. */

@@ -19,7 +19,6 @@ import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.formats.source.SourceDigest;
-import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.security.MessageDigest;
@@ -275,7 +274,7 @@ public final class Derivations implements AutoCloseable {
     StoredSource.Runner runner =
         (read, query, page) ->
             queries.answerUnrecorded(request.user(), read, query, page, job.assembly::isStopped);
-    CsvColumns columns = job.assembly.columnsOf(versions.all());
+    Assembly.SourceColumns columns = job.assembly.columnsOf(versions.all());
     Derivation.Outcome outcome;
     try (var source = new StoredSource(versions, uploads.exports(), job.crew, runner)) {
       outcome = request.derivation().draft(source, job.crew);

@@ -17,12 +17,15 @@ import io.spinecut.formats.SliceChain;
 import io.spinecut.formats.SliceReport;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.tree.CsvColumns;
+import io.spinecut.tree.JsonType;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -213,21 +216,26 @@ public final class Assembly {
     }
   }
 
+  /** What {@link CsvColumns#handedOn} needs of a derivation's sources. */
+  public record SourceColumns(CsvColumns csv, Set<String> strings) {}
+
   /**
    * What some versions know of their columns of CSV, less those of numbers that another has with
    * types.
    */
-  public CsvColumns columnsOf(List<Version> sources) {
+  public SourceColumns columnsOf(List<Version> sources) {
     CsvColumns all =
         sources.stream()
             .map(it -> manifests.load(it).csvColumns())
             .reduce(CsvColumns.NONE, CsvColumns::plus);
     CsvColumns untyped = all;
+    Set<String> strings = new HashSet<>();
     for (Version source : all.isEmpty() ? List.<Version>of() : sources) {
       Manifest manifest = manifests.load(source);
-      untyped = untyped.withoutTypedIn(manifest.profile(), manifest.csvColumns());
+      untyped = untyped.withoutTypedIn(manifest.description(), manifest.csvColumns());
+      strings.addAll(manifest.csvColumns().otherNames(manifest.description(), JsonType.STRING));
     }
-    return untyped.plus(all.only(CsvColumns.Content::hasText));
+    return new SourceColumns(untyped.plus(all.only(CsvColumns.Content::hasText)), strings);
   }
 
   /**
@@ -235,11 +243,12 @@ public final class Assembly {
    *
    * @param columns those of its sources, whose codes it has as strings, but orders as they did
    */
-  public void commit(Origin origin, CsvColumns columns) {
+  public void commit(Origin origin, SourceColumns columns) {
     requireWanted();
     var finisher = new Finisher(services, manifests, upload, chain, slices, origin);
     Manifest sealed = finisher.sealAll();
-    Manifest manifest = sealed.with(columns.handedOn(sealed.profile(), sealed.description()));
+    Manifest manifest =
+        sealed.with(columns.csv.handedOn(sealed.profile(), sealed.description(), columns.strings));
     var _ = finisher.commit(manifest, SkippedLines.NONE, Optional.empty());
   }
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nests rows, and stores answers as documents, through the HTTP API. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -141,6 +142,40 @@ class ClusterDerivationTest {
   }
 
   @Test
+  void codesStayCodesBesideNamesThatAreNotListed() {
+    String question = "q".repeat(200);
+    csv("survey", question + "\n5\n");
+    admin
+        .send("POST", "/v1/documents/survey/append?format=csv", question + ",lot\n5,1e3\n5,B7\n")
+        .expect(201);
+    assertThat(content("survey")).contains("\"lot\":\"1e3\"");
+
+    String fee = "f".repeat(200);
+    csv("fees", question + "," + fee + "\n1,1000\n2,7\n3,waived\n");
+    into("fees", "copy", "/json/_").expect(201);
+    into("copy", "sorted", "sort(//%s) ! string()".formatted(fee)).expect(201);
+    assertThat(content("sorted")).isEqualTo("\"7\"\n\"1000\"\n\"waived\"");
+  }
+
+  @Test
+  @ExpectedToFail("clients11/06: the types under a name that isn't listed are unknown")
+  void andSoDoNumbersStayNumbers() {
+    String key = "k".repeat(200);
+    lines("typed", "{\"%s\":1}".formatted(key));
+    admin.send("POST", "/v1/documents/typed/append?format=csv", key + "\nx\n2\n").expect(201);
+    assertThat(content("typed")).contains(":1}");
+  }
+
+  @Test
+  void theStringsOfJsonDoNotBecomeCodes() {
+    csv("zips", "zip\n02134\n10001\n");
+    lines("hashes", "{\"h\":\"72\"}{\"h\":\"0a\"}");
+    into("hashes", "copy", "/json/_[exists(doc('zips')//zip)]").expect(201);
+    into("copy", "sorted", "sort(//h) ! string()").expect(201);
+    assertThat(content("sorted")).isEqualTo("\"0a\"\n\"72\"");
+  }
+
+  @Test
   void leavesAreStoredAsValues() {
     admin.ingest("leaves", "<r><a n='1'/><a n='x'/></r>");
     into("leaves", "values", "//@n").expect(201);
@@ -246,6 +281,10 @@ class ClusterDerivationTest {
     assertThat(nest("chain", "off", Map.of(), "Idempotency-Key", "k").refusal(409))
         .isEqualTo("UPLOAD_CLOSED");
     assertThat(admin.get("/v1/documents/off").refusal(404)).isEqualTo("NO_SUCH_DOCUMENT");
+  }
+
+  private void csv(String document, String text) {
+    admin.send("PUT", "/v1/documents/" + document + "?format=csv", text).expect(201);
   }
 
   private void lines(String document, String text) {

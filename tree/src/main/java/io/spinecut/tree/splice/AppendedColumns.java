@@ -88,7 +88,7 @@ record AppendedColumns(Manifest base, Manifest source) {
   CsvColumns merged() {
     return base.csvColumns()
         .plus(source.csvColumns())
-        .withoutTypedIn(base.profile(), base.csvColumns())
-        .withoutTypedIn(source.profile(), source.csvColumns());
+        .withoutTypedIn(base.description(), base.csvColumns())
+        .withoutTypedIn(source.description(), source.csvColumns());
   }
 }
