@@ -1,7 +1,6 @@
 package io.spinecut.cluster.queries;
 
 import io.spinecut.cluster.catalog.proto.QueryEntry;
-import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.results.ResultName;
 import io.spinecut.cluster.results.StoredResults;
 import io.spinecut.query.Query;
@@ -40,7 +39,7 @@ public record Storing(StoredResults results, boolean whole) {
 
   /**
    * The page that the ledger is to record, which frees the version. So a fault in storing fails the
-   * attempt. Without room or memory it gives the page alone, unless the version has been removed.
+   * attempt. Without room or memory it gives the page alone, unless a user has removed the version.
    */
   Query.Result firstPage(
       QueryEntry entry, Page page, Function<Page, Query.Result> run, BooleanSupplier stopped) {
@@ -59,7 +58,7 @@ public record Storing(StoredResults results, boolean whole) {
       Query.Result alone = run.apply(page);
       if (lacksMeans
           && hasMore(alone)
-          && !QueryVersions.of(entry).all().stream().allMatch(results::isListed)) {
+          && !results.holdForPages(entry, Leases.UNTIL_ROWS_ARE_WANTED)) {
         throw e;
       }
       return alone;

@@ -7,10 +7,11 @@ import io.grpc.Channel;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Upload;
-import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
+import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.results.proto.ResultRecord;
 import io.spinecut.cluster.results.proto.ShelfAddress;
 import io.spinecut.cluster.storage.Holdings;
@@ -273,10 +274,12 @@ public final class StoredResults {
     return failure.code().equals(WorkerShelf.NO_ROOM);
   }
 
-  /** Whether a version is still listed, so that rows of it can be computed later. */
-  public boolean isListed(Version version) {
+  /** Keeps a query's versions from retention, and tells whether later pages can be computed. */
+  public boolean holdForPages(QueryEntry entry, Duration hold) {
+    QueryVersions versions = QueryVersions.of(entry);
     try {
-      var _ = catalog.resolve(version.getDocument(), version.getNumber(), Duration.ZERO);
+      catalog.holdForRows(entry.getUser(), versions, hold);
+      var _ = catalog.resolveAgain(entry.getUser(), versions, Duration.ZERO);
       return true;
     } catch (SpinecutException e) {
       if (e.kind() != SpinecutException.Kind.NOT_FOUND) {

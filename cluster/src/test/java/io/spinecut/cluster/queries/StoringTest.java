@@ -16,6 +16,7 @@ import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.Reading;
 import io.spinecut.tree.error.SpinecutException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,15 @@ class StoringTest {
     assertThat(firstPage(NO_ROOM)).isSameAs(PAGE);
     catalog.removeDocument("doc");
     assertRefused(NO_ROOM, () -> firstPage(NO_ROOM));
+  }
+
+  @Test
+  void aRetentionDoesNotStandInTheWayOfTheRest() {
+    var _ = catalog.holdAll(List.of(entry.getVersion()), Duration.ofHours(1));
+    catalog.setRetention("doc", 1);
+    var _ = ingest(catalog, "doc");
+
+    assertThat(firstPage(NO_ROOM)).isSameAs(PAGE);
   }
 
   @Test
