@@ -1,7 +1,16 @@
 package io.spinecut.client;
 
+import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME;
+import static java.time.format.DateTimeFormatter.ISO_OFFSET_DATE_TIME;
+
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
+import java.time.temporal.TemporalAccessor;
 import java.util.Arrays;
 import java.util.Calendar;
 import java.util.Date;
@@ -42,6 +51,10 @@ final class ParameterValues {
           throw refusal(name, "a " + value.getClass().getSimpleName());
       case BaseStream<?, ?> _, Iterator<?> _ ->
           throw refusal(name, "a stream or an iterator: collect its items in a list");
+      case ZonedDateTime _, OffsetDateTime _ ->
+          ISO_OFFSET_DATE_TIME.format((TemporalAccessor) value);
+      case LocalDateTime time -> ISO_LOCAL_DATE_TIME.format(time);
+      case Instant _, LocalDate _ -> value.toString();
       case Path _ -> value;
       case Iterable<?> items -> each(name, StreamSupport.stream(items.spliterator(), false));
       case Object[] items -> each(name, Arrays.stream(items));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.time.ZonedDateTime;
 import java.util.Arrays;
 import java.util.Date;
 import java.util.Iterator;
@@ -55,6 +56,23 @@ final class ParameterValuesTest {
     assertRefused("WAS_SENT", Arrays.asList(0.1, 0.1f, new BigDecimal("1e400"), "NaN", true, null));
     assertThat(coordinator.requests.getFirst().body())
         .contains("[0.1,0.1,1E+400,\"NaN\",true,null]");
+  }
+
+  @Test
+  void timesAreSentAsIsoText() {
+    var noon = ZonedDateTime.parse("2024-07-01T12:00+02:00[Europe/Berlin]");
+    assertRefused(
+        "WAS_SENT",
+        List.of(
+            noon,
+            noon.toOffsetDateTime(),
+            noon.toInstant(),
+            noon.toLocalDateTime(),
+            noon.toLocalDate()));
+    assertThat(coordinator.requests.getFirst().body().replace('"', '\''))
+        .contains(
+            "['2024-07-01T12:00:00+02:00','2024-07-01T12:00:00+02:00','2024-07-01T10:00:00Z',"
+                + "'2024-07-01T12:00:00','2024-07-01']");
   }
 
   @Test
