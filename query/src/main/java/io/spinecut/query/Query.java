@@ -82,9 +82,18 @@ public final class Query {
   private enum Tactic {
     SETTLING,
     PLAIN,
+    SETTLING_AND_RANKING_FIRST,
     RANKING_FIRST,
     /** Once ranking first has met a limit, which the query need not meet. */
-    NEVER_RANKING
+    NEVER_RANKING;
+
+    boolean settles() {
+      return this == SETTLING || this == SETTLING_AND_RANKING_FIRST;
+    }
+
+    boolean ranksFirst() {
+      return this == RANKING_FIRST || this == SETTLING_AND_RANKING_FIRST;
+    }
   }
 
   /**
@@ -264,11 +273,7 @@ public final class Query {
       try {
         Prepared prepared =
             query.prepare(
-                layout,
-                page,
-                attempt.scrutiny,
-                attempt.general,
-                attempt.tactic == Tactic.RANKING_FIRST);
+                layout, page, attempt.scrutiny, attempt.general, attempt.tactic.ranksFirst());
         Driver driver =
             new Driver(
                 prepared.plan,
@@ -276,7 +281,7 @@ public final class Query {
                 layout,
                 executor,
                 supersteps,
-                attempt.tactic == Tactic.SETTLING,
+                attempt.tactic.settles(),
                 attempt.tactic != Tactic.NEVER_RANKING);
         try (driver) {
           if (kept == null) {
@@ -293,9 +298,13 @@ public final class Query {
           supersteps = driver.supersteps();
         }
       } catch (Driver.Mistaken _) {
-        attempt = attempt.with(Tactic.PLAIN);
+        attempt = attempt.with(attempt.tactic.ranksFirst() ? Tactic.RANKING_FIRST : Tactic.PLAIN);
       } catch (Driver.FewShown _) {
-        attempt = attempt.with(Tactic.RANKING_FIRST);
+        attempt =
+            attempt.with(
+                attempt.tactic.settles()
+                    ? Tactic.SETTLING_AND_RANKING_FIRST
+                    : Tactic.RANKING_FIRST);
       } catch (SpinecutException e) {
         attempt = query.afterError(attempt, e, layout, page);
       }
@@ -412,7 +421,7 @@ public final class Query {
             && prepare(layout, page, attempt.scrutiny, attempt.general, false).plan.listsPairs())) {
       return attempt.with(sets.withCarefulPairs());
     }
-    if (attempt.tactic == Tactic.RANKING_FIRST
+    if (attempt.tactic.ranksFirst()
         && (Heap.isTooLarge(error) || error.code().matches("RESULT_TOO_LARGE|QUERY_TOO_COMPLEX"))) {
       return attempt.with(Tactic.NEVER_RANKING);
     }

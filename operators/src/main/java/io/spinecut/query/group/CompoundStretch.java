@@ -173,7 +173,7 @@ public final class CompoundStretch implements Stretch {
   }
 
   @Override
-  public GroupTable between(long from, long to) {
+  public LevelView between(long from, long to) {
     return new View(from, to);
   }
 

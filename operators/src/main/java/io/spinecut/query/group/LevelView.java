@@ -5,13 +5,14 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.kernel.Scratch;
 import io.spinecut.query.model.Answer;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Some of a {@link Stretch}'s groups as the rows of a table. The number of a level's value is its
  * place in the range, so levels are listed only if their text is wanted.
  */
-abstract class LevelView extends GroupTable {
+public abstract class LevelView extends GroupTable {
   private final int level;
   private final long start;
   private final int span;
@@ -69,10 +70,19 @@ abstract class LevelView extends GroupTable {
 
   /** Adds these groups to another table. */
   final void addTo(GroupTable table) {
-    if (size() == 0) {
-      return;
+    if (size() > 0) {
+      addGroups(table, sorted());
     }
-    int[] own = sorted();
+  }
+
+  /** The same for those of some rows. */
+  public final void addTo(GroupTable table, int[] rows) {
+    if (rows.length > 0) {
+      addGroups(table, Arrays.stream(rows).map(this::groupAt).toArray());
+    }
+  }
+
+  private void addGroups(GroupTable table, int[] own) {
     KeyReader others = keysOf(own);
     int[] groups =
         table.add(

@@ -64,7 +64,7 @@ public final class PlainStretch implements Stretch {
   }
 
   @Override
-  public GroupTable between(long from, long to) {
+  public LevelView between(long from, long to) {
     return view(from, to);
   }
 

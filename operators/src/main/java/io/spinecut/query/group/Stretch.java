@@ -10,7 +10,7 @@ public sealed interface Stretch permits PlainStretch, CompoundStretch {
   GroupTotals totals(int aggregate);
 
   /** A finished table of the groups from one level up to another, which is good only as rows. */
-  GroupTable between(long from, long to);
+  LevelView between(long from, long to);
 
   /** Adds those groups to another table. */
   void addTo(GroupTable table, long from, long to);

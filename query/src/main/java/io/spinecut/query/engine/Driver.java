@@ -125,6 +125,7 @@ public final class Driver implements AutoCloseable {
   }
 
   public void run() {
+    stopIfFewDepthsAreShown();
     for (int index = 0; index < plan.passes().size(); index++) {
       Pass pass = plan.passes().get(index);
       Errands errands = new Errands(plan, index, layout, this::isNever, ranges::get, pruning);
@@ -145,9 +146,20 @@ public final class Driver implements AutoCloseable {
     }
   }
 
+  /** A long spine shows that groups by depth are many before any task does. */
+  private void stopIfFewDepthsAreShown() {
+    if (mayRank
+        && !plan.passes().isEmpty()
+        && plan.lateColumns(plan.passes().getFirst()) instanceof LateColumns late
+        && places.greatestDepth() > (long) FEW_SHOWN * late.keep()
+        && SettledGroups.suit(late.groups(), layout, executor)) {
+      throw new FewShown();
+    }
+  }
+
   private void send(int index, Errands errands, List<Superstep.Task> tasks, Solving solving) {
     SettledGroups groups =
-        settles ? SettledGroups.of(graph, solving.pass, layout, results, executor) : null;
+        settles ? SettledGroups.of(plan, solving.pass, layout, results, executor) : null;
     Settling settling = groups == null ? null : groups.firstSettling();
     SentPass sent = new SentPass(plan, index, errands, tasks, exchange, results, settling);
     Claims claims = settling == null ? null : settling.newClaims(graph);

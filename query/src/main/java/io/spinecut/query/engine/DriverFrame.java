@@ -117,7 +117,7 @@ final class DriverFrame extends TilelessFrame {
   }
 
   /** Whether groups may be found again by their rows, so that all frames must have the same. */
-  private static boolean usesRanks(Graph graph) {
+  static boolean usesRanks(Graph graph) {
     for (int id = 0; id < graph.size(); id++) {
       for (Operator<?> input : graph.operator(id).inputs()) {
         if (input instanceof Listing

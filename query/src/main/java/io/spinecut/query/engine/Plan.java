@@ -185,6 +185,10 @@ public final class Plan {
     return mayStartAgain ? late : null;
   }
 
+  boolean ranksFirst() {
+    return ranking != null;
+  }
+
   /**
    * If a sink lists the page, and the plan ranks first, the listing that has found the same rows.
    */

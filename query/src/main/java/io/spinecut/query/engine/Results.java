@@ -66,6 +66,15 @@ final class Results {
         : whole(id);
   }
 
+  /** The whole result, for some settled groups to read. */
+  Object atHand(int id) {
+    compute(id);
+    if (exchange.isSpread(id) && exchange.isTooLargeToSend(id)) {
+      throw new Driver.Mistaken();
+    }
+    return whole(id);
+  }
+
   /** Computes some results, and returns those that tasks can't be sent. */
   List<Integer> remote(IntStream sinks) {
     List<Integer> all = sinks.boxed().toList();
@@ -207,7 +216,9 @@ final class Results {
     }
     BitSet partitions = new BitSet();
     for (Shortlist.Entry entry : ((Shortlist) get(graph.id(ranking))).entries()) {
-      partitions.set(Reduction.partitionOf(entry.position()));
+      if (!Settling.isSettled(entry.position())) {
+        partitions.set(Reduction.partitionOf(entry.position()));
+      }
     }
     return partitions::get;
   }

@@ -8,6 +8,7 @@ import io.spinecut.query.exchange.ExchangeSettings;
 import io.spinecut.query.exchange.Partitioned;
 import io.spinecut.query.model.SuperstepExecutor;
 import io.spinecut.query.operator.sink.Grouping;
+import io.spinecut.query.operator.sink.Listing;
 import io.spinecut.query.operator.sink.Rankings;
 import io.spinecut.query.operator.sink.Shortlist;
 import io.spinecut.query.operator.sink.Spool;
@@ -51,6 +52,7 @@ final class SettledGroups {
 
   private static final int MORE_RELISTED = 8;
 
+  private final Plan plan;
   private final Graph graph;
   private final Results results;
   private final int source;
@@ -61,35 +63,52 @@ final class SettledGroups {
   private @Nullable Claims first;
   private @Nullable Repeat repeat;
 
-  private SettledGroups(Graph graph, Results results, int source, int few, int margin) {
-    this.graph = graph;
+  private SettledGroups(Plan plan, Results results, int source, ExchangeSettings settings) {
+    this.plan = plan;
+    this.graph = plan.graph();
     this.results = results;
     this.source = source;
-    this.few = few;
-    this.margin = margin;
+    this.few = few(settings);
+    this.margin = margin(settings);
     this.quotas = new Quotas(graph);
   }
 
   /** Null unless the pass has a grouping that is worth settling. */
   static @Nullable SettledGroups of(
-      Graph graph, Pass pass, Layout layout, Results results, SuperstepExecutor executor) {
+      Plan plan, Pass pass, Layout layout, Results results, SuperstepExecutor executor) {
+    Graph graph = plan.graph();
     for (int id : pass.collected()) {
-      if (!(graph.operator(id) instanceof Grouping grouping && Stretches.suit(grouping))) {
-        continue;
-      }
-      ExchangeSettings settings =
-          executor instanceof ExchangeExecutor able
-              ? able.settings()
-              : ExchangeSettings.fromSystemProperties();
-      int few = settings.inlineGroups() / FEW;
-      int margin = 1 + settings.inlineGroups() / MARGIN;
-      if (hasOneLongSpine(layout, few, margin)
-          && isOnlyRows(graph, results.sources(), id)
+      if (graph.operator(id) instanceof Grouping grouping
+          && suit(grouping, layout, executor)
+          && isOnlyRows(plan, results.sources(), id)
           && IntStream.of(pass.results()).noneMatch(it -> isTable(graph, it))) {
-        return new SettledGroups(graph, results, id, few, margin);
+        return new SettledGroups(plan, results, id, settingsOf(executor));
       }
     }
     return null;
+  }
+
+  /** Whether nearly each of a grouping's groups is likely to lie in one piece. */
+  static boolean suit(Grouping grouping, Layout layout, SuperstepExecutor executor) {
+    if (!Stretches.suit(grouping)) {
+      return false;
+    }
+    ExchangeSettings settings = settingsOf(executor);
+    return hasOneLongSpine(layout, few(settings), margin(settings));
+  }
+
+  private static ExchangeSettings settingsOf(SuperstepExecutor executor) {
+    return executor instanceof ExchangeExecutor able
+        ? able.settings()
+        : ExchangeSettings.fromSystemProperties();
+  }
+
+  private static int few(ExchangeSettings settings) {
+    return settings.inlineGroups() / FEW;
+  }
+
+  private static int margin(ExchangeSettings settings) {
+    return 1 + settings.inlineGroups() / MARGIN;
   }
 
   /** Spines that run side by side have the same keys. */
@@ -108,19 +127,32 @@ final class SettledGroups {
 
   /**
    * Whether nothing looks a key up in the groups, and the sinks over them may have small results.
+   * Only a page that has been ranked may look its own keys up in other tables.
    */
-  private static boolean isOnlyRows(Graph graph, GroupSources sources, int source) {
+  private static boolean isOnlyRows(Plan plan, GroupSources sources, int source) {
+    Graph graph = plan.graph();
+    boolean isRanked = sources.over(source).anyMatch(id -> plan.rankingOf(id) != null);
+    // The page's groups are numbered anew when they are fetched.
+    if (plan.ranksFirst() && (!isRanked || DriverFrame.usesRanks(graph))) {
+      return false;
+    }
     for (int id = 0; id < graph.size(); id++) {
       Operator<?> operator = graph.operator(id);
       boolean isOverRows =
           graph.inputs(id).size() == 1
               && (operator.scope() == Operator.Scope.GROUPS || operator instanceof ByPartition);
-      if (graph.inputs(id).contains(source) && !isOverRows) {
+      boolean isAlongside =
+          isRanked
+              && operator instanceof ByPartition
+              && !graph.isSink(id)
+              && graph.inputs(id).lastIndexOf(source) == 0;
+      if (graph.inputs(id).contains(source) && !isOverRows && !isAlongside) {
         return false;
       }
     }
     return sources
         .over(source)
+        .filter(id -> plan.rankingOf(id) == null)
         .allMatch(id -> {
           GroupSources.Needs needs = requireNonNull(sources.of(id));
           return (!isTable(graph, id) || graph.operator(id) instanceof Grouping)
@@ -144,13 +176,19 @@ final class SettledGroups {
   }
 
   private Settling settling(boolean isRepeat, boolean hasQuotas, IntPredicate isWanted) {
-    List<Integer> targets = results.sources().over(source).filter(isWanted).boxed().toList();
+    List<Integer> targets =
+        results
+            .sources()
+            .over(source)
+            .filter(id -> plan.rankingOf(id) == null && isWanted.test(id))
+            .boxed()
+            .toList();
     Map<Integer, Object> needed = new TreeMap<>();
     for (int id : targets) {
       requireNonNull(results.sources().of(id)).whole().stream()
           .forEach(input -> needed.put(input, results.get(input)));
     }
-    return new Settling(source, few, margin, isRepeat, hasQuotas, targets, needed);
+    return new Settling(source, few, margin, isRepeat, hasQuotas, targets, needed, List.of());
   }
 
   /** Takes the claims of all the pass's tasks, and returns whether any group was settled. */
@@ -172,13 +210,36 @@ final class SettledGroups {
   /** Adds the settled groups to a sink's result over the rest, once all it needs is finished. */
   Object addTo(int id, Object rest) {
     Sink<Object> sink = graph.sink(id);
-    Object partial = partial(id);
+    Object partial =
+        plan.rankingOf(id) instanceof Listing ranking ? listRanked(id, ranking) : partial(id);
     byte[] written = Wire.encode(out -> sink.write(partial, out));
     Object result = Wire.decode(written, in -> sink.absorb(rest, in));
     if (result instanceof Shortlist list) {
       complete(id, list);
     }
     return result;
+  }
+
+  /** A page's other tables are here and not with the tasks, so its settled groups come here too. */
+  private Object listRanked(int page, Listing ranking) {
+    long[] numbers =
+        ((Shortlist) results.get(graph.id(ranking)))
+            .entries().stream()
+                .mapToLong(Shortlist.Entry::position)
+                .filter(Settling::isSettled)
+                .sorted()
+                .toArray();
+    if (numbers.length == 0) {
+      return graph.sink(page).start();
+    }
+    List<Long> wanted = Arrays.stream(numbers).boxed().toList();
+    var fetching =
+        new Settling(source, few, margin, true, false, List.of(source), Map.of(), wanted);
+    IntPredicate chunks =
+        requireNonNull(first).chunksWith((start, end) -> hasKey(Optional.of(numbers), start, end));
+    Object groups = requireNonNull(runAgain(fetching, chunks).partials().get(source));
+    return DriverFrame.collect(
+        graph, page, id -> id == source ? groups : results.atHand(id), () -> numbers[0]);
   }
 
   /** Adds the rows that quotas kept out. The likeliest chunks often rule the others out. */

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasQuotas whether a piece lists fewer rows than are asked for: see {@link Quotas}
  * @param targets the sinks over the groups
  * @param results the others that those need, by sink
+ * @param wanted if the grouping is itself a target, the ascending numbers of the groups to return
  */
 record Settling(
     int source,
@@ -42,7 +43,8 @@ record Settling(
     boolean isRepeat,
     boolean hasQuotas,
     List<Integer> targets,
-    Map<Integer, Object> results) {
+    Map<Integer, Object> results,
+    List<Long> wanted) {
   /** Settled groups are numbered by their keys from here, past those of any partition. */
   private static final long FIRST_GROUP = 1L << 62;
 
@@ -52,6 +54,10 @@ record Settling(
   /** The number of the first settled group in a table whose keys start here. */
   static long firstGroup(long key) {
     return FIRST_GROUP + Stretches.firstNumber(key);
+  }
+
+  static boolean isSettled(long group) {
+    return group >= FIRST_GROUP;
   }
 
   static void write(@Nullable Settling settling, Graph graph, DataOutput out) throws IOException {
@@ -73,6 +79,10 @@ record Settling(
       Wire.writeLong(out, result.getKey());
       graph.sink(result.getKey()).write(result.getValue(), out);
     }
+    Wire.writeLong(out, settling.wanted.size());
+    for (long group : settling.wanted) {
+      Wire.writeLong(out, group - FIRST_GROUP);
+    }
   }
 
   static @Nullable Settling read(Graph graph, DataInput in) throws IOException {
@@ -87,7 +97,8 @@ record Settling(
             in.readBoolean(),
             in.readBoolean(),
             new ArrayList<>(),
-            new HashMap<>());
+            new HashMap<>(),
+            new ArrayList<>());
     for (int left = Wire.readInt(in); left > 0; left--) {
       settling.targets.add(Wire.readInt(in));
     }
@@ -95,11 +106,14 @@ record Settling(
       int id = Wire.readInt(in);
       settling.results.put(id, graph.sink(id).read(in));
     }
+    for (int left = Wire.readInt(in); left > 0; left--) {
+      settling.wanted.add(FIRST_GROUP + Wire.readLong(in));
+    }
     return settling;
   }
 
   Claims newClaims(Graph graph) {
-    return new Claims(graph, targets, few);
+    return new Claims(graph, targets, Math.max(few, wanted.size()));
   }
 
   Stretches startPiece(Graph graph, UnaryOperator<GroupTable> trim) {
@@ -113,6 +127,11 @@ record Settling(
     List<Stretches.Complete> complete = new ArrayList<>(piece.complete());
     long settled = complete.stream().mapToLong(it -> it.groups().size()).sum();
     claims.add(chunk, piece.start(), piece.end(), settled);
+    if (!wanted.isEmpty()) {
+      GroupTable into = (GroupTable) requireNonNull(claims.partials().get(source));
+      complete.forEach(each -> each.groups().addTo(into, wantedRows(each)));
+      return left;
+    }
     // The best groups are often at one end, and those in between then lose at little cost.
     if (complete.size() > 2) {
       complete.add(1, complete.removeLast());
@@ -141,6 +160,14 @@ record Settling(
       claims.partials().merge(id, list, graph.sink(id)::merge);
     });
     return left;
+  }
+
+  private int[] wantedRows(Stretches.Complete each) {
+    long first = firstGroup(each.from());
+    return wanted.stream()
+        .filter(group -> group >= first && group - first < each.groups().size())
+        .mapToInt(group -> (int) (group - first))
+        .toArray();
   }
 
   /** Starts the piece's own partial result for each listing in which it has a quota. */

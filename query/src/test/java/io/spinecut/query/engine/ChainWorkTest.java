@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work that would grow with a document's depth. It is counted, and never timed. */
 class ChainWorkTest {
@@ -269,6 +270,35 @@ class ChainWorkTest {
     assertThat(page.sent).as("of %d pages", cut.chunks().size()).isLessThan(20 * PAGE_BYTES);
     assertThat(page.result.reading().tiles())
         .isLessThan(run(cut, BY_DEPTH + "return $d", Page.FIRST).result.reading().tiles() * 5 / 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "return [$d, count(distinct-values($n/name()))] | 0 1",
+        "order by $d descending return [$d, $n[1]/@w] | 299999 299999",
+        "order by $d descending return [$d, median($n/@w)] | 299999 299999",
+        "order by sum($n/@w) mod 200000 descending return [$d, max($n/name())] | 199999 a"
+      })
+  void whatOnlyAPageShowsIsGatheredForItsDepthsAlone(String rest, String firstRow) {
+    Run run = run(CHAIN, BY_DEPTH + rest, new Page(0, 10));
+    assertThat(run.firstRow()).isEqualTo(firstRow);
+    assertThat(run.sent).isLessThan(LEVELS / 10);
+  }
+
+  @Test
+  @ExpectedToFail("known/1: a median that orders the groups is sent for each level")
+  void groupsByDepthInTheOrderOfAMedianStayWhereTheyAreMade() {
+    String query = BY_DEPTH + "order by median($n/@w) return $d";
+    assertThat(run(CHAIN, query, new Page(0, 10)).sent).isLessThan(LEVELS / 10);
+  }
+
+  @Test
+  @ExpectedToFail("known/1: only a key that counts levels is settled")
+  void soDoGroupsByASumOverAncestors() {
+    String query = "for $n in //a group by $s := sum($n/ancestor::*/@w) return [$s, count($n)]";
+    assertThat(run(CHAIN, query, new Page(0, 10)).sent).isLessThan(LEVELS / 10);
   }
 
   /** The node at each level has that number, from 0. */

@@ -117,7 +117,43 @@ final class GroupsByDepthTest {
         seed -> {
           Function<RandomGenerator, String> keys =
               seed % 4 == 3 ? GroupsByDepthTest::severalKeys : _ -> "$d := KEY";
-          check(seed, 300, (int) (seed % 2), keys, uses);
+          check(seed, 300, (int) (seed % 2), 60, keys, uses);
+        });
+  }
+
+  /** A short page is ranked first, and its other tables are filled for its groups alone. */
+  @Test
+  void soTheyDoWithColumnsThatOnlyThePageShows() {
+    List<String> columns =
+        List.of(
+            "count(distinct-values($n/W))",
+            "median($n/W), count($n)",
+            "$n[1]/W",
+            "$n[last()]/name(), count($n[1]/*)",
+            "max($n/string(W)), sum($n/W)",
+            "count(distinct-values($n/name())) div count(//*), median($n/count(*))");
+    List<String> clauses =
+        List.of(
+            "",
+            "order by $d descending",
+            "order by sum($n/W) descending",
+            "where $d mod 20 = 3 and $d > 50");
+    List<String> uses = new ArrayList<>();
+    for (int at = 0; at < columns.size(); at++) {
+      for (String clause :
+          List.of(clauses.get(at % clauses.size()), clauses.get((at + 1) % clauses.size()))) {
+        uses.add("GROUPS " + clause + " return [$d, " + columns.get(at) + "]");
+      }
+    }
+    String sorted = "(GROUPS order by $d descending return [$d, median($n/W)])";
+    uses.addAll(List.of(sorted + "[position() <= 4]", sorted + "[position() > 40]"));
+    Seeds.forCases(
+        CASES,
+        2,
+        seed -> {
+          Function<RandomGenerator, String> keys =
+              seed % 4 == 3 ? GroupsByDepthTest::severalKeys : _ -> "$d := KEY";
+          check(seed, 300, (int) (seed % 3), 5, keys, uses);
         });
   }
 
@@ -139,11 +175,16 @@ final class GroupsByDepthTest {
   }
 
   private static void check(long seed, Function<RandomGenerator, String> keys, List<String> uses) {
-    check(seed, 120, (int) (seed % 4), keys, uses);
+    check(seed, 120, (int) (seed % 4), 60, keys, uses);
   }
 
   private static void check(
-      long seed, int levels, int sides, Function<RandomGenerator, String> keys, List<String> uses) {
+      long seed,
+      int levels,
+      int sides,
+      int offsets,
+      Function<RandomGenerator, String> keys,
+      List<String> uses) {
     var random = new SplittableRandom(seed);
     Notation notation = seed % 3 == 2 ? Notation.JSON : Notation.XML;
     byte[] text = spine(random, notation, levels, sides).getBytes(UTF_8);
@@ -160,7 +201,7 @@ final class GroupsByDepthTest {
           .matches(it -> !it.failed() && !it.name().startsWith(Trial.REFUSED));
       int chunkBytes = text.length / random.nextInt(2, 7);
       Cut cut = new Cut(text, notation, chunkBytes, new TileLimits(4 << random.nextInt(6), 64));
-      for (Page page : List.of(Page.FIRST, new Page(random.nextInt(60), 3))) {
+      for (Page page : List.of(Page.FIRST, new Page(random.nextInt(offsets), 3))) {
         Outcome expected = whole.run(Query.parse(query), page, whole.oneThread());
         FlakyWorkers workers = cut.flakyWorkers(random.nextLong(), GroupsByDepthTest::settings);
         assertThat(cut.run(Query.parse(query), page, workers))

@@ -4,6 +4,7 @@ import io.spinecut.query.column.Narrow;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.group.CompoundStretch;
 import io.spinecut.query.group.GroupTable;
+import io.spinecut.query.group.LevelView;
 import io.spinecut.query.group.PlainStretch;
 import io.spinecut.query.group.Stretch;
 import io.spinecut.query.kernel.Integers;
@@ -37,7 +38,7 @@ public final class Stretches {
   private static final long MAX_TOTALS = 3_000_000;
 
   /** Groups whose keys start at {@code from}. */
-  public record Complete(long from, GroupTable groups) {}
+  public record Complete(long from, LevelView groups) {}
 
   private record Keyed(Frame frame, Selection rows, long[] keys, int[] groups) {}
 
@@ -248,7 +249,7 @@ public final class Stretches {
       stretch.addTo(left, stretch.start(), from[at]);
       stretch.addTo(left, to[at], stretch.end());
       left = trim.apply(left);
-      GroupTable own = stretch.between(from[at], to[at]);
+      LevelView own = stretch.between(from[at], to[at]);
       if (own.size() > 0) {
         complete.add(new Complete(from[at], own));
       }
