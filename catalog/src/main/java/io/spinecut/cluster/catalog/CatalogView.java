@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -317,20 +318,32 @@ public final class CatalogView {
         .orElseThrow(() -> Refusals.noSuchVersion(version.getDocument(), version.getNumber()));
   }
 
-  /** The listed versions that have chunks in a placement. This asks the catalog about each. */
-  public Stream<Version> versionsOf(String uploadId) {
-    Version first = catalog.upload(uploadId).orElse(Upload.getDefaultInstance()).getVersion();
+  /**
+   * The listed versions of some documents that have chunks in any of these placements, each once.
+   * As far as it is read, it asks the catalog at most once about each placement and each version.
+   */
+  public Stream<Version> versionsOf(Set<String> uploadIds, Predicate<String> ofDocument) {
+    Map<String, List<Version>> listed = new HashMap<>();
+    return uploadIds.stream()
+        .flatMap(id -> catalog.upload(id).map(Upload::getVersion).stream())
+        .filter(first -> ofDocument.test(first.getDocument()))
+        .flatMap(first ->
+            listed.computeIfAbsent(first.getDocument(), this::versionsOrNone).stream()
+                .filter(it -> it.getNumber() >= first.getNumber()))
+        .distinct()
+        .filter(it ->
+            uploadIds.contains(it.getUploadId())
+                || catalog.sharedBy(it.getUploadId()).stream().anyMatch(uploadIds::contains));
+  }
+
+  private List<Version> versionsOrNone(String document) {
     try {
-      return catalog.versions(first.getDocument()).stream()
-          .filter(it -> it.getNumber() >= first.getNumber())
-          .filter(it ->
-              it.getUploadId().equals(uploadId)
-                  || catalog.sharedBy(it.getUploadId()).contains(uploadId));
+      return catalog.versions(document);
     } catch (SpinecutException e) {
       if (e.kind() != SpinecutException.Kind.NOT_FOUND) {
         throw e;
       }
-      return Stream.empty();
+      return List.of();
     }
   }
 

@@ -147,10 +147,7 @@ public final class StatusRoutes {
     if (Requests.flag(context, "names")) {
       ArrayNode named = body.putArray("unavailableVersions");
       List<Version> versions =
-          status.storage().unavailableUploads().stream()
-              .flatMap(view::versionsOf)
-              .filter(it -> caller.sees(it.getDocument()))
-              .distinct()
+          view.versionsOf(status.storage().unavailableUploads(), caller::sees)
               .limit(MOST_NAMED + 1)
               .toList();
       body.put("moreUnavailableVersions", versions.size() > MOST_NAMED);

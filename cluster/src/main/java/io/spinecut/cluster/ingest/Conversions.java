@@ -264,9 +264,15 @@ public final class Conversions implements AutoCloseable {
     private Set<String> namingReplacedChunks() {
       peers.view().refresh();
       List<Placement> left = Backlog.of(peers.view()).placements();
-      return peers.view().placements().stream()
-          .filter(it -> Backlog.isUnconverted(it) && it.getOutlivedVersion() && !left.contains(it))
-          .flatMap(it -> peers.view().versionsOf(it.getUploadId()))
+      Set<String> replaced =
+          peers.view().placements().stream()
+              .filter(
+                  it -> Backlog.isUnconverted(it) && it.getOutlivedVersion() && !left.contains(it))
+              .map(Placement::getUploadId)
+              .collect(Collectors.toSet());
+      return peers
+          .view()
+          .versionsOf(replaced, _ -> true)
           .map(Version::getUploadId)
           .collect(Collectors.toSet());
     }

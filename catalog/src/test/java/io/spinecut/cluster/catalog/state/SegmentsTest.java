@@ -33,7 +33,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentsTest {
   private long now;
-  private final Catalog catalog = InProcessCatalog.create(() -> now);
+  private int commands;
+  private final Catalog catalog =
+      InProcessCatalog.create(() -> {
+        commands++;
+        return now;
+      });
 
   @BeforeEach
   void addWorkers() {
@@ -58,8 +63,28 @@ class SegmentsTest {
     String third = append(second, List.of(first)).getUploadId();
     append(third, List.of(third));
     catalog.removeVersion("doc", 1);
-    assertThat(new CatalogView(catalog).versionsOf(first).map(Version::getNumber))
+    assertThat(
+            new CatalogView(catalog).versionsOf(Set.of(first), _ -> true).map(Version::getNumber))
         .containsExactly(2L, 3L);
+  }
+
+  @Test
+  void tracingManyLostSegmentsAsksOnceAboutEachSegmentAndVersion() {
+    List<String> uploads = new ArrayList<>(List.of(ingest(catalog, "doc").getUploadId()));
+    while (uploads.size() < 100) {
+      uploads.add(append(uploads.getLast(), List.of(uploads.getLast())).getUploadId());
+    }
+    var view = new CatalogView(catalog);
+    Set<String> older = Set.copyOf(uploads.subList(0, 50));
+    commands = 0;
+
+    assertThat(view.versionsOf(older, _ -> true).toList()).hasSize(51);
+    assertThat(commands).isBetween(50, 50 + 100);
+
+    commands = 0;
+    assertThat(view.versionsOf(Set.copyOf(uploads), _ -> true).limit(10).toList()).hasSize(10);
+    assertThat(commands).isLessThan(15);
+    assertThat(view.versionsOf(older, "other"::equals).toList()).isEmpty();
   }
 
   @Test

@@ -218,10 +218,9 @@ final class GrowingDocument implements AutoCloseable {
 
   /** The versions that {@code status} names. */
   List<Long> unavailable() {
-    return health().unavailableUploads().stream()
-        .flatMap(new CatalogView(catalog)::versionsOf)
+    return new CatalogView(catalog)
+        .versionsOf(health().unavailableUploads(), _ -> true)
         .map(Version::getNumber)
-        .distinct()
         .toList();
   }
 
