@@ -85,6 +85,12 @@ final class UnplacedFiles {
   /** The segments that each forgotten manifest names. */
   private final Map<FileName, List<String>> named = new HashMap<>();
 
+  /** The uploads that an operator has begun to delete by hand. Only a drain still copies them. */
+  private final Set<String> discarded = new HashSet<>();
+
+  /** By disk, the placed uploads that were as expected in the last survey, if it answered that. */
+  private Map<Long, Set<String>> wereAsExpected = Map.of();
+
   private Set<String> kept = Set.of();
   private Map<Holding, Long> shortSinceNanos = Map.of();
 
@@ -117,6 +123,7 @@ final class UnplacedFiles {
       return new Sight(ended, Set.of(), List.of());
     }
     list(survey, upload -> ended.contains(upload) || forgotten.contains(upload));
+    discarded.retainAll(forgotten);
     kept = keptOf(ended, forgotten, survey);
     return new Sight(
         ended, kept, shortages(survey, it -> kept.contains(it) || forgotten.contains(it)));
@@ -127,9 +134,28 @@ final class UnplacedFiles {
     epoch = survey.epoch;
     List<Survey.Report> reports = List.copyOf(survey.reports());
     var answers = peers.concurrency().map(reports, Survey.WIDTH, report -> list(report, wanted));
+    Map<Long, Set<String>> asExpected = new HashMap<>();
     for (int at = 0; at < reports.size(); at++) {
-      long disk = reports.get(at).member().getDiskId();
-      answers.get(at).ifPresent(found -> folders.put(disk, found));
+      Survey.Report report = reports.get(at);
+      answers
+          .get(at)
+          .ifPresent(found -> {
+            noteDeletions(report, found.keySet());
+            folders.put(report.member().getDiskId(), found);
+            asExpected.put(report.member().getDiskId(), report.asExpected());
+          });
+    }
+    wereAsExpected = asExpected;
+  }
+
+  /** No fault takes whole folders from a worker that goes on answering, and spares its others. */
+  private void noteDeletions(Survey.Report report, Set<Holding> found) {
+    long disk = report.member().getDiskId();
+    if (wereAsExpected.get(disk) instanceof Set<String> placed
+        && report.asExpected().containsAll(placed)) {
+      folders.getOrDefault(disk, Map.of()).keySet().stream()
+          .filter(it -> !found.contains(it))
+          .forEach(it -> discarded.add(it.getUpload()));
     }
   }
 
@@ -239,6 +265,7 @@ final class UnplacedFiles {
             .filter(it -> Spread.machines(it.staying) < Conventions.COPIES)
             // A conversion that is under way has no record either, but the census sees to it.
             .filter(it -> it.isDrained || !survey.conversions.contains(it.holding.getUpload()))
+            .filter(it -> it.isDrained || !discarded.contains(it.holding.getUpload()))
             .ifPresent(it -> {
               shortages.add(it);
               since.put(folder.group(), it.sinceNanos);
