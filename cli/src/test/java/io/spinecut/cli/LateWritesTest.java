@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of a write reach the first coordinator after the second has given a final answer. */
 final class LateWritesTest {
@@ -54,6 +55,19 @@ final class LateWritesTest {
 
     client.call(append);
     assertThat(content()).isEqualTo("1\n1\n");
+  }
+
+  @Test
+  @ExpectedToFail("races/10: a copy that a proxy has held back is exactly what a new run sends")
+  void soItDoesIfAProxyHeldItsCopyBack() throws IOException {
+    Request append =
+        rows(new Request("POST", "documents", "d", "append"), "1\n").header("Idempotency-Key", "k");
+    assertThat(catchThrowableOfType(ApiException.class, () -> client.call(append)).code())
+        .isEqualTo("NO_SUCH_DOCUMENT");
+    store("1\n");
+    // The proxy tries again if it is told to.
+    while (send(APPEND, KEY, "1\n").contains("REQUEST_OVERTAKEN")) {}
+    assertThat(content()).isEqualTo("1\n");
   }
 
   @Test

@@ -26,10 +26,14 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fetch is sent again under its ID, while its source changes or goes. */
 final class RepeatedFetchTest {
   private static final byte[] ROWS = "1\n2\n".getBytes(UTF_8);
+  private static final byte[] SECOND_DAY = "3\n4\n".getBytes(UTF_8);
 
   private final StorageRig rig;
   private final SpinecutClient client;
@@ -61,7 +65,8 @@ final class RepeatedFetchTest {
     try (exchange) {
       exchange.getResponseHeaders().add("ETag", '"' + tag + '"');
       exchange.sendResponseHeaders(status, ROWS.length);
-      exchange.getResponseBody().write(ROWS);
+      boolean isSecond = "day=2".equals(exchange.getRequestURI().getQuery());
+      exchange.getResponseBody().write(isSecond ? SECOND_DAY : ROWS);
     }
   }
 
@@ -176,18 +181,47 @@ final class RepeatedFetchTest {
 
   @Test
   void anIdThatTheLastReleaseBeganStillTakesItsUrl() {
+    var _ = beginAsTheLastRelease();
+    assertThat(client.call(fetch("?day=1")).number("version")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onceItHasAVersionTheBytesDecide(boolean isAppend) {
+    if (isAppend) {
+      client.call(new Request("PUT", "documents", "d").parameter("format", "jsonl").bytes(ROWS));
+    }
+    appends = isAppend;
+    Request first = fetch("?day=1").header("Spinecut-Upload", beginAsTheLastRelease());
+    long version = client.call(first).number("version");
+
+    assertThat(client.call(fetch("?day=1")).number("version")).isEqualTo(version);
+    assertThat(refusal(fetch("?day=2"))).contains("SOURCE_CHANGED", "made version " + version);
+    assertThat(rig.catalog.versions("d")).hasSize((int) version);
+  }
+
+  @Test
+  @ExpectedToFail("libs/04: nothing shows that the first URL had a query")
+  void soTheyDoForAUrlWithoutAQuery() {
+    client.call(fetch("?day=2").header("Spinecut-Upload", beginAsTheLastRelease()));
+    assertThat(refusal(fetch(""))).contains("SOURCE_CHANGED");
+  }
+
+  /** That left the query out of its digest of the listing, and had none of the order. */
+  private String beginAsTheLastRelease() {
     String queryless = begin();
     byte[] source = rig.catalog.upload(queryless).orElseThrow().getSource().toByteArray();
     client.abort(queryless);
     var old = Envelope.unwrap(source, SourceDescription.parser()).toBuilder().clearOrder().build();
-    rig.catalog.beginUpload(
-        StorageRig.TOKEN,
-        "d",
-        "k",
-        OptionalLong.empty(),
-        ByteString.copyFrom(Envelope.wrap(old)),
-        Duration.ofHours(1));
-    assertThat(client.call(fetch("?day=1")).number("version")).isOne();
+    return rig.catalog
+        .beginUpload(
+            StorageRig.TOKEN,
+            "d",
+            "k",
+            OptionalLong.empty(),
+            ByteString.copyFrom(Envelope.wrap(old)),
+            Duration.ofHours(1))
+        .getId();
   }
 
   private String begin() {

@@ -8,6 +8,7 @@ import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.cluster.storage.Restores;
+import io.spinecut.cluster.storage.VersionFiles;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.input.SkippedLines;
@@ -131,7 +132,8 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
     if (!Backlog.laterUploads(placement).isEmpty()
         && Restores.isRestored(services.peers().view(), base)) {
       ConvertedFiles.survey(services.peers(), List.of(placement))
-          .requireNoForgottenSwitch(placement);
+          .requireNoForgottenSwitch(
+              placement, () -> VersionFiles.of(services.peers(), base).areInReach());
     }
   }
 

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -97,6 +98,11 @@ final class ConvertedFiles {
    * deleted. A new manifest that named those could never be read.
    */
   void requireNoForgottenSwitch(Placement placement) {
+    requireNoForgottenSwitch(placement, () -> false);
+  }
+
+  /** The same for an append, which a switch harms only if it has cost the version some files. */
+  void requireNoForgottenSwitch(Placement placement, BooleanSupplier isWhole) {
     if (unheard() >= Conventions.COPIES) {
       throw SpinecutException.unavailable(
           "NOT_CONVERTED",
@@ -105,7 +111,8 @@ final class ConvertedFiles {
               + " machines that may have newer files of this version don't answer; start or forget their workers");
     }
     if (ids(placement)
-        .anyMatch(it -> !list(Holdings.of(it, 0, 0), FileName.Kind.MANIFEST).isEmpty())) {
+            .anyMatch(it -> !list(Holdings.of(it, 0, 0), FileName.Kind.MANIFEST).isEmpty())
+        && !isWhole.getAsBoolean()) {
       throw SpinecutException.unavailable(
           "NOT_CONVERTED",
           "the catalog was restored, and has yet to switch this version to its newer files");

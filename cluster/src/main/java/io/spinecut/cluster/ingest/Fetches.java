@@ -18,9 +18,11 @@ import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.Peers;
 import io.spinecut.cluster.storage.Suspects;
+import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.input.InputFormat;
 import io.spinecut.formats.input.Origins;
 import io.spinecut.formats.input.Reading;
+import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.formats.source.Compression;
 import io.spinecut.formats.source.SourceDigest;
 import io.spinecut.tree.error.SpinecutException;
@@ -32,7 +34,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -57,6 +62,9 @@ public final class Fetches {
 
   private static final int LIST_TRIES = 4;
   private static final Duration CUT_OFF = Duration.ofMinutes(2);
+
+  /** Up to this length, two files may well have the same by chance, and are quick to read. */
+  private static final long MOST_COMPARED_BYTES = 64 << 20;
 
   /** In place of a listing's digest, for an upload that is begun only to be refused. */
   static final String UNLISTED = "unlisted";
@@ -250,6 +258,17 @@ public final class Fetches {
     Upload record = uploads.openFetched(request, order.dtd, order.digest(), digest);
     OpenUpload upload = upload(record);
     if (listing.began(upload, reading)) {
+      boolean mayBeOther =
+          !upload.listing().equals(digest)
+              && request.delivery().upload().isEmpty()
+              && listing.bytes() <= MOST_COMPARED_BYTES;
+      if (mayBeOther && !record.hasVersion()) {
+        upload.refuseAll(Uploads.closed());
+        return open(order, listing, reading);
+      }
+      if (mayBeOther && !isSource(order, listing, record.getVersion())) {
+        throw Uploads.usedOtherwise(record, "from other bytes");
+      }
       if (!record.hasVersion() && record.getAttempt() > 1) {
         resume(order, record);
       }
@@ -274,6 +293,33 @@ public final class Fetches {
     }
     throw Uploads.usedOtherwise(
         record, "with other sources or options, or its files have changed since");
+  }
+
+  /** Fetches the files for an upload that never commits, to compare them with a version's. */
+  private boolean isSource(Order order, Listing listing, Version version) {
+    Reading reading = order.reading(listing);
+    var keyless =
+        new Uploads.Request(
+            order.request.user(),
+            order.request.document(),
+            "",
+            OptionalLong.empty(),
+            reading.stored(),
+            listing.textBytes());
+    OpenUpload trial =
+        upload(uploads.openFetched(keyless, order.dtd, order.digest(), listing.digest(reading)));
+    try {
+      OptionalInt stored = VersionInfo.of(version).sourceChecksum();
+      return stored.isEmpty()
+          || stored.equals(read(order, listing, trial, (work, _) -> work.checksum()));
+    } catch (SpinecutException e) {
+      if (e.kind() != SpinecutException.Kind.INVALID) {
+        throw e;
+      }
+      return false;
+    } finally {
+      trial.abort();
+    }
   }
 
   private Upload openUnlisted(Order order) {
@@ -379,6 +425,14 @@ public final class Fetches {
   }
 
   private Version store(Order order, Listing listing, OpenUpload upload) {
+    return read(order, listing, upload, (work, skipped) -> uploads.finish(upload, work, skipped));
+  }
+
+  private <T> T read(
+      Order order,
+      Listing listing,
+      OpenUpload upload,
+      BiFunction<SavedWork, SkippedLines, T> finish) {
     Reading reading = order.reading(listing);
     var common =
         FetchRequest.newBuilder()
@@ -408,7 +462,7 @@ public final class Fetches {
         requireNotSuspended(upload);
         watch.requireClient();
       });
-      return uploads.finish(upload, work, runs.skipped());
+      return finish.apply(work, runs.skipped());
     } catch (SpinecutException e) {
       throw isOwnText ? Origins.named(listing.names().getFirst(), e) : runs.explain(e);
     }

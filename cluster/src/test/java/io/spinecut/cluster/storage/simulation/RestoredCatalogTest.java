@@ -114,6 +114,26 @@ final class RestoredCatalogTest {
   }
 
   @Test
+  void butNotOneBesideACompactionOfWhichOnlyTheManifestIsLeft() {
+    document.growWasteful();
+    catalog.setRetention(NAME, 1);
+    String compacted = Conventions.compactions(document.latest().getUploadId()).getFirst();
+    Runnable restore = document.backUp();
+    var _ = document.convert();
+    assertThat(document.convert()).isTrue();
+    for (Worker worker : document.cluster.workers) {
+      Map<String, byte[]> files = new HashMap<>(worker.disk.durable().files());
+      files.keySet().removeIf(path -> path.contains(compacted) && !path.contains("/manifest"));
+      worker.disk.restore(new SimulatedDisk.Snapshot(files));
+    }
+    restore.run();
+    document.settle();
+    assertThat(document.holders(compacted, "manifest")).isNotEmpty();
+
+    document.assertExact(document.append("<later/>"));
+  }
+
+  @Test
   void anIdIsNotAcknowledgedAgainIfItsVersionHasNoFiles() {
     var request = new Uploads.Request("ada", NAME, "day-1", OptionalLong.empty(), Format.XML, 0);
     new Client(document.cluster, Sample.xml("<r/>"), NAME, request.key(), Optional.empty())
