@@ -390,6 +390,15 @@ class ReadersTest {
   }
 
   @Test
+  @ExpectedToFail("record11/04: until it is put right, a jump ahead looks like an outage")
+  void aTrueTimeIsNotAnsweredFromBeforeAJumpAhead() {
+    raiseTo(CatalogState.FORMAT);
+    ingestUnderASkewOf(0);
+    long second = ingestUnderASkewOf(DAY);
+    assertThat(asOf(second, query("", "a"))).containsExactly("a:2");
+  }
+
+  @Test
   void aTimeThatTheClockShowedTwiceIsRefusedOnlyIfTheVersionsDiffer() {
     millis = DAY;
     raiseTo(CatalogState.FORMAT);

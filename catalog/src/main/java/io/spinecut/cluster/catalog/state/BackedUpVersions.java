@@ -70,6 +70,11 @@ final class BackedUpVersions {
     }
   }
 
+  /** The backup that a catalog is restored from was saved. */
+  void noteRestored() {
+    lastBegun.get().ifPresent(at -> noteSaved(at.getValue()));
+  }
+
   /** Call it when an append commits. */
   void noteAppendTo(Version base) {
     long backup = lastBegun.get().map(Int64Value::getValue).orElse(-1L);

@@ -102,6 +102,7 @@ public final class CatalogState {
       beginEpoch();
       if (timeline.isFormat6()) {
         documents.past().noteLost(lastMillis, timeline.wallMillis());
+        documents.backups().noteRestored();
       }
     }
     if (lacks(command.getTestimony().getMark())) {

@@ -75,6 +75,16 @@ class BackedUpVersionsTest {
   }
 
   @Test
+  void aBackupThatIsRestoredCountsAsSaved() {
+    String restored = replace(beginUnderKeepOne(LARGE));
+    var _ = backUp();
+    state.markRestored();
+    catalog.setRetention("doc", 1);
+    backUpAfterEachOf(4, restored);
+    assertThat(catalog.uploadStates(List.of(restored))).containsExactly(Upload.State.SHARED);
+  }
+
+  @Test
   void backupsThatNobodyConfirmsAreKeptWhileThereIsRoom() {
     List<String> all = backUpAfterEachOf(70, beginUnderKeepOne(1 << 20));
     int firstKept = all.size() - (BackedUpVersions.MOST_VERSIONS - 1);
