@@ -2,12 +2,19 @@
 
 **Found by** a model reading the code for restores. Nearly every append merges its base's newest small segments. The retention then removes the base, and those segments go with its manifest. A restore lists only that version.
 
-**Fix.** A backup is noted in the log. The first append after it marks its base, which keeps all of its segments when a retention removes it (`BackedUpVersions`). That holds for the last two backups, and ends with `rm` or a new ingest.
+**Fix.** A backup is noted in the log. The first append after it marks its base, which keeps all of its segments when a retention removes it (`BackedUpVersions`). That ends with `rm` or a new ingest.
 
 **Rejected.** At first only the newest 32 MiB were kept, to save space. Appends that replaced a quarter of a larger segment then spoiled the backup after all. Listing the newer version from its files: a manifest doesn't say its document, its number or whether it committed, and a sender who repeats the lost appends would store them twice.
 
-**Still open.** A backup before the last two. The catalog can't know which files an operator still has, and to keep a version for each would end what a retention is for.
+**Which backups.** At first the last two that were confirmed. One over HTTP counted once it was sent, so two that `curl` failed to save spoiled the only good one (cluster10/01). No server can know that a download was saved.
+So now every backup counts, and space decides: the oldest go once a document has 64, or they take over three times its size and 256 MiB. The newest stays, and so do the last two that the command has confirmed.
 
-**Cost.** Up to three more copies of a document, if appends replace all of it between backups. Chunks of an older format are kept too.
+A confirmation named no backup, so of two that overlapped the wrong one counted (operator11/02). It now has the revision that is in its file. If it can't be sent, the command warns and succeeds, since its file is whole. A backup that is restored counts as confirmed.
 
-**Tests.** `RestoredCatalogTest.underKeepOneTheLastTwoBackupsStayReadable` and the three after it, of which `andSoDoesAnEarlierOne` is expected to fail.
+**Still open.** A backup past that bound. The catalog can't know which files an operator still has, and to keep a version for each would end what a retention is for. 0.4.0 promised nothing here: a version that was removed after the backup was listed "perhaps without its files".
+
+The script of upgrade/03 waits for a backed-up segment to be deleted, and so can't tell any more. `RestoredCatalogTest.anAppendToAVersionWhoseFilesAreGoneIsRefused` has its case.
+
+**Cost.** Up to three more copies of a document, or 256 MiB. Chunks of an older format are kept too.
+
+**Tests.** `RestoredCatalogTest.underKeepOneTheLastTwoBackupsStayReadable` and those after it, `BackupTest.aBackupThatIsSavedSucceeds…`, and `BackedUpVersionsTest`, whose `everyBackupOfADocument…` is expected to fail.

@@ -10,6 +10,6 @@
 
 **Cost.** Such tokens now expire. Those made earlier stay.
 
-**The clock.** Expiry went by the asked coordinator's clock alone, so one that was set back served a token for longer. A timer on the catalog's clock now marks it too (`TokenExpiryTest`). The leader's wall clock was rejected, since one jump ahead would end every token. Tokens from before format 6 have no timer.
+**The clock.** Expiry went by the asked coordinator's clock alone, so one that was set back served a token for longer. A timer on the catalog's clock now marks it too (`TokenExpiryTest`). The leader's wall clock was rejected, since one jump ahead would end every token. Tokens from before format 6 get their timer at the raise, by the leader's wall clock of that moment.
 
 **Test.** `ClusterAccessTest.noTokenOutlastsTheOneThatMadeIt`.

@@ -8,6 +8,8 @@
 
 **Why it stays.** A shorter hold would turn a long fault into the final `QUERY_EXPIRED`. The ledger can't tell a client that is cut off from one that has left, and `DEADLINE_EXCEEDED` promises that a retry can succeed.
 
+Any bound has this fault. A client that returns a moment after it sends exactly what one that returns a moment before does, so the bound is also the longest fault that a query survives ([known/4](known-04-long-fault-expires-a-query.md)). `rm` and a cancel free the files sooner.
+
 **Fixed where the client knows.** Python cancels a query that timed out under an ID of its own making (`test_holds.py`). It is the only bundled client with a timeout. Nothing was tried for a storing that keeps failing, or for polling that delays `rm`.
 
 **Test.** `ReadersTest.anAbandonedQueryLetsGoOfATrimmedVersionWithinADay`, which is expected to fail.

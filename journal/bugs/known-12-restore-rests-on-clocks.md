@@ -14,6 +14,7 @@ A worker's first call to the restored catalog carries its spans, and it serves n
 |---|---|
 | Only IDs with the epoch's prefix | It needs no clock at all, but after a restore it shuts out every released client for good |
 | Refusing IDs from the future | After the restore it only narrows the gap, since the retry may come late. Before it, a leader whose clock jumps back would refuse everybody |
+| Random IDs in the bundled clients, which a restored catalog always refuses and they retry with the prefix | A caller who has seen the ID can't be given another, and the manual says that these IDs pass |
 | One high-water mark | A single ID from the year 2100 would bar every UUID after a restore |
 | Spans that reach some seconds past each ID, to spare the wait | They would bar honest IDs in those seconds |
 | Joining the oldest spans first | With nine IDs from an hour ahead, that joins them to the present |

@@ -15,6 +15,9 @@ Calls that were late were sent again. Each renewal logged the parameters again, 
 The bystander then waited 2.1, 2.7 and 4.1 s at most, on nodes that had just started. All 100 were answered in 24 to 25 s, against 36 s or more, and the folder had 400 MB.
 On four busy cores, before the bound on large pins, the wait was 5.8 s against the release's 20.5. The other changes were not timed apart.
 
-**Left.** Each voter still writes a query's parameters twice, to its log and its store, and keeps them for 24 hours, since later pages need them. No quota limits that. A client's poll sends them again, and they are parsed again.
+**The quota.** Each voter keeps a query's parameters for 24 hours, since later pages need them. From format 6 a user may have 1 GiB of those over 4 KiB, and a new ID with more gets 429 `TOO_MANY_PARAMETERS`.
+Expiring his oldest queries early would refuse nothing, but would break the promise that an answer is kept for a day.
 
-**Tests.** `RenewalTest`, `IntakeTest.soAreTheBytesOfBodies`, and `AdmissionTest.largeQueriesAreBoundedByTheirBytesAndLeaveRoomForSmallOnes`.
+**Left.** Each voter writes them twice, to its log and its store. A client's poll sends them again, and they are parsed again. Answers, of up to 1 MiB each, have no quota.
+
+**Tests.** `ParameterQuotaTest`, `RenewalTest`, `IntakeTest.soAreTheBytesOfBodies`, and `AdmissionTest.largeQueriesAreBoundedByTheirBytesAndLeaveRoomForSmallOnes`.

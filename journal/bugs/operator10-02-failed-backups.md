@@ -6,7 +6,7 @@
 
 **Fix.** The command tells the catalog once its file is written. Only such a backup displaces another. At first a failed one still displaced the last but one (cluster10/02).
 
-**Still open** is cluster10/01, with no test. A backup over HTTP now counts only once it is sent, but a coordinator can't know whether its client saved it.
+For backups over HTTP (cluster10/01), see [backups/01](backups-01-keep-1-spoiled-a-backup.md).
 
 **Cost.** One more entry for each backup.
 

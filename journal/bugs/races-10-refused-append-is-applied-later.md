@@ -21,4 +21,4 @@ The first version did that in format 5 even to beginnings, which store nothing.
 **Cost.** A key that is reused during a stall may get a 503. In format 5 so does any keyed write that names no upload and is held up.
 A proxy that holds back such a write and keeps its connection open sends exactly what a new run would, so only the header helps there.
 
-**Tests.** `LateWritesTest`, and `ArrivalsTest.aWriteIsLateAfterAShortStallToo`.
+**Tests.** `LateWritesTest`, whose `soItDoesIfAProxyHeldItsCopyBack` is expected to fail, and `ArrivalsTest.aWriteIsLateAfterAShortStallToo`.

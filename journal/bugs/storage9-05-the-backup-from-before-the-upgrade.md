@@ -6,8 +6,9 @@
 
 **Fix.** The raise to format 6 counts as one.
 
-**What is left.** An append between that backup and the raise, as while a voter is down, still frees its base.
+An append before that raise, as while a voter is down, still freed its base. Format 5's rules can't change, but an unanswered query already keeps its version from retention and not from `rm`. So such an append first pins one ID for its document, and the raise takes those versions over.
+A plain hold was rejected: it outlasts `rm`, and nothing tells a coordinator which append is the first.
 
-**Cost.** Up to 32 MiB for each document that is appended to, until two more backups.
+**Cost.** As for any backup. Until the raise, each append has one more entry, the version is kept until a week after the last append, and `rm` frees it only within ten minutes.
 
-**Test.** `BackedUpVersionsTest`.
+**Test.** `BackedUpVersionsTest`, and `RestoredCatalogTest.andSoDoesTheOneFromBeforeAnUpgrade…`.

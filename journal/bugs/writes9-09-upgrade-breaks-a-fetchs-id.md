@@ -6,8 +6,12 @@
 
 **Fix.** An upload that 0.4.0 began is also compared by the old digest, if every file has a length. The files of libs/04 had none, and those stay refused.
 
-**Cost.** Under such an old ID, another query with the same tag and length still gets the first one's version. The catalog has nothing to tell them by.
+**Another query** with the same tag and length then got the first one's version (libs/04). If only the old digest matches and the files have at most 64 MiB, they are now fetched again and compared by checksum. An open upload starts over.
 
-**Test.** `RepeatedFetchTest.anIdThatTheLastReleaseBeganStillTakesItsUrl`.
+**Cost.** That download. A table that now converts differently gets `SOURCE_CHANGED`, which names the stored version.
+
+**Still open.** Larger files, whose download would outlast the client's wait for a beginning, and a URL that has lost its query. To catch that, every repeat of an old ID would have to fetch everything.
+
+**Test.** `RepeatedFetchTest.anIdThatTheLastReleaseBeganStillTakesItsUrl` and the two after it, of which the last is expected to fail.
 
 A model testing the upgrade found it too, as storage9/04.
