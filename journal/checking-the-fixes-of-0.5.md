@@ -44,7 +44,7 @@ None has a script. *Seen* means once; the others were only read.
 
 - The leads on tables were all bugs: see [tables/02](bugs/tables-02-leads-on-tables.md).
 - *No bug:* 11 random joins on nulls differed from Saxon. Those weren't kept, so 782 new ones were run with Saxon told that nulls don't pair. All agreed, and 30 of them would have differed without that rule.
-- After a restore of a backup from before 0.5.0, `--as-of` a time after the backup answers from the backup's version.
+- `--as-of` after a restore of an older backup was a bug: see [operator10/03](bugs/operator10-03-as-of-after-a-restore.md).
 
 **Could fail or hang**
 
@@ -64,9 +64,7 @@ Again most of those were in the fixes themselves. Their recorded loads broke no 
 
 **Could lose data**
 
-- `noteSaved` confirms the last backup that was begun, which may not be the one that was saved. `CatalogAdmin.backup` can report failure after it has replaced its file.
-- An append that is made while a voter holds the upgrade back spoils the backup from before the upgrade.
-- A leader whose clock jumps back erases history that `--as-of` needs (`PastVersions.note`).
+- Four were bugs: two on [confirming a backup](bugs/backups-01-keep-1-spoiled-a-backup.md), [an upgrade that is held back](bugs/storage9-05-the-backup-from-before-the-upgrade.md), and [a clock that jumps back](bugs/record11-04-a-clock-jump-rewrote-history.md).
 
 **Could answer wrongly**
 
@@ -75,5 +73,5 @@ Again most of those were in the fixes themselves. Their recorded loads broke no 
 **Could fail or hang**
 
 - *Seen:* one append took 77 s while later ones took 8 to 27, and the catalog's log reached 16,000 entries in four minutes. An append polls for its turn every 25 ms.
-- A compaction's manifest that is left without its chunks may block appends to a restored version (`requireNoForgottenSwitch`).
+- [A manifest without chunks](bugs/restores-a-lone-manifest-blocked-appends.md) did block appends to a restored version.
 - Three leads on recovery were bugs: [an append's repair](bugs/leads-recovery-01-the-healer-undid-an-appends-repair.md), [a table's hold](bugs/leads-recovery-02-a-hold-ended-during-a-failover.md) and [a coordinator's name](bugs/leads-recovery-03-a-worker-took-a-stopped-coordinators-name.md).
