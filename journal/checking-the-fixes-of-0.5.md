@@ -72,6 +72,5 @@ Again most of those were in the fixes themselves. Their recorded loads broke no 
 
 **Could fail or hang**
 
-- *Seen:* one append took 77 s while later ones took 8 to 27, and the catalog's log reached 16,000 entries in four minutes. An append polls for its turn every 25 ms.
 - [A manifest without chunks](bugs/restores-a-lone-manifest-blocked-appends.md) did block appends to a restored version.
 - Three leads on recovery were bugs: [an append's repair](bugs/leads-recovery-01-the-healer-undid-an-appends-repair.md), [a table's hold](bugs/leads-recovery-02-a-hold-ended-during-a-failover.md) and [a coordinator's name](bugs/leads-recovery-03-a-worker-took-a-stopped-coordinators-name.md).

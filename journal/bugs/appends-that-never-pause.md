@@ -10,8 +10,9 @@
 
 Carrying a finished compaction over to later versions would make no append wait, but their chunks may have replaced the same ones.
 
-A model testing this fix saw, by reading, that a compaction which outlasted its turn went on, and left a copy each time. It is now given up, and not tried for ten minutes (`aCompactionThatOutlastsItsTurnIsGivenUpAndNotSoonRepeated`). That model also saw an append wait 77 s among many; turns are polled for, and aren't fair between coordinators. That wasn't looked into.
+A model testing this fix saw, by reading, that a compaction which outlasted its turn went on, and left a copy each time. It is now given up, and not tried for ten minutes (`aCompactionThatOutlastsItsTurnIsGivenUpAndNotSoonRepeated`). That model also saw an append wait 77 s among many; [that has its own page](appends-waited-unfairly.md).
 
 **Cost.** An append can wait up to 10 s, about twice a minute, while there is waste. No plan of 30,000 chunks was run.
 
 **Tests.** `SharedFilesTest`: `aDocumentIsCompactedThoughItsAppendsNeverPause`, which was expected to fail, and `aWorkerThatDiedBeforeTheUpgradeStopsNoCompaction`. `AppendTest` checks that a bounded plan keeps the document.
+`soIsOneThatTheLastReleaseCompacted` is expected to fail: 0.4.0 didn't mark a compacted version as appended, and the catalog's rules go by that mark. No test shows waste that outruns compaction, which takes over 32 MiB a worker in each turn.

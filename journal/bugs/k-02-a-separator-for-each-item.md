@@ -6,8 +6,11 @@
 
 **Cause.** Each item of a set starts with the separator, and all items are made before any set overflows.
 
-**Fix.** A separator of over 256 characters, in the query or a parameter, is put in only at the end, and only where the result fits. One that is read from the document is still copied.
+**Fix.** A separator of over 256 characters, in the query or a parameter, is put in only at the end, and only where the result fits.
+So is one that is read from the document, whatever its length, since no plan knows that. Its first copy had also counted toward the limit, so results that fit were refused.
+
+**Cost.** A join with a separator from the document doesn't take the quick path within a tile.
 
 **Not reproduced,** on the same heap: 14 comparisons before `serialize(.)` on a thread 20,000 deep, and a median by key on 100 records of 2,000 keys. Both are answered.
 
-**Test.** `QuadraticWorkTest.aLongSeparatorIsNotCopiedForEachItem`.
+**Test.** `QuadraticWorkTest.aLongSeparatorIsNotCopiedForEachItem`, and `LongSeparatorTest`, whose tasks sent 13 MB before the fix.

@@ -66,17 +66,47 @@ One counting set follows the window from row to row (`Sliding`, `SlidingSet`), a
 In one run of `bench hunt` on 8 MB and a busy host, the worst deep shape took 1.1 times the balanced one's task time with a second key, and 1.6 for `=` in a window of 200 and for a distinct count in one of 20.
 The earlier 34, 3.5 and 3.3 were on 32 or 48 MB. None was timed at 64 workers.
 
-## Still open
+## Pages of groups by depth
 
-After `GroupTotals.column` was rewritten, the five groupings by depth of `bench/chain.txt` took 0.7, 1.3, 1.7, 1.1 and 1.6 times as long on a chain: one run on one thread of a busy host, with 200 MB and 14 rows a page.
-That leaves out the cause in the first row below, and 64 workers weren't timed again.
+At 64 workers a page had taken 2.8 to 3.5 times as long on a chain, sorted by a sum 3.4 to 4.2, a top ten 2.2, and groups of groups 2.0. One thread showed nearly the same ratios, so we profiled there.
+The figures are CPU time on 128 MB in chunks of 2 MB, as chain ÷ balanced, on a busy host where a repeat can differ by 0.3. Each column adds one change.
+
+| Query | Before | Quotas | Blocks | Few rows, and more |
+|---|---|---|---|---|
+| a page | 2.6 | 1.6 | 1.4 | 1.3 |
+| sorted by a sum | 4.5 | 1.8 | 1.4 | 1.4 |
+| a top ten | 1.9 | 2.0 | 1.3 | 1.2 |
+| grouped again | 1.9 | 2.2 | 1.4 | 1.2 |
+| the deepest first | 5.6 | 2.6 | 1.9 | 2.0 |
+| with the name as a second key | 2.9 | 2.1 | 1.0 | 0.9 |
+| JSON, sorted by the count | 2.8 | 2.0 | 2.0 | 1.6 |
+| an average beside a sorted maximum | | | 2.6 | 1.8 |
+
+- **Quotas.** Each piece listed 1,000 rows, as objects, and the driver merged them all. Ties go to the lower key, so the n-th piece is likely to have at most an n-th of the page. It lists that and some to spare, and names its last row.
+  If that row is on the page, the piece is asked again for a whole page: first the two likeliest chunks, and then eight times as many each time. In the order of the keys, a piece lists only eleven rows if those before it should fill the page. That rule came last, and wasn't timed by itself.
+- **Blocks.** A chain's groups are consecutive, so their totals are copied, and a second key needs no sort.
+- **Few rows.** A page's fields were computed for a whole tile's groups, and now only for its candidates. A list of consecutive groups is no longer made to read one. The test for consecutive groups uses the Vector API, since neither of two plain loops got faster.
+
+**Rejected.** The same small quota for every piece. The sum's best groups tie, and lie in the first 3% of the chain, so every such query would have asked again.
+
+**A test was wrong.** It allowed three pages' bytes, but measured a page on a document of one piece, which is never settled. That came to 0, so it could not have passed. It now allows two pages of 20,000 bytes.
+
+## A median for each depth
+
+A distinct count, a median, a first member or a least string has a table of its own, which was sent for every level: 22, 14, 7 and 9 times the balanced CPU time on one thread.
+A long spine now has the page [ranked first](../late-columns.md) from the start, with its groups settled. The page's own groups are then fetched from their chunks, and those tables are filled for them alone. That gave 1.6, 0.9, 1.7 and 0.4.
+
+**Cost.** One more pass, on any document whose spine has over 2,500 levels and 32 for each row up to the page's end.
+
+## Still open
 
 | Kind | Ratio | Why |
 |---|---|---|
-| A page of groups by depth; sorted by a sum; a top ten | 2.5 to 2.7; 3.9 to 4.0; 2.1 to 2.2, at 64 workers | Each task lists its own first 1,000 groups, where the balanced answer has 13 rows. Listing a few rows first and then only the pieces that matter takes one more superstep. The top ten already works so, and is at 2.1, and a query that lists nothing is at 1.9 to 2.0. So that was not built: the grouping itself has to get cheaper. A listing no longer builds a list of all its tile's keys, which wasn't timed |
-| Groups by depth that are looked up, or grouped again into over 2,500, or on several long spines | not measured; as before | They aren't settled |
+| Groups by depth, the deepest first; sorted by an average; by depth and name in JSON | 2.0 to 2.2; 2.8; 2.2, on one thread | Each level takes a selection, a division or a counting sort. Any costly expression that filters or orders the groups is computed for each level |
+| Groups by a sum over ancestors | 9.8 | The sums wander, so pieces share their keys, and they aren't settled |
+| Groups by depth that are filtered or sorted by a median or a distinct count, grouped again into over 2,500, or on several long spines | not measured; as before | They aren't settled |
 | A window whose targets have over 8 values each, or that is compared with such a set | not measured; as before | A target may enter and leave for each row, so these don't slide |
 | Storing every group by depth | not measured | **No fix is possible.** 1 GB of chain has 65 million rows, and the balanced tree 14. Rows are stored at 2 to 3 million a second, and the whole balanced query takes 60 ms |
 
-**Tests.** `ChainWorkTest` counts bytes sent, tiles, tasks, rankings and allocation, and the rows listed for a page, which is expected to fail. `GroupsByDepthTest` compares settled groups with the evaluator on workers that lose runs; it fails if the driver's check is taken out.
+**Tests.** `ChainWorkTest` counts bytes sent, tiles, tasks, rankings and allocation, and the rows listed for a page. Two of its tests, for a median that sorts and for a sum as the key, are expected to fail. `GroupsByDepthTest` compares settled groups with the evaluator on workers that lose runs; it fails if the driver's check is taken out, if no piece is asked again, or if the wrong groups are fetched.
 `AbridgingTest` counts tests of strings. `DeepFieldRanksTest` checks the skipping rank, but can't tell it from the slow one.

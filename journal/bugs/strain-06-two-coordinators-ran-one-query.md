@@ -12,6 +12,7 @@ First come, first served would drop the work of a long query after a short pause
 
 **Cost.** Four small calls a second for each long query. If the one ahead fails, the other has lost that time.
 
-**Left.** A later page, or a storing after the answer, still runs on each coordinator that is asked for it.
+**A later page, or a storing after the answer,** is claimed in the same way. The one that stood by finds stored rows in the catalog. A page is in no ledger, so the home of the claim keeps it and hands it over.
+A page of over 8 MiB is computed again once the other has ended. Sending every page through `Reuse` was rejected: quick pages would crowd out the recent answers.
 
 **Test.** `RivalsTest`. The script holds on two cores. On five, its query was too short for it to tell.
