@@ -11,6 +11,9 @@
 Making all computed strings text would have mended the first too, but `t = concat(day, 'T00:00:00Z')` would miss `.000Z` again. So keys made by another function, such as `normalize-space(t)`, still find all rows of their instant.
 The evaluator had been written to agree with the first and third, and no grammar drew the second.
 
+**Second fix** (queries11/04, found by a model testing the first). Distinct values were all matched as text if `string` might have given any. A group or a distinct value now asks for text only if `string` gave all that it stands for.
+Where one node's own mixed strings are listed as distinct, or one is picked by `min` or `max`, all go by their instants.
+
 **Cost.** Where a name may hold dates, `=` with words splits the text three times, and `=` with XML has one more case. Both may now be `MISLEADING_STRING`, as beside any string. Not timed.
 
 **Tests.** `instants.jsonl.xq`, `SeveralDocumentsTest.aTimestampMeansTheSameBesideXml`, and five questions in `strings.grammar`.

@@ -351,6 +351,7 @@ public final class Evaluator {
     String name = call.name();
     if (name.equals("distinct-values")) {
       strings.noteKeys(call, Values.atomize(arguments.getFirst()), false);
+      arguments = List.of(strings.toBeMerged(arguments.getFirst()));
     }
     if (peaks != null && name.matches("string-join|distinct-values")) {
       peaks.noteGathered(arguments.getFirst(), name.equals("string-join"));

@@ -9,6 +9,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -124,6 +125,13 @@ final class StringRule {
       literals.add(copy);
     }
     return copy;
+  }
+
+  /**
+   * With the strings that ask for text last, so that an equal one of another kind stands for them.
+   */
+  List<Object> toBeMerged(List<Object> atoms) {
+    return atoms.stream().sorted(Comparator.comparing(askingForText::contains)).toList();
   }
 
   /** Whether a JSON string is equal to a string that asks for text, if those are the two. */

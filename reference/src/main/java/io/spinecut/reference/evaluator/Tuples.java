@@ -115,7 +115,10 @@ final class Tuples {
                 members.stream().flatMap(each -> each.variable(name, order).stream()).toList());
         tuple =
             keyNames.contains(name)
-                ? tuple.with(name, Values.distinct(Values.atomize(all.read(Order.SEEN))))
+                ? tuple.with(
+                    name,
+                    Values.distinct(
+                        evaluator.strings.toBeMerged(Values.atomize(all.read(Order.SEEN)))))
                 : tuple.with(name, all).gathering(name, lineages.gather(name, members));
       }
       merged.add(tuple);

@@ -86,6 +86,9 @@ record Untyped(String text, JsonType type, TreeNode node) {
   }
 
   SpinecutException fault(String code, String what) {
+    if (node.kind == NodeKind.TEXT && node.parent == null) {
+      return SpinecutException.invalid(code, "a value that is in no document is " + what);
+    }
     String document =
         node.documents().size() > 1 ? " in the document '" + node.version().name() + "'" : "";
     return SpinecutException.invalid(

@@ -1,5 +1,6 @@
 package io.spinecut.query.lower.value;
 
+import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.logical.Refusal;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
@@ -66,7 +67,20 @@ public final class DistinctValues {
     Tables.Flat part = merged != null ? merged : Tables.only(context, parts, "distinct-values");
     Groups groups =
         new Groups(part.rows(), InstantKeys.spelledAlike(part.rows(), List.of((Atom) part.item())));
-    return new Table(detached.enter(groups), List.of(), groups.key(0));
+    Context rows = detached.enter(groups);
+    Atom key = groups.key(0);
+    if (merged != null
+        && Origins.areMixed(atoms)
+        && key instanceof Atom.Textual text
+        && !text.untyped()) {
+      // The merged values no longer tell where each came from.
+      key =
+          Origins.ofKey(
+              text,
+              Comparisons.general(
+                  rows, Relation.EQUAL, text, Origins.only(detached, atoms, false)));
+    }
+    return new Table(rows, List.of(), key);
   }
 
   /** The distinct values of each row's own sequence, on rows of their own. */

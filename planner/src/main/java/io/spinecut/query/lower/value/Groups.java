@@ -3,6 +3,7 @@ package io.spinecut.query.lower.value;
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.lower.path.Amounts;
+import io.spinecut.query.lower.path.Gathers;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Membership;
 import io.spinecut.query.lower.path.Operators;
@@ -73,12 +74,17 @@ public final class Groups implements Membership {
         Mask nan = has(index, Answer.Type.NUMBER).and(amounts.valid().not());
         yield new Numeric(amounts, number.nan().isNone() ? Mask.NONE : nan, number.unit());
       }
-      case Textual text ->
-          new Textual(
-              text.text().derived(sink.keyText(index)),
-              has(index, Answer.Type.EMPTY).not(),
-              text.untyped(),
-              Fields.typesOfKeys(text.types(), type -> has(index, type)));
+      case Textual text -> {
+        Textual key =
+            new Textual(
+                text.text().derived(sink.keyText(index)),
+                has(index, Answer.Type.EMPTY).not(),
+                text.untyped(),
+                Fields.typesOfKeys(text.types(), type -> has(index, type)));
+        yield Origins.areMixed(text)
+            ? Origins.ofKey(key, Gathers.ANY.grouped(this, text.types().origins().ofString().not()))
+            : key;
+      }
       default -> {
         Mask present = has(index, Answer.Type.BOOLEAN);
         var isTrue = Strings.startsWith(sink.keyText(index), Strings.constant("true"));

@@ -41,18 +41,44 @@ public record Origins(Mask ofString, Mask ofMatch) {
     };
   }
 
-  /**
-   * For texts that have left their rows, as keys do. Where {@code string} gave some, all were told
-   * apart as text.
-   */
+  /** For texts that have left their rows: what holds for all of them. */
   static Origins gathered(Stream<Origins> some) {
-    return some.map(it -> new Origins(Mask.of(!it.ofString.isNone()), Mask.of(it.ofMatch.isAll())))
-        .reduce((a, b) -> new Origins(a.ofString.or(b.ofString), a.ofMatch.and(b.ofMatch)))
+    return some.map(it -> new Origins(Mask.of(it.ofString.isAll()), Mask.of(it.ofMatch.isAll())))
+        .reduce((a, b) -> new Origins(a.ofString.and(b.ofString), a.ofMatch.and(b.ofMatch)))
         .orElse(NONE);
   }
 
   Origins gathered() {
     return gathered(Stream.of(this));
+  }
+
+  /** Whether {@code string} may have given some texts and not others. */
+  static boolean areMixed(Value atoms) {
+    return of(atoms).anyMatch(it -> !it.ofString.isNone())
+        && !of(atoms).allMatch(it -> it.ofString.isAll());
+  }
+
+  /** The texts that {@code string} gave, or the others. */
+  static Value only(Context context, Value texts, boolean given) {
+    return Sequences.convert(
+        context,
+        texts,
+        _ -> true,
+        (rows, leaf) ->
+            leaf instanceof Atom atom
+                ? Atoms.apply(
+                    rows,
+                    atom,
+                    (_, text) -> {
+                      Mask own = ((Textual) text).types().origins().ofString();
+                      return text.where(given ? own : own.not());
+                    })
+                : leaf.where(Mask.of(!given)));
+  }
+
+  /** A key that stands for several texts asks for text unless another kind is among them. */
+  static Textual ofKey(Textual key, Mask hasOthers) {
+    return key.from(new Origins(hasOthers.not(), Mask.NONE));
   }
 
   static boolean hasMatches(Value items) {

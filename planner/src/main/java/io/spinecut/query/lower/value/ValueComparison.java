@@ -154,24 +154,8 @@ final class ValueComparison {
       return holds.or(withStrings(nodes, atoms));
     }
     return holds
-        .or(withStrings(nodes, ofString(atoms, true)))
-        .or(withInstants(nodes, ofString(atoms, false)));
-  }
-
-  /** Those that ask for text, or the others. */
-  private Value ofString(Value strings, boolean given) {
-    return Sequences.convert(
-        context,
-        strings,
-        _ -> true,
-        (rows, leaf) ->
-            Atoms.apply(
-                rows,
-                (Atom) leaf,
-                (_, string) -> {
-                  Mask own = ((Textual) string).types().origins().ofString();
-                  return string.where(given ? own : own.not());
-                }));
+        .or(withStrings(nodes, Origins.only(context, atoms, true)))
+        .or(withInstants(nodes, Origins.only(context, atoms, false)));
   }
 
   private Mask withWords(Value nodes, Value words) {
