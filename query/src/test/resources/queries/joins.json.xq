@@ -36,6 +36,8 @@ group by $c := $u/in return sum(round($o/price div $u/age, 1))  (: => 0.4; 0.5 :
 (: A weighted mean takes its weights over the pairs too, and any other sum each node once :)
 for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz'
 return [sum($v/age * $u/pay) div sum($u/pay), sum($v/age * $u/pay div sum($u/pay))]  (: => 25, 25 :)
+for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz' let $top := sum($v/age * $u/pay), $all := sum($u/pay)
+return [$top div $all, sum($v/age * $u/pay div $all), sum($v/age * $u/pay) div $all, $all]  (: => 25, 25, 25, 40 :)
 for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz'
 return [sum($v/age * ($u/pay div sum($u/pay))), 2 * sum($u/pay * $v/age) div sum($u/pay)]  (: => 25, 50 :)
 for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz'

@@ -39,42 +39,51 @@ public final class ArithmeticOnPairs {
             it ->
                 it instanceof Expr.Flwor flwor
                     && flwor.clauses().stream().anyMatch(Clause.GroupBy.class::isInstance));
-    return groups ? mark(body, Sides.NONE) : body;
+    return groups ? mark(body, Sides.NONE, WeightedMeans.NONE) : body;
   }
 
-  private static Expr mark(Expr expr, Sides sides) {
+  private static Expr mark(Expr expr, Sides sides, WeightedMeans means) {
     if (expr instanceof Expr.Flwor flwor) {
-      return markLoops(flwor, sides);
+      return markLoops(flwor, sides, means);
     }
     if (expr
         instanceof
         Expr.Quantified(int at, boolean every, String name, Expr items, Expr condition)) {
-      Sides inner = sides.after(new Clause.For(at, name, null, items), Set.of());
-      return new Expr.Quantified(at, every, name, mark(items, sides), mark(condition, inner));
+      Clause each = new Clause.For(at, name, null, items);
+      return new Expr.Quantified(
+          at,
+          every,
+          name,
+          mark(items, sides, means),
+          mark(condition, sides.after(each, Set.of()), means.after(each, Set.of())));
     }
-    Expr marked = Exprs.map(expr, operand -> mark(operand, sides));
+    Expr marked = Exprs.map(expr, operand -> mark(operand, sides, means));
     return marked instanceof Expr.Call call
             && !call.arguments().isEmpty()
             && AGGREGATES.matcher(call.name()).matches()
-        ? aggregate(call, sides)
-        : WeightedMeans.ofQuotient(marked);
+        ? aggregate(call, sides, means)
+        : means.ofQuotient(marked);
   }
 
-  private static Expr markLoops(Expr.Flwor flwor, Sides outer) {
+  private static Expr markLoops(Expr.Flwor flwor, Sides outer, WeightedMeans around) {
+    WeightedMeans means = around;
     Sides sides = outer;
     Set<String> bound = new HashSet<>();
     List<Clause> clauses = new ArrayList<>();
     for (Clause clause : flwor.clauses()) {
       Sides before = sides;
-      clauses.add(clause.map(it -> mark(it, before)));
+      WeightedMeans named = means;
+      clauses.add(clause.map(it -> mark(it, before, named)));
+      means = means.after(clauses.getLast(), bound);
       sides = sides.after(clause, bound);
       bound.addAll(clause.binds());
     }
-    return new Expr.Flwor(flwor.position(), List.copyOf(clauses), mark(flwor.result(), sides));
+    return new Expr.Flwor(
+        flwor.position(), List.copyOf(clauses), mark(flwor.result(), sides, means));
   }
 
   /** It is given back unless it takes arithmetic on the variables of a join. */
-  private static Expr aggregate(Expr.Call call, Sides sides) {
+  private static Expr aggregate(Expr.Call call, Sides sides, WeightedMeans means) {
     List<Expr> operands = new ArrayList<>();
     Expr marked = markOperands(call.arguments().getFirst(), sides, operands);
     List<String> names =
@@ -83,8 +92,7 @@ public final class ArithmeticOnPairs {
       return call;
     }
     List<Expr> arguments = new ArrayList<>(call.arguments());
-    arguments.set(
-        0, overPairs(sides.areOfBoth(names) ? WeightedMeans.ofProduct(marked) : marked, names));
+    arguments.set(0, overPairs(sides.areOfBoth(names) ? means.ofProduct(marked) : marked, names));
     Expr paired = new Expr.Call(call.position(), call.name(), List.copyOf(arguments));
     if (sides.areOfBoth(names)) {
       return paired;

@@ -101,6 +101,25 @@ class CodeColumnsTest {
   }
 
   @Test
+  void yearsSortAmongDates() throws IOException {
+    var read =
+        LocalSet.of(
+            table(16, "day,price\n2024,1500\n2023-05-01,20\n2024-02-01,2024-03-05\n1999,3000\n"));
+    assertThat(run("sort(//day) ! string()", read))
+        .isEqualTo("'1999' '2023-05-01' '2024' '2024-02-01'");
+    assertThat(run("sort(//price) ! string()", read)).isEqualTo("'20' '1500' '3000' '2024-03-05'");
+  }
+
+  @Test
+  void aNumberDoesNotFindATenthRelease() throws IOException {
+    var read = LocalSet.of(table(16, "version\n3.1\n3.9\n3.10\n"));
+    assertThat(run("count(//_[version = 3.9]), count(//_[version = '3.1'])", read))
+        .isEqualTo("1 1");
+    assertThatThrownBy(() -> run("count(//_[version = 3.1])", read))
+        .hasMessageContaining("in quotes");
+  }
+
+  @Test
   void releasesAreCodesByTheirColumnsName() throws IOException {
     var read = LocalSet.of(table(16, "python_version,conversion\n3.5,3.5\n3.50,3.50\n"));
     assertThat(run("distinct-values(//python_version)", read)).isEqualTo("'3.5' '3.50'");

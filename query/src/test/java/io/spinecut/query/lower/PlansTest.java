@@ -137,6 +137,13 @@ class PlansTest {
   }
 
   @Test
+  void aColumnOfTheDataKeepsItsName() {
+    String query = "for $n in //a return [1 + 1, count($n/*), $n/@value, number($n/@count)]";
+    assertThat(((Answer.Table) Answers.run(query, DOCUMENT).answer()).columns())
+        .containsExactly("value_2", "count_2", "value", "count");
+  }
+
+  @Test
   void hintsAtNamesThatOccurNowhere() {
     assertThat(Answers.run("count(//a[w][@score] | //item | //Score | //zebra)", DOCUMENT).hints())
         .containsExactly(

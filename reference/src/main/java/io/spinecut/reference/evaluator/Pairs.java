@@ -137,7 +137,7 @@ final class Pairs {
     for (var operand : ofGroup.entrySet()) {
       Expr value = operand.getValue();
       if (areOfAJoin(sides) && divides(operand.getValue(), written)) {
-        value = withRepeats(value, it -> isWeight(it, written));
+        value = divisor(value, group, it -> isWeight(it, written));
       }
       scope =
           scope.with(
@@ -162,9 +162,34 @@ final class Pairs {
     if (arithmetic.operator() != Expr.Operator.DIVIDE || group.gathered().isEmpty()) {
       return arithmetic.right();
     }
-    return withRepeats(
+    Expr dividend = withSums(arithmetic.left(), group);
+    return divisor(
         arithmetic.right(),
-        weight -> scalesWith(arithmetic.left(), it -> isWeightedSum(it, weight, group)));
+        group,
+        weight -> scalesWith(dividend, it -> isWeightedSum(it, weight, group)));
+  }
+
+  private static Expr divisor(Expr written, Scope group, Predicate<Expr> isWeight) {
+    Expr whole = withSums(written, group);
+    Expr repeating = withRepeats(whole, isWeight);
+    return repeating.equals(whole) ? written : repeating;
+  }
+
+  /** With what they stand for in place of the variables that have a sum in them. */
+  private static Expr withSums(Expr expr, Scope group) {
+    return switch (expr) {
+      case Expr.Variable(_, String name) ->
+          group
+              .definition(name)
+              .map(it -> withSums(it, group))
+              .filter(it ->
+                  Exprs.contains(
+                      it, part -> part instanceof Expr.Call call && call.name().equals("sum")))
+              .orElse(expr);
+      case Expr.Arithmetic _, Expr.Negation _, Expr.Call _, Expr.Sequence _, Expr.If _ ->
+          Exprs.map(expr, it -> withSums(it, group));
+      default -> expr;
+    };
   }
 
   private static boolean isWeightedSum(Expr expr, Expr weight, Scope group) {

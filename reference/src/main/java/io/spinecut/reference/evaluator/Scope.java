@@ -1,5 +1,7 @@
 package io.spinecut.reference.evaluator;
 
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
 import io.spinecut.reference.evaluator.Mentions.Order;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.EnumMap;
@@ -7,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,24 @@ record Scope(
         return Objects.requireNonNull(known.getOrDefault(Order.SEEN, known.get(order)));
       };
     }
+  }
+
+  /** That of a {@code let}. */
+  record Defined(Expr expr, Scope scope, Binding value) implements Binding {
+    @Override
+    public List<Object> read(Order order) {
+      return value.read(order);
+    }
+  }
+
+  /** What a variable was bound to, if that means the same here. */
+  Optional<Expr> definition(String name) {
+    return variables.get(name) instanceof Defined(Expr expr, Scope there, _)
+            && !Exprs.usesContextItem(expr)
+            && Exprs.variables(expr).stream()
+                .allMatch(it -> variables.get(it) == there.variables.get(it))
+        ? Optional.of(expr)
+        : Optional.empty();
   }
 
   Object item() {

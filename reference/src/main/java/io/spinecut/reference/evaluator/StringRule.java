@@ -187,7 +187,7 @@ final class StringRule {
         && value.type() != JsonType.NONE
         && value.isBlank()
         && literals.contains(other)
-        && isIso((String) other);
+        && (isIso((String) other) || ((String) other).matches("[0-9]{4}"));
   }
 
   /** The order of a JSON string and a literal by their clocks, if both have one. */

@@ -67,10 +67,11 @@ final class Tuples {
 
   private Scope bind(Scope tuple, Clause.Let let) {
     bound.add(let.variable());
-    return evaluator.isStrict
-        ? tuple.with(let.variable(), evaluator.value(let.value(), tuple))
-        : tuple.with(
-            let.variable(), Binding.onDemand(order -> evaluator.value(let.value(), tuple, order)));
+    Binding value = Binding.onDemand(order -> evaluator.value(let.value(), tuple, order));
+    if (evaluator.isStrict) {
+      var _ = value.read(Order.SEEN);
+    }
+    return tuple.with(let.variable(), new Scope.Defined(let.value(), tuple, value));
   }
 
   private Stream<Scope> expand(Clause.For each, Scope tuple, Order order) {

@@ -25,6 +25,7 @@ import io.spinecut.tree.StringKind;
 import java.math.BigDecimal;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
  * Gives the cells of a CSV column that also holds text the type of strings: see {@link Codes}. They
@@ -35,6 +36,8 @@ public final class CodeColumns {
       StringForms.NONE
           .with(StringKind.formOf(Slice.of("-1")))
           .with(StringKind.formOf(Slice.of("false")));
+
+  private static final Pattern YEAR = Pattern.compile("[12][0-9]{3}");
 
   private CodeColumns() {}
 
@@ -229,6 +232,13 @@ public final class CodeColumns {
       return value;
     }
     Mask numerals = Coercions.number(context, Coercions.ofType(value, STRING)).valid();
+    if (TimeEquality.mayHaveDates(value)) {
+      // Years alone belong among the dates, where text order has them.
+      Mask years =
+          having(context, value, "is a year", text -> YEAR.matcher(text.toString()).matches());
+      numerals =
+          numerals.and(context.wanted().and(value.present()).and(numerals).and(years.not()).any());
+    }
     return with(value, value.types().turning(numerals, NUMBER, STRING));
   }
 

@@ -4,6 +4,7 @@ import static io.spinecut.tree.JsonType.BOOLEAN;
 import static io.spinecut.tree.JsonType.NUMBER;
 import static io.spinecut.tree.JsonType.STRING;
 
+import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Numeric;
@@ -20,6 +21,7 @@ import java.util.regex.Pattern;
 public final class Numberings {
   private static final Pattern PART = Pattern.compile("\\d+");
   private static final Pattern LONG_FRACTION = Pattern.compile("\\d+\\.\\d\\d+");
+  private static final Pattern TENTH = Pattern.compile("\\d+\\.[1-9]\\d*0");
   private static final StringFacts WORDS =
       StringFacts.of(StringForms.NONE.with(StringKind.OTHER.form()));
 
@@ -83,6 +85,30 @@ public final class Numberings {
           nodes,
           "put the bound in quotes, as in x >= '3.9'");
     }
+  }
+
+  /** For an equality with numbers, of which 3.1 would find the release 3.10. */
+  static void refuseEqual(Context context, Value nodes, Value numbers) {
+    if (!areAll(nodes)) {
+      return;
+    }
+    Value tenths =
+        Sequences.convertUntyped(
+            context,
+            nodes,
+            (there, code) ->
+                Numeric.of(
+                    Coercions.number(there, code)
+                        .where(
+                            CodeColumns.having(
+                                there,
+                                code,
+                                "is a tenth release",
+                                text -> TENTH.matcher(text.toString()).matches()))));
+    context.check(
+        Comparisons.general(context, Relation.EQUAL, tenths, numbers),
+        StringChecks.CODE,
+        "in this column 3.10 isn't 3.1, which it is as a number: put the value in quotes, as in x = '3.10'; or write number(x) to take it as an amount");
   }
 
   /** For {@code min} and {@code max}, which take them as numbers. */

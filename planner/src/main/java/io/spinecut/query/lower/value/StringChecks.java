@@ -177,6 +177,13 @@ public final class StringChecks {
         && literal.map("is a date", it -> StringKind.of(formOf(it)).beginsAsIsoDate()).decide();
   }
 
+  /** Whether it is one string that stands in the query, and has four digits. */
+  static boolean isYear(Value strings) {
+    return strings instanceof Textual text
+        && text.text().constant() instanceof Constant<String> literal
+        && literal.map("is a year", it -> it.matches("[0-9]{4}")).decide();
+  }
+
   /** The one string that stands in the query, if it is a timestamp. */
   static @Nullable Constant<String> timestamp(Value strings) {
     return strings instanceof Textual text

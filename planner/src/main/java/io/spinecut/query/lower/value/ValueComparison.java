@@ -106,6 +106,8 @@ final class ValueComparison {
             refuseNonNumbers(nodes, any, NONE, STRING, NUMBER, BOOLEAN);
             if (isOrder()) {
               Numberings.refuseBeside(context, nodes, others);
+            } else {
+              Numberings.refuseEqual(context, nodes, others);
             }
             yield typed.apply(numbers(nodes, NONE, STRING, NUMBER, BOOLEAN, NULL), others);
           }
@@ -237,7 +239,7 @@ final class ValueComparison {
   /** JSON's null and blank values are missing beside a date, and not before every one. */
   private Value besideStrings(Value nodes, Value strings) {
     if (!(isOrder() && relation.holds(-1) && mayBe(nodes, STRING, NULL))
-        || !StringChecks.isDate(strings)) {
+        || !(StringChecks.isDate(strings) || StringChecks.isYear(strings))) {
       return spellings(nodes, NONE, STRING, NUMBER, BOOLEAN, NULL);
     }
     return convert(
