@@ -70,6 +70,10 @@ class TaskServiceTest {
         Thread.onSpinWait();
       }
       batches.stream.write(Order.newBuilder().setCancelled(1).build());
+      // The cancelled call's last batch could otherwise be taken for that of the first.
+      while (!batches.next().getLast()) {
+        Thread.onSpinWait();
+      }
       allowed.release(TASKS - 2);
       List<Integer> slots = new ArrayList<>();
       while (slots.size() < TASKS - 2) {
