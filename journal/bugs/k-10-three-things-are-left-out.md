@@ -9,9 +9,12 @@
 **Fix.** `NamespaceScan` carries them down. The outermost element declares all that is in scope, as in `export --path`, and the others their own. Only the prefixes in use wouldn't do, since a value such as `xsi:type="k:T"` uses one too.
 A summary is bounded by the limit on the text. Each name counts with its longest namespace so far, or else the cut would decide what is too long. The reference evaluator now keeps declarations too.
 
+A model testing the queries found two faults in that. A scope walked every declaring ancestor in its tile, which was quadratic on a chain that repeats `xmlns` (queries11/03), so `Declarer` merges them as it goes.
+And `--into` wrote `xmlns=""` before a document node's root (queries11/05).
+
 **Cost.** One more scan for `serialize` on XML, and longer texts. It wasn't timed.
 
-**Tests.** `SerializeTest.xmlWithNamespaces`, `SubtreesTest.soDoesOneThatIsSerializedFarBelowThem` and `TablesTest.aSerializedElementDeclaresItsPrefix`.
+**Tests.** `SerializeTest.xmlWithNamespaces`, `DeclarerTest`, `ClusterDerivationTest.soDoThoseOfWholeDocuments`, `SubtreesTest.soDoesOneThatIsSerializedFarBelowThem` and `TablesTest.aSerializedElementDeclaresItsPrefix`.
 
 ## Still open
 

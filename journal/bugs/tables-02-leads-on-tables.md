@@ -18,11 +18,14 @@
 **Still refused** (queries10/08). A cell and a JSON number are stored with one label, and plans, exports, `serialize` and `nest` all know codes by that label. Going by depth as well would spare only nested members, and not a table that was appended below the root.
 Going by chunk doesn't survive compaction. It needs a mark on each cell, and so a new format, which wasn't written. `TablesTest.aNestedNumberIsAppendedBesideCodesOfItsName` is expected to fail.
 
-**Numberings.** Under any other name, `3.1` and `3.10` were still one number, and even as codes they sorted 3.10, 3.1, 3.11, 3.9. A last zero among fractions of several lengths is too weak a sign, since it would split the prices `12.5` and `12.50`.
-`Fractions` asks for a tenth beside a one-digit fraction of the same whole part, in a file with nothing that only amounts have. `Numberings` orders such a column by its parts. `max` and the bound `3.9` take numbers, so they are refused with a rewrite.
+**Versions.** Even as codes they sorted 3.10, 3.1, 3.11, 3.9. Under a name that ends in `version`, `Numberings` now orders codes by their parts. `max` and the bound `3.9` take numbers, so they are refused with a rewrite.
 
-**Open.** `2.5` and `2.50` under a name that says nothing are one number, and so are `3.1` and `3.10` if no one file has both kinds. No fix is possible: two files of prices from different programs have the same cells.
+**An attempt that was undone (queries11/01, queries11/02).** Any column with both `3.9` and `3.10`, and nothing that only amounts have, was taken for a numbering. A model testing the queries showed that prices then compared by parts, so 12.25 was above 12.3, and that the verdict depended on how the rows were split into files.
+Signs that merge across files mended the second. But the prices `3.5` and `3.10` have the very cells of two releases, so any such guess answers one of them wrongly, and an append could change the type of stored cells.
 
-**Cost.** The new refusals, and one more look at each number of CSV. Nothing was timed.
+**Open.** Under any other name, `3.1` and `3.10` are one number, and no fix is possible, as that shows. A `version` with neither text nor a last zero, such as `3.9` and `3.11`, is still amounts.
+Sorting one node's distinct versions is refused.
 
-**Tests.** `CodeColumnsTest`, of which `andWhateverTheirDigits` is expected to fail, `CsvHeadingTest`, `TablesTest` and `lookalikes.jsonl.xq`.
+**Cost.** The new refusals. Nothing was timed.
+
+**Tests.** `CodeColumnsTest`, of which `andUnderAnyOtherName` and `versionsNeedNoTenthToShowIt` are expected to fail, `CsvHeadingTest`, `TablesTest` and `lookalikes.jsonl.xq`.

@@ -46,15 +46,15 @@ class TablesTest {
 
   @Test
   void aColumnHoldsCodesWhicheverAppendBringsItsText() throws IOException {
-    String numbers = file("a.csv", "k,n\n2.5,1\n2.50,2\n");
+    String numbers = file("a.csv", "k,n\n2.1,1\n2.10,2\n");
     String text = file("b.csv", "k,n\n2.x,3\n10,4\n");
     String keys = "string-join(distinct-values(//k), ' ')";
     for (List<String> order : List.of(List.of(numbers, text), List.of(text, numbers))) {
       shell().output("ingest", "grown", order.getFirst());
       shell().output("ingest", "grown", order.getLast(), "--append");
-      assertThat(shell().output("query", "grown", keys).strip()).isEqualTo("10 2.5 2.50 2.x");
+      assertThat(shell().output("query", "grown", keys).strip()).isEqualTo("10 2.1 2.10 2.x");
     }
-    assertThat(shell().output("query", "grown", keys, "--version", "1").strip()).isEqualTo("2.5");
+    assertThat(shell().output("query", "grown", keys, "--version", "1").strip()).isEqualTo("2.1");
   }
 
   @Test

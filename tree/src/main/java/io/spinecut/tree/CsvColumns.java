@@ -31,7 +31,7 @@ public record CsvColumns(Map<String, Content> byName) {
    * @param hasSeconds whether it has durations from Parquet, which up to 0.4.0 kept their own unit
    * @param isTyped whether a format that has types has numbers of its name, so that text makes no
    *     codes
-   * @param isNumbering whether its codes count releases or sections, so that 3.10 follows 3.9
+   * @param isNumbering whether its name says that any codes are versions, so that 3.10 follows 3.9
    */
   public record Content(
       boolean hasText,
@@ -41,11 +41,9 @@ public record CsvColumns(Map<String, Content> byName) {
       boolean isNumbering) {
     public static final Content TYPED = new Content(false, true, false, true, false);
     public static final Content SECONDS = new Content(false, true, true, false, false);
-    public static final Content NUMBERING = new Content(true, true, false, false, true);
 
     public Content {
       hasText = hasText && !isTyped;
-      isNumbering = isNumbering && hasText;
     }
 
     public Content(boolean hasText, boolean hasNumbers) {
@@ -147,7 +145,7 @@ public record CsvColumns(Map<String, Content> byName) {
   }
 
   public boolean isNumbering(String name) {
-    return byName.get(name) instanceof Content content && content.isNumbering;
+    return byName.get(name) instanceof Content content && content.isNumbering && content.hasText;
   }
 
   private static boolean passes(LabelTest test, String name, JsonType type) {

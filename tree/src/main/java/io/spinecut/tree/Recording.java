@@ -79,6 +79,38 @@ public final class Recording {
     return recording.length <= length ? recording : Arrays.copyOf(recording, length);
   }
 
+  /** With {@code xmlns=""} on its first element of XML, unless that declares a default. */
+  public static byte[] withDefaultNamespace(byte[] recording) {
+    int at = 0;
+    while (at < recording.length && !opens(recording, at, NodeKind.ELEMENT)) {
+      at = nextMark(recording, at + 1);
+    }
+    int start = nextMark(recording, at + 1) + 1;
+    if (start > recording.length) {
+      return recording;
+    }
+    byte[] declaration = opening(new Label(NodeKind.ATTRIBUTE, "xmlns", JsonType.NONE));
+    for (at = start; opens(recording, at, NodeKind.ATTRIBUTE); ) {
+      int end = Math.min(at + declaration.length, recording.length);
+      if (Arrays.equals(recording, at, end, declaration, 0, declaration.length)) {
+        return recording;
+      }
+      at = nextMark(recording, nextMark(recording, at + 1) + 1) + 1;
+    }
+    var changed = new Recording();
+    changed.add(new Slice().set(recording, 0, start));
+    changed.declare("xmlns", "");
+    changed.add(new Slice().set(recording, start, recording.length));
+    return changed.take();
+  }
+
+  private static boolean opens(byte[] recording, int at, NodeKind kind) {
+    return at + 1 < recording.length
+        && recording[at] == OPEN
+        && KINDS[recording[at + 1] / TYPES.length] == kind
+        && TYPES[recording[at + 1] % TYPES.length] == JsonType.NONE;
+  }
+
   /** Turns recordings into text. The module that knows the formats provides it as a service. */
   public interface Player {
     /** The text of an element or document node, in the format that it came from. */

@@ -132,6 +132,15 @@ class ClusterDerivationTest {
   }
 
   @Test
+  void soDoThoseOfWholeDocuments() {
+    admin.ingest("feed-1", "<r xmlns='d'><a/></r>");
+    admin.ingest("feed-2", "<!--c--><r k='1'><a/></r>");
+    into("feed-1", "feeds", "collection('feed-*')").expect(201);
+    assertThat(content("feeds").replace('"', '\''))
+        .isEqualTo("<r xmlns='d'><r xmlns='d'><a/></r><!--c--><r xmlns='' k='1'><a/></r></r>");
+  }
+
+  @Test
   void aPrefixMayHaveTwoMeanings() {
     String text = "<r><c xmlns:k=\"u\" k:a=\"1\"/><c xmlns:k=\"v\" k:a=\"2\"/></r>";
     admin.ingest("twice", text);

@@ -7,7 +7,7 @@ import io.spinecut.tree.CsvColumns;
 /** Learns from a column's cells whether it holds codes. */
 final class CsvColumn {
   private final boolean zerosCount;
-  private final Fractions fractions;
+  private final boolean namesVersions;
   private boolean hasText;
   private boolean hasNumbers;
 
@@ -16,14 +16,13 @@ final class CsvColumn {
    */
   CsvColumn(String name, boolean isFolder) {
     zerosCount = isFolder || ColumnNames.isOfNumbering(name);
-    fractions = new Fractions(name);
+    namesVersions = ColumnNames.isOfVersions(name);
   }
 
   /** Takes a cell as JSON. */
   void add(byte[] json, int from, int to) {
     if (isScalar(json[from])) {
       hasNumbers = true;
-      fractions.add(json, from, to);
       hasText =
           hasText || hasOddExponent(json, from, to) || (zerosCount && endsInZero(json, from, to));
     } else if (json[from] == '"' && !hasText) {
@@ -66,8 +65,6 @@ final class CsvColumn {
   }
 
   CsvColumns.Content content() {
-    return fractions.areOfNumbering()
-        ? CsvColumns.Content.NUMBERING
-        : new CsvColumns.Content(hasText, hasNumbers);
+    return new CsvColumns.Content(hasText, hasNumbers, false, false, namesVersions);
   }
 }

@@ -16,7 +16,6 @@ import io.spinecut.tree.memory.Heap;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,27 +28,20 @@ final class NamespaceScan extends Homomorphism<NamespaceScan.Summary, Texts>
     implements FollowsPaths {
   record Summary(boolean hasHole, Bindings above) {}
 
-  private static final Bindings NO_DEFAULT = Bindings.of(Map.of("xmlns", ""));
-
   private final int mostChars;
-  private final boolean alwaysHasDefault;
 
   /** A scope of over {@code mostChars} is right only in being that long. */
-  NamespaceScan(int mostChars, boolean alwaysHasDefault) {
+  NamespaceScan(int mostChars) {
     super(
         Looks.OUTSIDE,
         "namespaces in scope",
-        List.of(mostChars, alwaysHasDefault),
+        List.of(mostChars),
         List.of(Nodes.labelled(LabelTest.of(NodeKind.ELEMENT))));
     this.mostChars = mostChars;
-    this.alwaysHasDefault = alwaysHasDefault;
   }
 
-  /** An element that declares something, and the nearest such above it in its tile. */
-  private record Declarer(Bindings own, @Nullable Declarer outer) {}
-
   /** By the rows of an expanded tile, the nearest at or above each. */
-  private static @Nullable Declarer[] declarers(Tile tile, Map<Integer, Map<String, String>> own) {
+  private @Nullable Declarer[] declarers(Tile tile, Map<Integer, Map<String, String>> own) {
     Heap.expect((long) (Character.BYTES + 2 * Long.BYTES) * tile.rows());
     char[] depths = Subtrees.depths(tile, tile.rows() + Subtrees.SPARE_ROWS);
     @Nullable Declarer[] nearest = new Declarer[tile.rows()];
@@ -58,7 +50,7 @@ final class NamespaceScan extends Homomorphism<NamespaceScan.Summary, Texts>
       Declarer outer = byDepth[depths[row]];
       nearest[row] =
           own.get(row) instanceof Map<String, String> declared
-              ? new Declarer(Bindings.of(declared), outer)
+              ? Declarer.below(outer, Bindings.of(declared), mostChars)
               : outer;
       byDepth[depths[row] + 1] = nearest[row];
     }
@@ -66,12 +58,7 @@ final class NamespaceScan extends Homomorphism<NamespaceScan.Summary, Texts>
   }
 
   private Bindings scope(Bindings outside, @Nullable Declarer innermost) {
-    List<Bindings> levels = new ArrayList<>();
-    for (Declarer level = innermost; level != null; level = level.outer) {
-      levels.add(level.own);
-    }
-    levels.add(outside);
-    return Bindings.nested(levels.reversed(), mostChars);
+    return innermost == null ? outside : innermost.scope(outside, mostChars);
   }
 
   @Override
@@ -79,9 +66,7 @@ final class NamespaceScan extends Homomorphism<NamespaceScan.Summary, Texts>
     if (frame instanceof PathFrame) {
       return Texts.constant(frame.scratch(), new byte[0]);
     }
-    Bindings above = frame.boundary(this).outside().above;
-    Bindings outside =
-        alwaysHasDefault ? Bindings.nested(List.of(NO_DEFAULT, above), mostChars) : above;
+    Bindings outside = frame.boundary(this).outside().above;
     Tile tile = (frame.owner() instanceof Frame owner ? owner : frame).tile().expanded();
     Map<Integer, Map<String, String>> own = tile.namespacesByRow();
     return own.isEmpty()

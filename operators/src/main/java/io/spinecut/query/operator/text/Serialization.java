@@ -49,7 +49,7 @@ public final class Serialization extends TextScan<byte[], Texts> {
 
   private final int mostRecorded;
   private final Codes codes;
-  private final boolean declares;
+  private final Declaring declaring;
 
   /**
    * @param wanted elements, or the document node
@@ -58,12 +58,12 @@ public final class Serialization extends TextScan<byte[], Texts> {
   public Serialization(Operator<long[]> wanted, int mostBytes, Codes codes, Declaring declaring) {
     super(
         "serialization",
-        codes.isEmpty() ? mostBytes : List.of(mostBytes, codes),
+        declaring == Declaring.ITS_SCOPE_AND_A_DEFAULT
+            ? List.of(mostBytes, codes, declaring.function())
+            : codes.isEmpty() ? mostBytes : List.of(mostBytes, codes),
         new Source(
             Nodes.labelled(Subtrees.ROWS),
-            declaring == Declaring.NOTHING
-                ? Strings.EMPTY
-                : new NamespaceScan(mostBytes, declaring == Declaring.ITS_SCOPE_AND_A_DEFAULT),
+            declaring == Declaring.NOTHING ? Strings.EMPTY : new NamespaceScan(mostBytes),
             StringValues.Change.NONE,
             wanted,
             Scans.any(Axis.ANCESTOR, wanted),
@@ -71,12 +71,15 @@ public final class Serialization extends TextScan<byte[], Texts> {
         NOTHING);
     this.mostRecorded = Recording.GROWTH * (mostBytes + 1);
     this.codes = codes;
-    this.declares = declaring != Declaring.NOTHING;
+    this.declaring = declaring;
   }
 
   private Subtrees subtrees(Frame frame) {
     return new Subtrees(
-        frame.tile(), mostRecorded, label -> codes.read(frame::document, label), declares);
+        frame.tile(),
+        mostRecorded,
+        label -> codes.read(frame::document, label),
+        declaring != Declaring.NOTHING);
   }
 
   @Override
@@ -114,7 +117,11 @@ public final class Serialization extends TextScan<byte[], Texts> {
             return NOTHING;
           }
           scopes.read(row, scope);
-          return player.play(subtrees.below(ranks[row], inHole, scope));
+          byte[] recording = subtrees.below(ranks[row], inHole, scope);
+          return player.play(
+              declaring == Declaring.ITS_SCOPE_AND_A_DEFAULT
+                  ? Recording.withDefaultNamespace(recording)
+                  : recording);
         };
     return Texts.of(frame.scratch(), new Kept(frame.scratch().rows(), write), false);
   }

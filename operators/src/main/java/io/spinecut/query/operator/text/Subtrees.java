@@ -109,7 +109,7 @@ final class Subtrees {
         recording.open(openings[codes[row]]);
         open++;
       }
-      if (row == from && scope != null) {
+      if (row == from && scope != null && label.kind() == NodeKind.ELEMENT) {
         recording.add(scope);
       } else if (!declarations.isEmpty()) {
         declarations.getOrDefault(row, Map.of()).forEach(recording::declare);

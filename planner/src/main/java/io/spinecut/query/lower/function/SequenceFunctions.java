@@ -101,6 +101,7 @@ final class SequenceFunctions {
   }
 
   private static Value quantile(Context context, Value value, Brackets.Target target) {
+    Numberings.refuseExtremes(context, Sequences.atomize(context, value));
     Value numbers = numbers(context, value);
     Mask nan = anyNan(context, numbers);
     return new Numeric(

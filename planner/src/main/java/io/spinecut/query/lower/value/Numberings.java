@@ -17,7 +17,7 @@ import java.math.BigDecimal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Orders the codes of a CSV column of releases or sections by their parts: 3.10 follows 3.9. */
+/** Orders the codes of a CSV column of versions by their parts: 3.10 follows 3.9. */
 public final class Numberings {
   private static final Pattern PART = Pattern.compile("\\d+");
   private static final Pattern LONG_FRACTION = Pattern.compile("\\d+\\.\\d\\d+");
@@ -111,7 +111,7 @@ public final class Numberings {
         "in this column 3.10 isn't 3.1, which it is as a number: put the value in quotes, as in x = '3.10'; or write number(x) to take it as an amount");
   }
 
-  /** For {@code min} and {@code max}, which take them as numbers. */
+  /** For {@code min}, {@code max} and quantiles, which take them as numbers. */
   public static void refuseExtremes(Context context, Value atoms) {
     if (areAll(atoms)) {
       refuse(context, atoms, "write sort(x)[last()] for the latest, and sort(x)[1] for the first");

@@ -39,6 +39,11 @@ record StringFacts(
         forms.or(other.forms),
         areCodes && other.areCodes,
         mayBeAmounts || other.mayBeAmounts,
-        areNumberings && other.areNumberings);
+        (areNumberings || other.areNumberings) && fitNumberings() && other.fitNumberings());
+  }
+
+  /** Nothing is known of a string that the query gives, such as a default. */
+  private boolean fitNumberings() {
+    return areNumberings || equals(ANY);
   }
 }
