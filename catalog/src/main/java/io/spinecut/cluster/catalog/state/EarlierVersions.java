@@ -7,14 +7,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
  * The history of the latest versions, as far as formats before 6 recorded it. They kept no time of
- * a removal, only its place among the commits. So it is dated just after the last commit before it:
- * the releases that wrote them took a removed version for one that had never been saved.
+ * a removal, only its place among the commits. So it counts from the first commit after it, of any
+ * document, and until then the removed version does.
  */
 final class EarlierVersions {
   /** From this wall time, the version with this number was the document's latest. */
@@ -86,8 +87,8 @@ final class EarlierVersions {
           listed.add(number);
           changes.add(new Change(document, event.version.getCommittedAt(), number));
         } else if (listed.remove(number) && !listed.isEmpty() && listed.last() < number) {
-          long millis = commits.floorEntry(event.revision).getValue() + 1;
-          changes.add(new Change(document, millis, listed.last()));
+          Optional.ofNullable(commits.higherEntry(event.revision))
+              .ifPresent(next -> changes.add(new Change(document, next.getValue(), listed.last())));
         }
       }
     });

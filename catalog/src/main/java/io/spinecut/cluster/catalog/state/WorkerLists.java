@@ -18,6 +18,8 @@ final class WorkerLists {
   /** A running worker registers sooner than this. No drain begins long after the restore. */
   private static final long DRAIN_WAIT_MILLIS = 10_000;
 
+  private static final long ANY_DISK = 0;
+
   private final Timeline timeline;
   private final Members members;
 
@@ -50,11 +52,11 @@ final class WorkerLists {
       List<Member> retired = unordered(earlier.getRetiredList()).toList();
       List<Member> draining =
           unordered(earlier.getWorkersList()).filter(MemberStates::isDraining).toList();
-      retired.forEach(it -> recallRetired(it, draining));
+      retired.forEach(it -> recallRetired(it, draining, retired));
       draining.stream()
           .flatMap(it -> members.get(it.getId()).stream())
           .filter(WorkerLists::isWorker)
-          .forEach(this::await);
+          .forEach(it -> await(it.getId(), ANY_DISK));
       orderDrains();
     }
     return position().addAllRetired(members.retired()).build();
@@ -71,20 +73,21 @@ final class WorkerLists {
     }
   }
 
-  /** Its drain was that disk's alone, and a new one under the same ID must not inherit it. */
-  private void recallRetired(Member worker, List<Member> draining) {
+  /** Its drain was that disk's alone. A new one under the same ID drains only if it was told to. */
+  private void recallRetired(Member worker, List<Member> draining, List<Member> retired) {
+    boolean isDrainedAgain = draining.stream().anyMatch(it -> it.getId().equals(worker.getId()));
     Optional<Member> holder = members.holder(worker.getDiskId());
-    if (holder.isPresent()) {
+    if (holder.isEmpty()) {
+      members.retire(worker);
+      members
+          .get(worker.getId())
+          .filter(it -> MemberStates.isDraining(it) && !isDrainedAgain)
+          .filter(it -> retired.stream().noneMatch(other -> other.getDiskId() == it.getDiskId()))
+          .ifPresent(it -> set(it, Member.State.ACTIVE));
+    } else if (!isDrainedAgain) {
       members.noteLost(holder.get());
-      await(holder.get());
-      return;
+      await(holder.get().getId(), worker.getDiskId());
     }
-    members.retire(worker);
-    members
-        .get(worker.getId())
-        .filter(MemberStates::isDraining)
-        .filter(_ -> draining.stream().noneMatch(it -> it.getId().equals(worker.getId())))
-        .ifPresent(it -> set(it, Member.State.ACTIVE));
   }
 
   private Stream<Member> workers() {
@@ -95,13 +98,13 @@ final class WorkerLists {
     return member.getRole() == Member.Role.WORKER;
   }
 
-  private void await(Member worker) {
+  private void await(String id, long disk) {
     var drain =
         AwaitedDrain.newBuilder()
-            .setId(worker.getId())
-            .setDiskId(worker.getDiskId())
+            .setId(id)
+            .setDiskId(disk)
             .setAwaitedUntil(timeline.now() + DRAIN_WAIT_MILLIS);
-    awaited.put(drain.build(), worker.getId());
+    awaited.put(drain.build(), id);
   }
 
   /**
@@ -116,7 +119,11 @@ final class WorkerLists {
     Multiset<String> machines = HashMultiset.create();
     workers().filter(WorkerLists::takesCopies).forEach(it -> machines.add(it.getMachine()));
     for (AwaitedDrain drain : drains) {
-      Member worker = members.holder(drain.getDiskId()).orElse(null);
+      Member worker =
+          (drain.getDiskId() == ANY_DISK
+                  ? members.get(drain.getId())
+                  : members.holder(drain.getDiskId()))
+              .orElse(null);
       if (worker != null
           && timeline.now() <= drain.getAwaitedUntil()
           && !MemberStates.isDraining(worker)

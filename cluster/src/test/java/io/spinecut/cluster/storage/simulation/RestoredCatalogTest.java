@@ -403,6 +403,26 @@ final class RestoredCatalogTest {
     assertThat(draining()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butKeepsItsOwn(boolean isForgottenAfterTheBackup) {
+    Worker worker = document.running().getLast();
+    Runnable restore = document.backUp();
+    assertThat(document.retire(worker)).isTrue();
+    worker.start();
+    worker.setState(Member.State.DRAINING);
+    if (isForgottenAfterTheBackup) {
+      restore = document.backUp();
+      catalog.removeMember(worker.id);
+    }
+    worker.kill();
+    document.heal();
+    restore.run();
+    document.heal();
+    worker.start();
+    assertThat(draining()).containsExactly(worker.id);
+  }
+
   private List<String> draining() {
     return catalog.members().stream().filter(MemberStates::isDraining).map(Member::getId).toList();
   }
