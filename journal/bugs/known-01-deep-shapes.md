@@ -98,6 +98,23 @@ A long spine now has the page [ranked first](../late-columns.md) from the start,
 
 **Cost.** One more pass, on any document whose spine has over 2,500 levels and 32 for each row up to the page's end.
 
+## At 64 workers
+
+`bench/chain.py --seconds 11` on a quiet host of 32 cores, with 0.4.0 and 7808db16 in turn, three clusters each. Chain ÷ balanced:
+
+| Groups by depth | 0.4.0 | 7808db16 |
+|---|---|---|
+| a page | 3.1, 2.7, 2.5 | 1.9, 1.7, 2.2 |
+| sorted by a sum | 4.7, 3.7, 3.6 | 1.7, 1.7, 1.8 |
+| the deepest first | 5.0, 4.7, 4.6 | 2.4, 2.3, 2.3 |
+| sorted by an average | 5.8, 5.4, 5.7 | 3.4, 3.7, 3.4 |
+| by depth and name | 3.2, 3.3, 3.3 | 1.7, 1.6, 1.5 |
+| the ten widest | 2.2, 2.1, 2.2 | 1.9, 2.1, 2.2 |
+| grouped again by width | 2.0, 2.0, 2.0 | 1.8, 1.9, 1.8 |
+
+One thread had promised 1.2 for the last two, and they hardly moved. So what is left there isn't work in the tasks; it hasn't been profiled.
+The balanced waits were 0.68 to 1.23 times 0.4.0's. The filter that ran first took 96, 120 and 108 ms on 0.4.0, and 160, 106 and 110 ms after.
+
 ## Still open
 
 | Kind | Ratio | Why |
