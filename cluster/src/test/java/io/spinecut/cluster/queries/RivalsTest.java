@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +51,7 @@ class RivalsTest {
       QueryOutcome.newBuilder().setEngine(Outcomes.ENGINE).setType("table").setRows(30).build();
 
   private final Catalog catalog = InProcessCatalog.create(() -> 0);
+  private final CountDownLatch renewalsEnded = new CountDownLatch(1);
   private final CompletableFuture<String> leader = new CompletableFuture<>();
   private final CompletableFuture<String> waiter = new CompletableFuture<>();
   private final RpcServer home =
@@ -149,6 +151,7 @@ class RivalsTest {
     var done = new QueryState.Done(entry, TABLE.toBuilder().setSupersteps(7).build());
     ahead.result.complete(done);
     ahead.evaluation.stop();
+    renewalsEnded.await();
 
     assertThat(second.queries.page(entry, page, WAIT))
         .isInstanceOfSatisfying(
@@ -169,6 +172,7 @@ class RivalsTest {
     assertThat(waiter.get()).isNotEqualTo(leader.get());
     var _ = storing.results().store(storing.nameOf(entry), () -> false, RivalsTest::emptyTable);
     ahead.evaluation.stop();
+    renewalsEnded.await();
     ahead.result.complete(new QueryState.Done(entry, TABLE));
 
     assertThat(second.ended.get()).isEqualTo("OK");
@@ -205,8 +209,9 @@ class RivalsTest {
     var attempt = new Execution(key, entry, work, ticket, WAIT, System.nanoTime());
     var _ =
         CompletableFuture.supplyAsync(
-            () -> new Rivals(first.reuse.homes, attempt).watch(() -> {}),
-            Thread::startVirtualThread);
+                () -> new Rivals(first.reuse.homes, attempt).watch(() -> {}),
+                Thread::startVirtualThread)
+            .whenComplete((_, _) -> renewalsEnded.countDown());
     var _ = leader.get();
     return attempt;
   }
