@@ -7,6 +7,7 @@
 **Fix.** `PandasIndex` adds a named range as the last column, where pandas puts any other index. `ArrowHint` tells which bytes are integers.
 
 A range is left out if its length isn't the file's. `partition_cols` copies the whole frame's range into each part, which then no longer says which rows it has. pandas itself reads such a folder back with the wrong ids.
+A file that pyarrow has sorted keeps its range, and is read as pandas reads it. Metadata that is no JSON is passed over.
 
 **Cost.** Such files convert to other text than in 0.4.0.
 

@@ -55,6 +55,7 @@ class CsvHeadingTest {
           word,sort/word,noun ~ {'word':'word','sort':'noun'}
           id, town/1,"Rome, NY" ~ {'id':1,'town':'Rome, NY'}
           id, town/1, "Rome, NY" ~ {'id':1,'town':'Rome, NY'}
+          id,k,op/10,a,avg/20,b,max/30,c,sum ~ {'id':10,'k':'a','op':'avg'}{'id':20,'k':'b','op':'max'}{'id':30,'k':'c','op':'sum'}
           word/the/word ~ {'word':'the'}{'word':'word'}
           n,firm,m/10,A,1/20,B,7/30,Total,4 ~ {'n':10,'firm':'A','m':1}{'n':20,'firm':'B','m':7}{'n':30,'firm':'Total','m':4}
           sep=,/land,2020/x,5 ~ {'land':'x','2020':5}

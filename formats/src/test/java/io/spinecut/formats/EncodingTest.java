@@ -126,7 +126,7 @@ class EncodingTest {
   @Test
   @ExpectedToFail("record6/02: Python's Big5 has kana where a browser's has other characters")
   void readsBig5AsPythonWritesIt() {
-    knowsEncodingsByTheirUsualNames("Big5", "c6 a6", "あ");
+    knowsEncodingsByTheirUsualNames("Big5", "c6 c1", "そ");
   }
 
   @ParameterizedTest

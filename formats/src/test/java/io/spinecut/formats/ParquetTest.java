@@ -91,6 +91,14 @@ class ParquetTest {
   }
 
   @Test
+  void metadataOfPandasThatIsNoJsonIsPassedOver() throws IOException {
+    String damaged =
+        new String(file("index"), ISO_8859_1).replace("{\"index_columns", "{'index_columns");
+    assertThat(Converted.of(PARQUET, damaged.getBytes(ISO_8859_1)).outcome())
+        .isEqualTo(rows("{'v':1}{'v':2}"));
+  }
+
+  @Test
   void integersOf128BitsAreNumbers() throws IOException {
     assertThat(Converted.of(PARQUET, file("huge")).outcome())
         .isEqualTo(

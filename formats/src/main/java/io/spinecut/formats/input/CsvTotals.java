@@ -75,9 +75,10 @@ final class CsvTotals {
     while (lastSum >= 0 && !hasSum(lastSum)) {
       lastSum--;
     }
-    // Before its label, a sum may be a rank or an id, unless the label ends the row.
+    // Before its label, a sum may be a rank or an id, unless the two end the row.
     if (lastSum >= 0
-        && (IntStream.range(0, lastSum).anyMatch(this::hasLabel) || hasLabel(cells.length - 1))) {
+        && (IntStream.range(0, lastSum).anyMatch(this::hasLabel)
+            || (lastSum == cells.length - 2 && hasLabel(lastSum + 1)))) {
       Arrays.fill(latest, 0);
       return true;
     }

@@ -128,7 +128,7 @@ final class ParquetRows implements TableRows {
     return true;
   }
 
-  private void addIndex(FileMetaData footer) throws IOException {
+  private void addIndex(FileMetaData footer) {
     PandasIndex.of(footer.keyValueMetadata(), footer.numRows())
         .ifPresent(index -> {
           names = Stream.concat(names.stream(), Stream.of(index.name())).toList();
