@@ -16,6 +16,8 @@ And `--into` wrote `xmlns=""` before a document node's root (queries11/05).
 
 **Tests.** `SerializeTest.xmlWithNamespaces`, `DeclarerTest`, `ClusterDerivationTest.soDoThoseOfWholeDocuments`, `SubtreesTest.soDoesOneThatIsSerializedFarBelowThem` and `TablesTest.aSerializedElementDeclaresItsPrefix`.
 
+**Left.** As in 0.4.0, `<o xmlns="u">{/r/a}</o>` puts an `a` that had no namespace into `u`. It can be fixed: the copy needs `xmlns=""` wherever a new element around it declares a default. That wasn't tried, and `SubtreesTest.aCopyStaysOutOfANewDefaultNamespace` is expected to fail.
+
 ## Still open
 
 The interface prescribes both of these, so no fix can keep it.
