@@ -18,3 +18,13 @@ The evaluator shared the parser, and the parser had come to give meaning. So joi
 | 1,500 compositions from a throwaway generator, against the evaluator | 12 differ and 96 crash | none, nor in 3,200 more |
 
 A case of spellings takes about a second of CPU, since each runs under several plans and cuts. With two to three times as many records, 600 questions took over six minutes on four cores.
+
+## With an evaluator that shares no rewrite
+
+| Run, against the evaluator | Disagreements |
+|---|---|
+| Strings, inner loops and composed queries, 400 cases each from seed 770000, on 8b4fafab | none |
+| Inner loops, 4,000 cases from seed 910000, on 64c107ae | none |
+| Joins, 600 cases from seed 0, in a build in which no join had room for its exact checks, so that each came under `Scrutiny` | none |
+
+No grammar draws enough joins to come to `Scrutiny` by itself. The long runs of the other kinds, and of Saxon's spellings, weren't made.
