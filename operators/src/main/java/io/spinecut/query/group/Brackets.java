@@ -2,6 +2,7 @@ package io.spinecut.query.group;
 
 import static java.util.Objects.requireNonNull;
 
+import io.spinecut.query.physical.Threshold;
 import io.spinecut.tree.memory.Heap;
 import java.math.BigDecimal;
 import java.math.RoundingMode;

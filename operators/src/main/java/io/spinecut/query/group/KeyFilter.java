@@ -1,6 +1,7 @@
 package io.spinecut.query.group;
 
 import io.spinecut.query.model.Answer;
+import io.spinecut.query.physical.Threshold;
 import io.spinecut.query.rows.PackedLongs;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringSink;

@@ -1,5 +1,6 @@
 package io.spinecut.query.group;
 
+import io.spinecut.query.physical.Threshold;
 import io.spinecut.tree.memory.Heap;
 import java.util.Arrays;
 

@@ -2,9 +2,9 @@ package io.spinecut.query.engine;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import io.spinecut.query.group.Threshold;
 import io.spinecut.query.model.Superstep;
 import io.spinecut.query.physical.Origin;
+import io.spinecut.query.physical.Threshold;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.DocumentSet;

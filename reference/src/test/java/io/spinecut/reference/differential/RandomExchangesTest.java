@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.query.Query;
 import io.spinecut.query.exchange.ExchangeSettings;
-import io.spinecut.query.group.Threshold;
 import io.spinecut.query.model.Page;
+import io.spinecut.query.physical.Threshold;
 import io.spinecut.reference.differential.Trial.Verdict;
 import io.spinecut.reference.evaluator.Outcome;
 import io.spinecut.reference.evaluator.TreeReader;

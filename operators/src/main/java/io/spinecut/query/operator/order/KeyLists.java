@@ -2,12 +2,12 @@ package io.spinecut.query.operator.order;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.group.CarefulPairs;
-import io.spinecut.query.group.Threshold;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
+import io.spinecut.query.physical.Threshold;
 import io.spinecut.tree.bits.Bits;
 import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;

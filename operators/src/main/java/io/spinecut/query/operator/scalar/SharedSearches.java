@@ -2,9 +2,9 @@ package io.spinecut.query.operator.scalar;
 
 import io.spinecut.query.column.Coded;
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.group.Threshold;
 import io.spinecut.query.kernel.Cancellation;
 import io.spinecut.query.kernel.Scratch;
+import io.spinecut.query.physical.Threshold;
 import io.spinecut.tree.Needle;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.Bits;

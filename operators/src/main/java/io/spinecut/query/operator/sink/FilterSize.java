@@ -2,10 +2,10 @@ package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.column.Numbers;
 import io.spinecut.query.exchange.Stripes;
-import io.spinecut.query.group.Threshold;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Sink;
+import io.spinecut.query.physical.Threshold;
 import io.spinecut.query.wire.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;

@@ -2,11 +2,11 @@ package io.spinecut.query.operator.sink;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.group.CarefulPairs;
-import io.spinecut.query.group.Threshold;
 import io.spinecut.query.operator.order.KeyLists;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.physical.Filter;
 import io.spinecut.query.physical.Operator;
+import io.spinecut.query.physical.Threshold;
 import io.spinecut.tree.bits.Bits;
 import java.util.Collections;
 import java.util.List;

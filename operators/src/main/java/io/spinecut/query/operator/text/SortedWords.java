@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.spinecut.query.column.Cells;
 import io.spinecut.query.column.Texts;
-import io.spinecut.query.group.Threshold;
 import io.spinecut.query.kernel.Relation;
 import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Support;
+import io.spinecut.query.physical.Threshold;
 import io.spinecut.query.regex.Regex;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.memory.Heap;

@@ -1,4 +1,4 @@
-package io.spinecut.query.group;
+package io.spinecut.query.physical;
 
 import java.util.Map;
 import java.util.function.Supplier;
