@@ -11,8 +11,8 @@ At first every drain came back. With one in the backup that had since been undon
 That count took in the recalled workers, which were down, so every live one was drained and no ingest was accepted. The script of upgrade/09 showed it. Only live machines count now, and a drain waits 10 s for running workers to register.
 Waiting for as long as it takes was tried first, but a drain then began by surprise, long after the restore.
 
-The new disk of a forgotten worker inherited its recalled drain (operator11/03). That drain now ends with the old disk. At first that also ended the new disk's own drain (cluster11/02).
+The new disk of a forgotten worker inherited its recalled drain (operator11/03). That drain now ends with the old disk. At first that also ended the new disk's own drain (cluster11/02), and missed a worker whose `forget` had only begun (cluster11/03).
 
 **Cost.** Eight small synced writes when a worker joins, drains or leaves. A change in the last seconds before the loss may be missed.
 
-**Test.** `RestoredCatalogTest.itWaitsForWorkersThatJoinedAfterTheBackup` and `aDrainOutlastsARestoreUntilItIsUndone` and the three after it.
+**Test.** `RestoredCatalogTest.itWaitsForWorkersThatJoinedAfterTheBackup` and `aDrainOutlastsARestoreUntilItIsUndone` and those after it.

@@ -20,7 +20,7 @@ import java.util.Set;
  * every backup counts, for as long as there is room.
  */
 final class BackedUpVersions {
-  /** So many that are known to be saved stay whatever they take, as does the newest. */
+  /** So many that are known to be saved stay whatever they take. */
   private static final int SAVED_BACKUPS = 2;
 
   /** The others stay while a document has at most so many. */
@@ -99,25 +99,19 @@ final class BackedUpVersions {
 
   /** Lets go of the oldest of a document's versions for which there is no room. */
   void makeRoom(String name) {
-    List<BackedUpVersion> others = new ArrayList<>(kept.values(name).reversed());
-    Set<BackedUpVersion> sure = new HashSet<>(others.subList(0, Math.min(1, others.size())));
-    others.stream().filter(this::isSaved).limit(SAVED_BACKUPS).forEach(sure::add);
+    List<BackedUpVersion> all = kept.values(name).reversed();
+    List<BackedUpVersion> sure = all.stream().filter(this::isSaved).limit(SAVED_BACKUPS).toList();
     Map<String, Long> sizes = new HashMap<>();
     long largest =
-        others.stream()
-            .mapToLong(it -> bytes(name, it, new HashSet<>(), sizes))
-            .reduce(0, Math::max);
+        all.stream().mapToLong(it -> bytes(name, it, new HashSet<>(), sizes)).reduce(0, Math::max);
     long room = Math.max(LEAST_ROOM, MOST_COPIES * largest);
-    others.removeAll(sure);
     Set<String> counted = new HashSet<>();
     long taken = 0;
-    for (BackedUpVersion version : sure) {
+    for (int at = 0; at < all.size(); at++) {
+      BackedUpVersion version = all.get(at);
       taken += bytes(name, version, counted, sizes);
-    }
-    for (int at = 0; at < others.size(); at++) {
-      taken += bytes(name, others.get(at), counted, sizes);
-      if (taken > room || sure.size() + at >= MOST_VERSIONS) {
-        release(name, others.get(at).getNumber());
+      if ((taken > room || at >= MOST_VERSIONS) && !sure.contains(version)) {
+        release(name, version.getNumber());
       }
     }
   }

@@ -51,7 +51,10 @@ final class WorkerLists {
       unordered(earlier.getWorkersList()).forEach(this::recallWorker);
       List<Member> retired = unordered(earlier.getRetiredList()).toList();
       List<Member> draining =
-          unordered(earlier.getWorkersList()).filter(MemberStates::isDraining).toList();
+          unordered(earlier.getWorkersList())
+              .filter(MemberStates::isDraining)
+              .filter(it -> retired.stream().noneMatch(lost -> lost.getDiskId() == it.getDiskId()))
+              .toList();
       retired.forEach(it -> recallRetired(it, draining, retired));
       draining.stream()
           .flatMap(it -> members.get(it.getId()).stream())
@@ -59,7 +62,8 @@ final class WorkerLists {
           .forEach(it -> await(it.getId(), ANY_DISK));
       orderDrains();
     }
-    return position().addAllRetired(members.retired()).build();
+    List<Member> lost = workers().filter(members::isLost).filter(MemberStates::isDraining).toList();
+    return position().addAllRetired(members.retired()).addAllRetired(lost).build();
   }
 
   /** What an operator has said since the restore stands. */

@@ -87,9 +87,17 @@ class BackedUpVersionsTest {
   @Test
   void backupsThatNobodyConfirmsAreKeptWhileThereIsRoom() {
     List<String> all = backUpAfterEachOf(70, beginUnderKeepOne(1 << 20));
-    int firstKept = all.size() - (BackedUpVersions.MOST_VERSIONS - 1);
+    int firstKept = all.size() - BackedUpVersions.MOST_VERSIONS;
     assertThat(catalog.uploadStates(all.subList(0, firstKept))).containsOnly(Upload.State.DELETED);
     assertThat(catalog.uploadStates(all.subList(firstKept, 70))).containsOnly(Upload.State.SHARED);
+  }
+
+  @Test
+  void olderOnesThatAreConfirmedTakeNoRoomFromThem() {
+    String latest = replace(beginUnderKeepOne(LARGE));
+    confirm(backUp());
+    assertThat(catalog.uploadStates(backUpAfterEachOf(3, latest)))
+        .containsOnly(Upload.State.SHARED);
   }
 
   @Test
@@ -105,13 +113,13 @@ class BackedUpVersionsTest {
   }
 
   @Test
-  void aLateRetentionLeavesNoMoreThanThreeCopies() {
+  void aLateRetentionLeavesThreeCopiesForThem() {
     String first = beginUnderKeepOne(LARGE);
     catalog.setRetention("doc", 0);
     List<String> all = backUpAfterEachOf(10, first);
     catalog.setRetention("doc", 1);
-    assertThat(catalog.uploadStates(all.subList(0, 8))).containsOnly(Upload.State.DELETED);
-    assertThat(catalog.uploadStates(all.subList(8, 10))).containsOnly(Upload.State.SHARED);
+    assertThat(catalog.uploadStates(all.subList(0, 7))).containsOnly(Upload.State.DELETED);
+    assertThat(catalog.uploadStates(all.subList(7, 10))).containsOnly(Upload.State.SHARED);
   }
 
   @Test

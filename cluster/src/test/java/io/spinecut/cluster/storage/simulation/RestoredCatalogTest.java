@@ -423,6 +423,20 @@ final class RestoredCatalogTest {
     assertThat(draining()).containsExactly(worker.id);
   }
 
+  @Test
+  void norDoesItInheritOneThatWasOrderedForALostDisk() {
+    Worker worker = document.running().getLast();
+    Runnable restore = document.backUp();
+    catalog.drainLostDisk(worker.id, worker.store().diskId());
+    document.destroy(worker);
+    document.heal();
+    restore.run();
+    document.heal();
+    assertThat(draining()).containsExactly(worker.id);
+    worker.start();
+    assertThat(draining()).isEmpty();
+  }
+
   private List<String> draining() {
     return catalog.members().stream().filter(MemberStates::isDraining).map(Member::getId).toList();
   }
