@@ -56,6 +56,7 @@ public final class AuditLog implements AutoCloseable {
   private final Path dir;
   private final InstantSource clock;
   private final Sync sync;
+  private final Duration syncDelay;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("audit").factory());
 
@@ -86,10 +87,11 @@ public final class AuditLog implements AutoCloseable {
   }
 
   public AuditLog(Path dir, InstantSource clock) {
-    this(dir, clock, DurableFiles::sync);
+    this(dir, clock, DurableFiles::sync, SYNC_DELAY);
   }
 
-  AuditLog(Path dir, InstantSource clock, Sync sync) {
+  AuditLog(Path dir, InstantSource clock, Sync sync, Duration syncDelay) {
+    this.syncDelay = syncDelay;
     this.sync = sync;
     this.dir = dir;
     this.clock = clock;
@@ -183,7 +185,7 @@ public final class AuditLog implements AutoCloseable {
 
   private void syncSoon(LocalDate today) {
     if (unsynced.add(today)) {
-      CompletableFuture.delayedExecutor(SYNC_DELAY.toMillis(), TimeUnit.MILLISECONDS, syncer)
+      CompletableFuture.delayedExecutor(syncDelay.toMillis(), TimeUnit.MILLISECONDS, syncer)
           .execute(() -> {
             unsynced.remove(today);
             sync(today);

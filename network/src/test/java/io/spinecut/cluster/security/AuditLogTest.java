@@ -26,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuditLogTest {
+  private static final Duration NEVER = Duration.ofDays(1);
+
   @ParameterizedTest
   @ValueSource(strings = {"", "{}\n"})
   void aLineThatAFullDiskCutShortIsRemovedBeforeTheNext(String whole, @TempDir Path dir)
@@ -46,7 +48,7 @@ class AuditLogTest {
   void aChangesLineIsSyncedWithItsFolder(@TempDir Path dir) {
     Set<String> synced = ConcurrentHashMap.newKeySet();
     AuditLog.Sync noting = path -> synced.add(path.equals(dir) ? "folder" : Files.readString(path));
-    try (AuditLog log = new AuditLog(dir, InstantSource.fixed(Instant.EPOCH), noting)) {
+    try (AuditLog log = new AuditLog(dir, InstantSource.fixed(Instant.EPOCH), noting, NEVER)) {
       await(() -> {
         log.recordDurably(Map.of("user", "ada"));
         return synced.contains("folder");
@@ -60,7 +62,7 @@ class AuditLogTest {
     Set<String> synced = ConcurrentHashMap.newKeySet();
     AuditLog.Sync noting = path -> synced.add(path.equals(dir) ? "folder" : Files.readString(path));
     var now = new AtomicReference<>(Instant.EPOCH);
-    try (AuditLog log = new AuditLog(dir, now::get, noting)) {
+    try (AuditLog log = new AuditLog(dir, now::get, noting, Duration.ofMillis(50))) {
       for (String user : List.of("ada", "bob", "cyd")) {
         log.record(Map.of("user", user + " late"));
         now.set(now.get().plus(Duration.ofDays(user.equals("bob") ? 1 : 0)));
@@ -79,7 +81,7 @@ class AuditLogTest {
   void everyLineIsSyncedBeforeItsReply(@TempDir Path dir) {
     Set<String> synced = ConcurrentHashMap.newKeySet();
     AuditLog.Sync noting = path -> synced.add(path.equals(dir) ? "folder" : Files.readString(path));
-    try (AuditLog log = new AuditLog(dir, InstantSource.fixed(Instant.EPOCH), noting)) {
+    try (AuditLog log = new AuditLog(dir, InstantSource.fixed(Instant.EPOCH), noting, NEVER)) {
       for (int number = 0; number < 100; number++) {
         String user = "user " + number;
         log.record(Map.of("user", user));
