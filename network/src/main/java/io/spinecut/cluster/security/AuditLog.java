@@ -9,7 +9,9 @@ import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
@@ -81,6 +83,7 @@ public final class AuditLog implements AutoCloseable {
 
   private volatile @Nullable LocalDate day;
   private @Nullable OutputStream out;
+  private @Nullable Object openKey;
 
   interface Sync {
     void of(Path path) throws IOException;
@@ -194,7 +197,10 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private OutputStream file(LocalDate today) throws IOException {
-    if (out == null || !today.equals(day)) {
+    if (out == null
+        || !today.equals(day)
+        || openKey == null
+        || !openKey.equals(keyOf(fileOf(today)))) {
       closeFile();
       Files.createDirectories(
           dir, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
@@ -204,8 +210,18 @@ public final class AuditLog implements AutoCloseable {
       }
       out = new FileOutputStream(file.toFile(), true);
       day = today;
+      openKey = keyOf(file);
     }
     return out;
+  }
+
+  /** It changes when an operator collects the file, and removes or replaces it. */
+  private static @Nullable Object keyOf(Path file) throws IOException {
+    try {
+      return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+    } catch (NoSuchFileException collected) {
+      return null;
+    }
   }
 
   /** A full disk or a power cut can leave part of a line, to which the next would be joined. */

@@ -90,6 +90,24 @@ class AuditLogTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void linesGoOnAfterTodaysFileIsCollected(boolean isReplaced, @TempDir Path dir)
+      throws IOException {
+    Path file = dir.resolve("1970-01-01.jsonl");
+    try (AuditLog log = new AuditLog(dir, InstantSource.fixed(Instant.EPOCH))) {
+      log.record(Map.of("user", "ada"));
+      await(() -> Files.exists(file) && Files.size(file) > 0);
+      Files.delete(file);
+      if (isReplaced) {
+        Files.createFile(file);
+      }
+      log.record(Map.of("user", "bo"));
+      await(() -> Files.exists(file) && Files.size(file) > 0);
+    }
+    assertThat(file).hasContent("{\"time\":\"1970-01-01T00:00:00Z\",\"user\":\"bo\"}\n");
+  }
+
   /** A request waits only briefly for its line, and this machine may be busy. */
   private static void await(Callable<Boolean> condition) {
     assertTimeoutPreemptively(
