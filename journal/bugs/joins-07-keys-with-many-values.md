@@ -16,3 +16,4 @@ Grouping all meetings would need no second run, but would cost every join on a f
 **Tests.** `QuadraticWorkTest`. The random joins lower both thresholds.
 
 **The finder's script is wrong in one figure.** It wants 2 pairs of its two records, each with itself. But their random lists share 133 authors and 157 references, as sets in Python show with the script's seed, so there are 4, which the engine gives. The script exits 1 for that alone.
+Another model confirmed the 4.
