@@ -137,6 +137,13 @@ final class Members {
     return lostDisks.get(worker.getId()).isPresent();
   }
 
+  /** Those that drain because their disks are lost, and no more than a page. */
+  List<Member> lost() {
+    List<String> ids = new ArrayList<>();
+    lostDisks.scanFrom("", (id, _) -> ids.add(id) && ids.size() < Table.PAGE_RECORDS);
+    return ids.stream().flatMap(id -> get(id).stream()).filter(MemberStates::isDraining).toList();
+  }
+
   private void noteOrder(String id) {
     lostDisks.delete(id);
     if (timeline.isFormat6() && timeline.epoch() != 0) {

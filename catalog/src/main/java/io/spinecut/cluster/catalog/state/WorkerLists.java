@@ -62,8 +62,7 @@ final class WorkerLists {
           .forEach(it -> await(it.getId(), ANY_DISK));
       orderDrains();
     }
-    List<Member> lost = workers().filter(members::isLost).filter(MemberStates::isDraining).toList();
-    return position().addAllRetired(members.retired()).addAllRetired(lost).build();
+    return position().addAllRetired(members.retired()).addAllRetired(members.lost()).build();
   }
 
   /** What an operator has said since the restore stands. */
