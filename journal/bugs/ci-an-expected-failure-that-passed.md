@@ -9,3 +9,5 @@ The first guess was that a thread's buffers hid the copies. Measuring on a new t
 **Fix.** The test counts the bytes that the join sends: 166,407 with the test of words, and 13,646 without. `.ci/run` repeats Maven's failures at the end of its log.
 
 **Cost.** None. Allocation is sound as an upper bound with a wide margin, but not as proof that work is large.
+
+**A second test of that kind** failed once on a host with a load of 400. `ClusterExecutorTest.bundledTasksEachGetTheirOwnResultOnceThoughCopiesAreBad` had every result right, but wanted some task to have been retried or hedged. By reading, the scheduler counts a task that it moves from a worker that is merely behind as relieved, and the test left those out. It counts them now. Its case without hedges still needs a retry.

@@ -122,7 +122,8 @@ class ClusterExecutorTest {
       assertThat(filled(executor)).isLessThan(chunks / 5);
       // With hedges, a slow handshake may move every task before any can fail.
       var stats = executor.timeline().getFirst();
-      assertThat(stats.getRetriedTasks() + (hedges ? stats.getHedgedTasks() : 0)).isPositive();
+      int moved = hedges ? stats.getHedgedTasks() + stats.getRelievedTasks() : 0;
+      assertThat(stats.getRetriedTasks() + moved).isPositive();
     }
   }
 
