@@ -16,7 +16,8 @@ And `--into` wrote `xmlns=""` before a document node's root (queries11/05).
 
 **Tests.** `SerializeTest.xmlWithNamespaces`, `DeclarerTest`, `ClusterDerivationTest.soDoThoseOfWholeDocuments`, `SubtreesTest.soDoesOneThatIsSerializedFarBelowThem` and `TablesTest.aSerializedElementDeclaresItsPrefix`.
 
-**Left.** As in 0.4.0, `<o xmlns="u">{/r/a}</o>` puts an `a` that had no namespace into `u`. It can be fixed: the copy needs `xmlns=""` wherever a new element around it declares a default. That wasn't tried, and `SubtreesTest.aCopyStaysOutOfANewDefaultNamespace` is expected to fail.
+**New elements.** As in 0.4.0, `<o xmlns="u">{/r/a}</o>` put an `a` that had no namespace into `u`. The copy now gets `xmlns=""` if the nearest `xmlns` of the new elements around it isn't empty, by the writer that stored rows use. Other copies are unchanged.
+Its tests are `SubtreesTest.aCopyStaysOutOfANewDefaultNamespace`, and four queries in `SerializeTest`.
 
 ## Still open
 

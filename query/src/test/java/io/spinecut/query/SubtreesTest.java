@@ -29,7 +29,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SubtreesTest {
   private final Set<Integer> chunksRead = new HashSet<>();
@@ -213,7 +212,6 @@ class SubtreesTest {
   }
 
   @Test
-  @ExpectedToFail("new elements: a copy with no default namespace takes that of the new element")
   void aCopyStaysOutOfANewDefaultNamespace() {
     assertThat(strings(ingest("<r><a/></r>", Format.XML, 100), "<o xmlns='u'>{/r/a}</o>"))
         .containsExactly("<o xmlns=\"u\"><a xmlns=\"\"/></o>");

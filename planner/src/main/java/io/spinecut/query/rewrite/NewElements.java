@@ -20,6 +20,9 @@ public final class NewElements {
   /** The function that writes nodes, or values, as an element's content. */
   public static final String CONTENT = "content of";
 
+  /** The same where a new element around it declares a default namespace. */
+  public static final String CONTENT_BELOW_A_DEFAULT = "content below a default namespace of";
+
   /** The function that writes values as those of an attribute. */
   public static final String ATTRIBUTE = "attribute value of";
 
@@ -36,8 +39,8 @@ public final class NewElements {
             program.body(),
             it ->
                 it instanceof Expr.ArrayConstructor
-                    ? Exprs.map(it, cell -> mapResults(cell, rule::asText))
-                    : rule.asText(it));
+                    ? Exprs.map(it, cell -> mapResults(cell, item -> rule.asText(item, false)))
+                    : rule.asText(it, false));
     return new Program(program.functions(), body).map(rule::requireNone);
   }
 
@@ -52,20 +55,24 @@ public final class NewElements {
   }
 
   /** Anything but a constructor is given back. */
-  private Expr asText(Expr expr) {
+  private Expr asText(Expr expr, boolean isBelowDefault) {
     if (!isElement(expr)) {
       return expr;
     }
     int at = expr.position();
     List<Expr> texts = new ArrayList<>(List.of(new Expr.StringLiteral(at, "<" + name(expr))));
     List<Expr> inside = new ArrayList<>();
+    boolean hasDefault = isBelowDefault;
     for (Expr part : parts(expr)) {
       if (part instanceof Expr.Call call && call.name().equals(Constructors.ATTRIBUTE)) {
         texts.add(new Expr.StringLiteral(at, " " + name(part) + "=\""));
         parts(part).forEach(it -> texts.add(new Expr.Call(it.position(), ATTRIBUTE, List.of(it))));
         texts.add(new Expr.StringLiteral(at, "\""));
+        if (name(part).equals("xmlns")) {
+          hasDefault = !parts(part).isEmpty();
+        }
       } else {
-        inside.add(content(part));
+        inside.add(content(part, hasDefault));
       }
     }
     texts.add(new Expr.StringLiteral(at, inside.isEmpty() ? "/" : ">"));
@@ -74,7 +81,7 @@ public final class NewElements {
     return new Expr.Call(at, "concat", List.copyOf(texts));
   }
 
-  private Expr content(Expr items) {
+  private Expr content(Expr items, boolean isBelowDefault) {
     int at = items.position();
     Set<Boolean> areElements = new HashSet<>();
     Expr texts =
@@ -82,10 +89,10 @@ public final class NewElements {
             items,
             it -> {
               areElements.add(isElement(it));
-              return asText(it);
+              return asText(it, isBelowDefault);
             });
     if (!areElements.contains(true)) {
-      return new Expr.Call(at, CONTENT, List.of(items));
+      return new Expr.Call(at, isBelowDefault ? CONTENT_BELOW_A_DEFAULT : CONTENT, List.of(items));
     }
     if (areElements.contains(false)) {
       throw source.error(

@@ -333,7 +333,7 @@ public final class Evaluator {
     return switch (call.name()) {
       case "corr" -> Statistics.correlation(this, written.getFirst(), written.getLast(), scope);
       case "random" -> List.of(draws.draw(call, scope));
-      case Constructors.ELEMENT -> List.of(NewElement.of(call, part -> value(part, scope)));
+      case Constructors.ELEMENT -> List.of(NewElement.of(call, scope, this::value));
       case "analyze-string" ->
           List.of(new Functions(values(written, scope), scope).analyze(() -> analyzedNodes++));
       default -> {

@@ -20,16 +20,19 @@ final class Serializer {
     if (node.kind != NodeKind.ELEMENT && node.kind != NodeKind.DOCUMENT) {
       throw SpinecutException.invalid("TYPE_ERROR", "serialize takes an element");
     }
-    return alone(node);
+    return alone(node, false);
   }
 
   /** An element that is taken out of its document declares all that is in scope. */
-  private static String alone(TreeNode node) {
+  private static String alone(TreeNode node, boolean isBelowDefault) {
     if (node.kind != NodeKind.ELEMENT || node.jsonType != JsonType.NONE) {
       return text(node);
     }
-    Map<String, String> scope = new LinkedHashMap<>();
+    var scope = new LinkedHashMap<String, String>();
     node.along(Axis.ANCESTOR_OR_SELF).reversed().forEach(it -> scope.putAll(it.declarations));
+    if (isBelowDefault && !scope.containsKey("xmlns")) {
+      scope.putFirst("xmlns", "");
+    }
     return element(node, scope);
   }
 
@@ -72,7 +75,7 @@ final class Serializer {
   }
 
   /** The content of a new element. */
-  static String content(List<Object> items) {
+  static String content(List<Object> items, boolean isBelowDefault) {
     if (items.stream().noneMatch(TreeNode.class::isInstance)) {
       return inContent(spaced(items));
     }
@@ -83,7 +86,7 @@ final class Serializer {
                 || (it.kind == NodeKind.ELEMENT && it.jsonType == JsonType.NONE))) {
       throw Values.typeError("a new element takes XML elements and text");
     }
-    return nodes.stream().map(Serializer::alone).collect(joining());
+    return nodes.stream().map(it -> alone(it, isBelowDefault)).collect(joining());
   }
 
   static String spaced(List<Object> items) {

@@ -9,6 +9,7 @@ import io.spinecut.synthetic.Notation;
 import io.spinecut.tree.TileLimits;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** {@code serialize} in each place where a string can stand. */
@@ -29,6 +30,13 @@ class SerializeTest {
           "for $n in /*/* group by $text := serialize($n) return [$text, count($n)]",
           "string-join(/*/*/serialize(.), ';')");
 
+  private static final List<String> COPIES =
+      List.of(
+          "<o xmlns='u'>{outermost(//a)}</o>",
+          "<o xmlns='u'><p>{/*/*}</p><p xmlns=''>{/*/*}<q xmlns='v'>{//*:b}</q></p>{/*/b/text()}</o>",
+          "<o xmlns='u'>{for $n in /*/* return <p>{$n}</p>}</o>",
+          "for $n in /*/* return [<o xmlns='u'>{$n}</o>, <o xmlns:p='u'>{$n}</o>]");
+
   private static void check(String source, Notation notation) {
     byte[] text = source.getBytes(UTF_8);
     List<Cut> cuts =
@@ -36,7 +44,9 @@ class SerializeTest {
             .mapToObj(size -> new Cut(text, notation, 4 * size, TileLimits.ofRows(size)))
             .toList();
     Trial trial = new Trial(TreeReader.read(text, notation), cuts, Long.MAX_VALUE);
-    for (String query : QUERIES) {
+    for (String query :
+        Stream.concat(QUERIES.stream(), COPIES.stream().filter(_ -> notation == Notation.XML))
+            .toList()) {
       Verdict verdict = trial.judge(query);
       assertThat(verdict.name()).as("%s: %s", query, verdict.detail()).startsWith(Trial.EQUAL);
     }
@@ -60,6 +70,11 @@ class SerializeTest {
         <b>y</b></a><b>z</b><c xmlns:p='1&amp;'><d><a/><q:e xmlns:q='4'><f/></q:e></d><b/></c></r>\
         """,
         Notation.XML);
+  }
+
+  @Test
+  void xmlWithADefaultNamespaceInOnePart() {
+    check("<r xmlns:p='1'><a k='1'><p:b/></a><p:c xmlns='d'><a/></p:c><b>x</b></r>", Notation.XML);
   }
 
   @Test

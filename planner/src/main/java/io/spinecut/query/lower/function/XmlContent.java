@@ -33,13 +33,17 @@ final class XmlContent {
   private XmlContent() {}
 
   static void register(Library library) {
-    library.add(NewElements.CONTENT, XmlContent::content);
+    library.add(
+        NewElements.CONTENT, (context, items) -> content(context, items, Declaring.ITS_SCOPE));
+    library.add(
+        NewElements.CONTENT_BELOW_A_DEFAULT,
+        (context, items) -> content(context, items, Declaring.ITS_SCOPE_AND_A_DEFAULT));
     library.add(
         NewElements.ATTRIBUTE,
         (context, value) -> escaped(context, joined(context, value, " "), true));
   }
 
-  private static Value content(Context context, Value items) {
+  private static Value content(Context context, Value items, Declaring declaring) {
     if (ItemTypes.isAtoms(items)) {
       return escaped(context, joined(context, items, " "), false);
     }
@@ -49,11 +53,12 @@ final class XmlContent {
     }
     return joined(
         context,
-        Mapping.map(context, items, (rows, item, _) -> node(rows, NodeSets.nodes(rows, item))),
+        Mapping.map(
+            context, items, (rows, item, _) -> node(rows, NodeSets.nodes(rows, item), declaring)),
         "");
   }
 
-  private static Value node(Context rows, Value.Nodes self) {
+  private static Value node(Context rows, Value.Nodes self, Declaring declaring) {
     Mask texts =
         self.attribute() == null ? Mask.of(Labels.of(NodeKind.TEXT)) : Mask.of(self.isOwnText());
     Mask elements =
@@ -68,7 +73,7 @@ final class XmlContent {
     return Sequences.choose(
         texts,
         escaped(ofTexts, Atoms.valueOf(ofTexts, self), false),
-        NodeFunctions.serialize(rows.where(elements), self, Declaring.ITS_SCOPE));
+        NodeFunctions.serialize(rows.where(elements), self, declaring));
   }
 
   private static Atom joined(Context context, Value items, String separator) {
