@@ -9,6 +9,8 @@
 An append before that raise, as while a voter is down, still freed its base. Format 5's rules can't change, but an unanswered query already keeps its version from retention and not from `rm`. So such an append first pins one ID for its document, and the raise takes those versions over.
 A plain hold was rejected: it outlasts `rm`, and nothing tells a coordinator which append is the first.
 
+A new ingest before the raise left that version kept for good, which was a lead. Now the next append cancels the ID, and the raise passes over a version that an ingest has replaced.
+
 **Cost.** As for any backup. Until the raise, each append has one more entry, the version is kept until a week after the last append, and `rm` frees it only within ten minutes.
 
-**Test.** `BackedUpVersionsTest`, and `RestoredCatalogTest.andSoDoesTheOneFromBeforeAnUpgrade…`.
+**Test.** `BackedUpVersionsTest`, and `RestoredCatalogTest.andSoDoesTheOneFromBeforeAnUpgrade…` and `orOnceThatIsIngestedAnew…`.

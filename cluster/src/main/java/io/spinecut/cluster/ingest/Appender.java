@@ -64,8 +64,8 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
 
   /**
    * Before format 6 the catalog keeps nothing for the backup from before the upgrade. An ID stays
-   * with its first version, so this holds the one that was the latest then, until a user removes
-   * it.
+   * with its first version, so this holds the one that was the latest then, until a user removes it
+   * or ingests the document anew.
    */
   private void keepForBackup(Version base) {
     CatalogView view = services.peers().view();
@@ -76,7 +76,10 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
               .setId("r" + view.position().epoch() + "-" + base.getDocument())
               .setDocument(base.getDocument())
               .setText("()");
-      var _ = services.peers().catalog().pin(pin.build(), Duration.ZERO);
+      QueryEntry held = services.peers().catalog().pin(pin.build(), Duration.ZERO);
+      if (held.getVersion().getNumber() < base.getNumber() && !view.placement(base).getAppended()) {
+        var _ = services.peers().catalog().cancel(held.getUser(), held.getId());
+      }
     }
   }
 

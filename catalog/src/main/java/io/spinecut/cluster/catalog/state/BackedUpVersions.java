@@ -1,6 +1,7 @@
 package io.spinecut.cluster.catalog.state;
 
 import com.google.protobuf.Int64Value;
+import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.BackedUpVersion;
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -17,10 +18,10 @@ import java.util.Set;
  * names them. A restore would then find no version that it can read.
  *
  * <p>Nothing tells which files an operator still has, or whether one that was sent was saved. So
- * every backup counts, for as long as there is room.
+ * every backup counts, until a user removes or replaces the document, or sets its retention again.
  */
 final class BackedUpVersions {
-  /** So many that are known to be saved stay whatever they take. */
+  /** When a retention is set, so many that are known to be saved stay whatever they take. */
   private static final int SAVED_BACKUPS = 2;
 
   /** The others stay while a document has at most so many. */
@@ -30,6 +31,11 @@ final class BackedUpVersions {
   private static final int MOST_COPIES = 3;
 
   private static final long LEAST_ROOM = 256L << 20;
+
+  /** One command lets go of so many versions, or of fewer once so many records have changed. */
+  private static final int FREED_AT_ONCE = 64;
+
+  private static final int FREED_RECORDS = 4_096;
 
   private final Timeline timeline;
   private final Segments segments;
@@ -44,6 +50,9 @@ final class BackedUpVersions {
   /** By document and number. */
   private final Table<BackedUpVersion> kept;
 
+  /** The owners of those that are no longer kept, but have yet to let go of their segments. */
+  private final Table<StringValue> dropped;
+
   BackedUpVersions(Store store, Timeline timeline, Segments segments, PlacementRecords placements) {
     this.timeline = timeline;
     this.segments = segments;
@@ -51,6 +60,7 @@ final class BackedUpVersions {
     lastBegun = lastBegun(store);
     saved = new Table<>(store, "saved-backups", Int64Value.parser());
     kept = new Table<>(store, "backed-up", BackedUpVersion.parser());
+    dropped = new Table<>(store, "dropped-backed-up", StringValue.parser());
   }
 
   /** In a backup, it has that backup's own revision. */
@@ -81,7 +91,6 @@ final class BackedUpVersions {
     if (backup >= base.getCommittedRevision() && !isKept(base.getDocument(), base.getNumber())) {
       keep(
           base, BackedUpVersion.newBuilder().setFirst(base.getCommittedRevision()).setLast(backup));
-      makeRoom(base.getDocument());
     }
   }
 
@@ -97,23 +106,27 @@ final class BackedUpVersions {
         Table.ordered(version.getNumber()));
   }
 
-  /** Lets go of the oldest of a document's versions for which there is no room. */
+  /** Lets go of a document's oldest versions. That spoils backups, so only a user may cause it. */
   void makeRoom(String name) {
     List<BackedUpVersion> all = kept.values(name).reversed();
     List<BackedUpVersion> sure = all.stream().filter(this::isSaved).limit(SAVED_BACKUPS).toList();
     Map<String, Long> sizes = new HashMap<>();
     long largest =
-        all.stream().mapToLong(it -> bytes(name, it, new HashSet<>(), sizes)).reduce(0, Math::max);
+        all.stream()
+            .limit(MOST_VERSIONS)
+            .mapToLong(it -> bytes(name, it, new HashSet<>(), sizes))
+            .reduce(0, Math::max);
     long room = Math.max(LEAST_ROOM, MOST_COPIES * largest);
     Set<String> counted = new HashSet<>();
     long taken = 0;
     for (int at = 0; at < all.size(); at++) {
       BackedUpVersion version = all.get(at);
-      taken += bytes(name, version, counted, sizes);
+      taken += at < MOST_VERSIONS ? bytes(name, version, counted, sizes) : 0;
       if ((taken > room || at >= MOST_VERSIONS) && !sure.contains(version)) {
-        release(name, version.getNumber());
+        drop(name, version.getNumber());
       }
     }
+    freeDropped();
   }
 
   /** What is kept for a version, without the segments that are counted already. */
@@ -144,11 +157,11 @@ final class BackedUpVersions {
     return found[0] || version.getBeforeUpgrade();
   }
 
-  boolean isKept(String name, long number) {
+  private boolean isKept(String name, long number) {
     return kept.get(name, Table.ordered(number)).isPresent();
   }
 
-  /** Call it before a version lets go of its segments, and {@link #makeRoom} after. */
+  /** Call it before a version lets go of its segments. */
   void takeOver(Version version) {
     if (isKept(version.getDocument(), version.getNumber())) {
       List<String> all = new ArrayList<>(segments.namedBy(version.getUploadId()));
@@ -160,14 +173,42 @@ final class BackedUpVersions {
   /** What a user removes is freed, whatever a backup lists. */
   void release(String name, long number) {
     if (isKept(name, number)) {
-      kept.delete(name, Table.ordered(number));
-      var _ = segments.releaseNamedBy(owner(name, number));
+      drop(name, number);
+      freeDropped();
     }
   }
 
   /** The same for a document that is removed, or replaced by an ingest. */
   void releaseAll(String name) {
-    kept.values(name).forEach(version -> release(name, version.getNumber()));
+    List<BackedUpVersion> all = kept.values(name);
+    if (!all.isEmpty()) {
+      all.forEach(version -> drop(name, version.getNumber()));
+      freeDropped();
+    }
+  }
+
+  private void drop(String name, long number) {
+    kept.delete(name, Table.ordered(number));
+    String owner = owner(name, number);
+    if (!segments.namedBy(owner).isEmpty()) {
+      dropped.put(StringValue.of(owner), owner);
+    }
+  }
+
+  /** Frees some of what was dropped, and leaves the rest to a timer. */
+  void freeDropped() {
+    List<StringValue> owners = dropped.first(FREED_AT_ONCE + 1);
+    int freed = 0;
+    for (int records = 0;
+        freed < Math.min(owners.size(), FREED_AT_ONCE) && records < FREED_RECORDS;
+        freed++) {
+      String owner = owners.get(freed).getValue();
+      dropped.delete(owner);
+      records += segments.releaseNamedBy(owner);
+    }
+    if (freed < owners.size()) {
+      timeline.schedule(timeline.now(), Timeline.Purpose.BACKED_UP);
+    }
   }
 
   /** No upload's ID has a space. */

@@ -316,6 +316,7 @@ public final class CatalogState {
       case HOLD -> ledger.holdEnded(subject.get(0), subject.get(1));
       case ANSWER -> ledger.expire(subject.get(0), subject.get(1));
       case SWEEP -> documents.sweep(subject.get(0));
+      case BACKED_UP -> documents.backups().freeDropped();
       case TOKEN -> tokens.expire(subject.get(0));
       case REQUEST -> requests.delete(subject.get(0));
     }

@@ -460,6 +460,9 @@ final class Documents implements QueryVersions.Source {
       throw SpinecutException.invalid("BAD_RETENTION", "Keep 1 or more versions, or 0 for all.");
     }
     trim(withRetention(changed(existing(retention.getDocument())), retention.getKeepVersions()));
+    if (retention.getKeepVersions() > 0) {
+      backedUp.makeRoom(retention.getDocument());
+    }
   }
 
   private static Document.Builder withRetention(Document.Builder document, int keepVersions) {
@@ -498,12 +501,19 @@ final class Documents implements QueryVersions.Source {
 
   /** Takes over a version that is held for the backup from before the upgrade. */
   void keepForBackup(Version version) {
-    if (!isWithdrawn(version)) {
+    if (!isWithdrawn(version) && !isReplaced(version)) {
       backedUp.noteHeld(version);
       if (!isListed(version.getDocument(), version.getNumber())) {
         backedUp.takeOver(version);
       }
     }
+  }
+
+  /** Whether the latest version is a later one, which was ingested anew. */
+  private boolean isReplaced(Version version) {
+    Version latest = document(version.getDocument()).getLatest();
+    return latest.getNumber() > version.getNumber()
+        && !placements.get(latest.getUploadId()).orElseThrow().getAppended();
   }
 
   private boolean hasFiles(String uploadId) {
@@ -611,6 +621,7 @@ final class Documents implements QueryVersions.Source {
     Document.Builder document = document(name).toBuilder();
     sweep(document, document.getFirstNumber());
     save(document.build());
+    backedUp.makeRoom(name);
   }
 
   /** Removes the versions below a number at once, and lets go of their files a few at a time. */
@@ -625,9 +636,6 @@ final class Documents implements QueryVersions.Source {
     for (int groups = 0; swept < numbers.size() && groups < SWEPT_GROUPS; swept++) {
       groups +=
           unlist(version(versions.get(name, Table.ordered(numbers.get(swept))).orElseThrow()));
-    }
-    if (numbers.stream().anyMatch(it -> backedUp.isKept(name, it))) {
-      backedUp.makeRoom(name);
     }
     if (swept == most || swept < numbers.size()) {
       document.setFirstNumber(first).setSweptNumber(numbers.get(swept - 1) + 1);

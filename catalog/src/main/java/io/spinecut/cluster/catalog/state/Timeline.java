@@ -23,7 +23,8 @@ final class Timeline {
     ANSWER,
     REQUEST,
     SWEEP,
-    TOKEN
+    TOKEN,
+    BACKED_UP
   }
 
   /** A timer that is due. */

@@ -13,7 +13,8 @@ import io.spinecut.cluster.catalog.proto.Upload;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackedUpVersionsTest {
   private static final long LARGE = 1L << 30;
@@ -54,10 +55,12 @@ class BackedUpVersionsTest {
       latest = replace(latest);
       last = backUp();
     }
+    catalog.setRetention("doc", 1);
     assertThat(catalog.uploadStates(List.of(saved, second))).containsOnly(Upload.State.SHARED);
 
     confirm(last);
     backUpAfterEachOf(1, latest);
+    catalog.setRetention("doc", 1);
     assertThat(catalog.uploadStates(List.of(saved, second, latest)))
         .containsExactly(Upload.State.DELETED, Upload.State.SHARED, Upload.State.SHARED);
   }
@@ -70,6 +73,7 @@ class BackedUpVersionsTest {
     var _ = backUp();
     confirm(slow);
     backUpAfterEachOf(3, failed);
+    catalog.setRetention("doc", 1);
     assertThat(catalog.uploadStates(List.of(confirmed, failed)))
         .containsExactly(Upload.State.SHARED, Upload.State.DELETED);
   }
@@ -81,12 +85,14 @@ class BackedUpVersionsTest {
     state.markRestored();
     catalog.setRetention("doc", 1);
     backUpAfterEachOf(4, restored);
+    catalog.setRetention("doc", 1);
     assertThat(catalog.uploadStates(List.of(restored))).containsExactly(Upload.State.SHARED);
   }
 
   @Test
   void backupsThatNobodyConfirmsAreKeptWhileThereIsRoom() {
     List<String> all = backUpAfterEachOf(70, beginUnderKeepOne(1 << 20));
+    catalog.setRetention("doc", 1);
     int firstKept = all.size() - BackedUpVersions.MOST_VERSIONS;
     assertThat(catalog.uploadStates(all.subList(0, firstKept))).containsOnly(Upload.State.DELETED);
     assertThat(catalog.uploadStates(all.subList(firstKept, 70))).containsOnly(Upload.State.SHARED);
@@ -96,8 +102,9 @@ class BackedUpVersionsTest {
   void olderOnesThatAreConfirmedTakeNoRoomFromThem() {
     String latest = replace(beginUnderKeepOne(LARGE));
     confirm(backUp());
-    assertThat(catalog.uploadStates(backUpAfterEachOf(3, latest)))
-        .containsOnly(Upload.State.SHARED);
+    List<String> all = backUpAfterEachOf(3, latest);
+    catalog.setRetention("doc", 1);
+    assertThat(catalog.uploadStates(all)).containsOnly(Upload.State.SHARED);
   }
 
   @Test
@@ -109,6 +116,7 @@ class BackedUpVersionsTest {
       var _ = backUp();
       tails.add(commit(new Catalog.Sharing(tails.getLast(), List.of(large))));
     }
+    catalog.setRetention("doc", 1);
     assertThat(catalog.uploadStates(tails)).doesNotContain(Upload.State.DELETED);
   }
 
@@ -123,10 +131,36 @@ class BackedUpVersionsTest {
   }
 
   @Test
-  @ExpectedToFail("backups/01: what is kept for backups has a bound")
   void everyBackupOfADocumentThatAppendsKeepReplacingStaysReadable() {
     List<String> all = backUpAfterEachOf(4, beginUnderKeepOne(LARGE));
     assertThat(catalog.uploadStates(all)).containsOnly(Upload.State.SHARED);
+  }
+
+  @Test
+  void soDoesEachOfHundredsThatWereConfirmedEvenIfTheRetentionIsThenLifted() {
+    List<String> all = new ArrayList<>(List.of(beginUnderKeepOne(LARGE)));
+    for (int night = 0; night < 200; night++) {
+      confirm(backUp());
+      all.add(replace(all.getLast()));
+    }
+    catalog.setRetention("doc", 0);
+    assertThat(catalog.uploadStates(all)).doesNotContain(Upload.State.DELETED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"keep", "rm", "ingest"})
+  void aUserFreesThemAFewAtATime(String command) {
+    List<String> all = backUpAfterEachOf(400, beginUnderKeepOne(LARGE)).subList(0, 397);
+    switch (command) {
+      case "keep" -> catalog.setRetention("doc", 1);
+      case "rm" -> catalog.removeDocument("doc");
+      default -> commit(Catalog.Sharing.NONE);
+    }
+    assertThat(catalog.uploadStates(all)).contains(Upload.State.SHARED);
+    for (int commands = 0; commands < 10; commands++) {
+      state.apply(TICK);
+    }
+    assertThat(catalog.uploadStates(all)).containsOnly(Upload.State.DELETED);
   }
 
   private String beginUnderKeepOne(long bytes) {

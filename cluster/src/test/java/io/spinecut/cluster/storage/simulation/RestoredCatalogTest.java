@@ -471,6 +471,8 @@ final class RestoredCatalogTest {
       document.settle();
     }
 
+    assertThat(document.holders(first, "chunk")).hasSize(3);
+
     for (Runnable restore : backups.subList(1, 3)) {
       restore.run();
       document.settle();
@@ -529,6 +531,43 @@ final class RestoredCatalogTest {
     catalog.removeDocument(NAME);
     document.settle();
     assertThat(document.holders(first, "")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orOnceThatIsIngestedAnewBeforeTheFormatRises(boolean isAppendedTo) {
+    document.cluster.state.holdBackAt(5);
+    document.coordinator.kill();
+    document.coordinator.start();
+    Version first = document.ingest("<a/>", "<b/>");
+    catalog.setRetention(NAME, 1);
+    document.append(RECORDS);
+    document.ingest("", "");
+    if (isAppendedTo) {
+      document.append(RECORDS);
+    }
+    document.cluster.state.raise();
+    document.settle();
+    assertThat(document.holders(first, "")).isEmpty();
+  }
+
+  @Test
+  void underKeepOneOnlyTheVersionsOfBackupsKeepTheirFiles() {
+    List<Version> backedUp = new ArrayList<>(List.of(document.ingest("<a/>", "<b/>")));
+    List<Version> between = new ArrayList<>();
+    catalog.setRetention(NAME, 1);
+    for (int day = 0; day < 2; day++) {
+      var _ = document.backUp();
+      between.add(document.append("<c/>".repeat(4 << 2 * day)));
+      backedUp.add(document.append("<d/>".repeat(8 << 2 * day)));
+    }
+    document.settle();
+    assertThat(backedUp).allSatisfy(it -> assertThat(document.holders(it, "chunk")).hasSize(3));
+    assertThat(between).allSatisfy(it -> assertThat(document.holders(it, "")).isEmpty());
+
+    document.ingest("", "");
+    document.settle();
+    assertThat(backedUp).allSatisfy(it -> assertThat(document.holders(it, "")).isEmpty());
   }
 
   @Test
