@@ -24,7 +24,7 @@ Going by chunk doesn't survive compaction. It needs a mark on each cell, and so 
 Signs that merge across files mended the second. But the prices `3.5` and `3.10` have the very cells of two releases, so any such guess answers one of them wrongly, and an append could change the type of stored cells.
 
 **Open.** Under any other name, `3.1` and `3.10` are one number, and no fix is possible, as that shows. A `version` with neither text nor a last zero, such as `3.9` and `3.11`, is still amounts.
-Sorting one node's distinct versions is refused.
+Sorting a node's or a group's distinct codes had [a bug of its own](versions-01-distinct-codes-sorted-as-text.md).
 
 **Cost.** The new refusals. Nothing was timed.
 

@@ -12,8 +12,11 @@ Making all computed strings text would have mended the first too, but `t = conca
 The evaluator had been written to agree with the first and third, and no grammar drew the second.
 
 **Second fix** (queries11/04, found by a model testing the first). Distinct values were all matched as text if `string` might have given any. A group or a distinct value now asks for text only if `string` gave all that it stands for.
-Where one node's own mixed strings are listed as distinct, or one is picked by `min` or `max`, all go by their instants.
+
+**Third fix.** Where one node's own mixed strings were listed as distinct, or one was picked by `min`, `max` or a position, all went by their instants. A group's distinct values went by their first row.
+A picked string now travels with a digit that tells whether `string` gave it (`Tagging`), and a listed one is looked up in a second set, of the strings that it didn't give. Of equal strings, one of another kind stands for all.
+A second value in the one set was considered, but would have counted such strings twice toward its limit. Only sequences that mix both kinds, on a document with timestamps, pay.
 
 **Cost.** Where a name may hold dates, `=` with words splits the text three times, and `=` with XML has one more case. Both may now be `MISLEADING_STRING`, as beside any string. Not timed.
 
-**Tests.** `instants.jsonl.xq`, `SeveralDocumentsTest.aTimestampMeansTheSameBesideXml`, and five questions in `strings.grammar`.
+**Tests.** `instants.jsonl.xq`, `SeveralDocumentsTest.aTimestampMeansTheSameBesideXml`, and eight questions in `strings.grammar`.

@@ -188,9 +188,8 @@ final class Flwors {
     if (source instanceof Value.Arranged distinct
         && distinct.kind() == Value.Arranged.Kind.DISTINCT
         && sortsByItem(each, clauses.get(1))
-        && Keys.sortAsSpelled(source)) {
-      Value ascending = DistinctValues.sorted(outer, distinct);
-      Value sorted = sort.keys().getFirst().descending() ? Tables.reverse(ascending) : ascending;
+        && (!source.isConstant() || Keys.sortAsSpelled(source))) {
+      Value sorted = DistinctValues.sorted(outer, distinct, sort.keys().getFirst().descending());
       List<Clause> rest = clauses.subList(2, clauses.size());
       return rest.isEmpty() && isItem(each, result)
           ? sorted

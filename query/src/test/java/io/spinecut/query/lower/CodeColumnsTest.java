@@ -159,6 +159,10 @@ class CodeColumnsTest {
           """
           sort(//v) ! string() ~ '' '2.7' '3.1' '3.9' '3.10' '3.10.1' '3.11' '10' 'N/A'
           sort(distinct-values(//v)) ~ '2.7' '3.1' '3.9' '3.10' '3.10.1' '3.11' '10' 'N/A'
+          /json/_[n = 1]/string-join(sort(distinct-values(../_[n < 5]/v)), ' ') ~ '3.1 3.9 3.10 3.11'
+          for $r in /json/_[n < 5] group by $k := $r/n > 0 return string-join(sort(distinct-values($r/v)), ' ') ~ '3.1 3.9 3.10 3.11'
+          for $r in /json/_[n < 5] group by $k := $r/n > 0 return (for $x in distinct-values($r/v) order by $x descending return $x)[1] ~ '3.11'
+          /json/(for $x in distinct-values(_[n < 5]/v) order by $x descending return $x) ~ '3.11' '3.10' '3.9' '3.1'
           for $r in /json/_[n < 5] order by $r/v descending return data($r/v) ~ '3.11' '3.10' '3.9' '3.1'
           for $r in /json/_[n < 5] group by $k := $r/v order by $k return $k ~ '3.1' '3.9' '3.10' '3.11'
           data(/json/_[n < 9][v > '3.9']/v) ~ '3.10' '3.11' '3.10.1' '10'
@@ -189,6 +193,23 @@ class CodeColumnsTest {
   void versionsNeedNoTenthToShowIt() throws IOException {
     var read = LocalSet.of(table(16, "version\n3.11\n3.9\n"));
     assertThat(run("data(sort(//version))", read)).isEqualTo("'3.9' '3.11'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "fee, 100/9/waived/20/9, 9 20 100 waived",
+    "version, 3.10.1/3.9.2/3.10.1/3.9.10, 3.9.2 3.9.10 3.10.1"
+  })
+  void distinctCodesSortLikeTheirCells(String name, String cells, String sorted)
+      throws IOException {
+    var read = LocalSet.of(table(16, name + "\n" + cells.replace('/', '\n')));
+    for (String query :
+        List.of(
+            "string-join(sort(distinct-values(//%s)), ' ')",
+            "/json/string-join(sort(distinct-values(_/%s)), ' ')",
+            "for $r in /json/_ group by $k := name($r) return string-join(sort(distinct-values($r/%s)), ' ')")) {
+      assertThat(run(query.formatted(name), read)).as(query).isEqualTo("'" + sorted + "'");
+    }
   }
 
   @Test

@@ -351,6 +351,8 @@ public final class Evaluator {
     String name = call.name();
     if (name.equals("distinct-values")) {
       strings.noteKeys(call, Values.atomize(arguments.getFirst()), false);
+    }
+    if (name.matches("distinct-values|min|max") && arguments.size() == 1) {
       arguments = List.of(strings.toBeMerged(arguments.getFirst()));
     }
     if (peaks != null && name.matches("string-join|distinct-values")) {

@@ -126,10 +126,9 @@ final class Borrowed {
   static Parted values(Context context, List<Each> fields) {
     List<Atom> values = fields.stream().map(each -> valueOf(context, each)).toList();
     Tagging tagging =
-        new Tagging(
-            values.size() == 1
-                ? values.getFirst()
-                : Keys.model(context, new Value.Items(List.copyOf(values), true)));
+        values.size() == 1
+            ? new Tagging(values.getFirst())
+            : Tagging.ofAll(context, new Value.Items(List.copyOf(values), true));
     ItemSet.Union union = new ItemSet.Union(Ordering.ASCENDING, 2, 0);
     List<Operator<Cells<ItemSet>>> sets = new ArrayList<>();
     for (int at = 0; at < fields.size(); at++) {

@@ -6,7 +6,6 @@ import io.spinecut.query.kernel.TextChange;
 import io.spinecut.query.kernel.Utf8;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Textual;
-import io.spinecut.query.operator.item.Datum;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.TextUse;
 import io.spinecut.query.physical.Constant;
@@ -55,16 +54,6 @@ final class ClockOrder {
             whole,
             new Text.Column(clocks, whole.tooLong(), whole.growth()));
     return new Textual(text, value.present(), true, value.types());
-  }
-
-  /** What a value in a set is sorted by. */
-  static Datum key(Datum value) {
-    Slice text = Slice.of(value.text());
-    if (!isTimestamp(text)) {
-      return value;
-    }
-    shorten(text);
-    return new Datum.Plain(value.type(), text.toString());
   }
 
   static boolean isTimestamp(Slice text) {

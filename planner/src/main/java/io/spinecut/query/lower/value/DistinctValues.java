@@ -13,6 +13,7 @@ import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.lower.value.Value.Parted;
 import io.spinecut.query.lower.value.Value.Row;
 import io.spinecut.query.lower.value.Value.Table;
+import io.spinecut.query.operator.item.Ordering;
 import io.spinecut.query.operator.order.ItemSet;
 import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.physical.Field;
@@ -101,37 +102,54 @@ public final class DistinctValues {
 
   /** The same along any path, for as many as a set holds. */
   static Value asParts(Context context, Value atoms) {
-    return valuesOn(sets(context, atoms).parts(context), context, atoms);
+    ItemSets sets = ItemSets.of(context, ItemSets.DISTINCT, atoms);
+    return valuesOn(checked(context, sets, atoms).parts(context), context, atoms);
   }
 
-  /** Each row's own distinct values, sorted. Only timestamps may not come in that order. */
-  public static Value sorted(Context context, Arranged distinct) {
-    if (!InstantKeys.areNeeded(distinct)) {
+  /** Each row's own distinct values, sorted. Only timestamps and codes may not come in order. */
+  public static Value sorted(Context context, Arranged distinct, boolean descending) {
+    if (Keys.sortAsSpelled(distinct)) {
       StringChecks.ofSortKey(context, distinct);
-      return distinct;
+      return descending ? Tables.reverse(distinct) : distinct;
     }
     Value atoms = distinct.items();
-    StringChecks.ofSortKey(context, InstantKeys.shownAmong(context, atoms));
+    StringChecks.ofSortKey(
+        context, CodeColumns.asOrdered(context, InstantKeys.shownAmong(context, atoms)));
     if (!(atoms instanceof Members members)) {
-      return valuesOn(sets(context, atoms).partsByClocks(context), context, atoms);
+      var union = new ItemSet.Union(Ordering.ASCENDING, 2, 0);
+      ItemSets sets = ItemSets.ofPairs(context, union, atoms, DistinctValues::sortKey);
+      return valuesOn(
+          checked(context, sets, atoms).partsByLastValues(context, descending), context, atoms);
     }
     return OwnOrder.sort(
         context,
         GroupMembers.distinct(context, members),
         (rows, item, _, keys) -> {
-          keys.add(SortKey.ascending(ClockOrder.key(rows, (Atom) item)));
+          keys.add(new SortKey(sortKey(rows, (Atom) item), descending, false));
           return item;
         });
   }
 
-  private static ItemSets sets(Context context, Value atoms) {
-    ItemSets sets =
-        ItemSets.of(context, ItemSets.DISTINCT, atoms).checked(context, "distinct-values", ADVICE);
+  private static Atom sortKey(Context rows, Atom value) {
+    return ClockOrder.key(rows, (Atom) CodeColumns.asOrdered(rows, value));
+  }
+
+  private static ItemSets checked(Context context, ItemSets all, Value atoms) {
+    ItemSets sets = all.checked(context, "distinct-values", ADVICE);
     return InstantKeys.areNeeded(atoms) ? InstantKeys.onceEach(sets, false) : sets;
   }
 
   private static Value valuesOn(PartRows rows, Context context, Value atoms) {
-    return new Parted(rows, Mask.ALL, rows.value(Keys.model(context, atoms)));
+    Parted values = new Parted(rows, Mask.ALL, rows.value(Keys.model(context, atoms)));
+    if (!(Origins.areMixed(atoms)
+        && values.body() instanceof Atom.Textual text
+        && !text.untyped())) {
+      return values;
+    }
+    // A set no longer tells where each value came from.
+    ItemSets others = ItemSets.of(context, ItemSets.DISTINCT, Origins.only(context, atoms, false));
+    ItemSets own = ItemSets.singletons(values.enter(context), ItemSets.DISTINCT, List.of(text));
+    return values.with(Origins.ofKey(text, own.meets(others.along(rows.toOwner()))));
   }
 
   /**

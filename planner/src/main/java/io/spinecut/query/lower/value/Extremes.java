@@ -43,7 +43,11 @@ public final class Extremes {
               any);
       case Textual text -> {
         Tables.Flat sorted =
-            new Tables.Flat(rows, List.of(new SortKey(text, greatest, false)), text);
+            new Tables.Flat(
+                rows,
+                SortKey.then(
+                    List.of(new SortKey(text, greatest, false)), Origins.othersFirst(text)),
+                text);
         Tagging tagging = new Tagging(text);
         var first =
             Rankings.first(sorted.part(List.of(Fields.key(rows, tagging.tagged(rows, text)))));

@@ -105,7 +105,10 @@ public final class InstantKeys {
   /** One of the wanted rows for each owner and value. The value is the last key. */
   static Mask isFirst(Context rows, List<Atom> keys) {
     if (!(mayVary(keys.getLast()) && keys.getLast() instanceof Textual value)) {
-      return Ordinal.isFirst(rows, keys);
+      List<SortKey> order = Origins.othersFirst(keys.getLast());
+      return order.isEmpty()
+          ? Ordinal.isFirst(rows, keys)
+          : Ordinal.of(rows, keys, order, false).equalTo(Amounts.ONE);
     }
     List<Atom> instants = new ArrayList<>(keys);
     instants.set(keys.size() - 1, key(value));

@@ -12,7 +12,6 @@ import io.spinecut.query.operator.scan.Carrying;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
 
 /**
@@ -38,6 +37,22 @@ public record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
     return new ItemSets(
         union,
         gather(context, atoms, union, (rows, field) -> union.singletons(rows, List.of(field))));
+  }
+
+  /** The same, each with a second value that is made of it. */
+  static ItemSets ofPairs(
+      Context context, ItemSet.Union union, Value atoms, BiFunction<Context, Atom, Atom> second) {
+    return new ItemSets(
+        union,
+        Sequences.total(
+            context,
+            atoms,
+            new Carried<>(union),
+            (inner, item) -> {
+              Atom atom = ((Atom) item).here();
+              Context rows = inner.where(atom.present());
+              return singletons(rows, union, List.of(atom, second.apply(rows, atom))).cells();
+            }));
   }
 
   /** Totals the sets of one value each that are made of an atomized sequence. */
@@ -72,22 +87,13 @@ public record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
   /** The least or greatest of an atomized sequence. NaN is the least. */
   static Atom extreme(Context context, Value atoms, boolean greatest) {
     Ordering order = new Ordering(List.of(new Ordering.Direction(greatest, false)));
-    Tagging tagging = new Tagging(Keys.model(context, atoms));
+    Tagging tagging = Tagging.ofAll(context, atoms);
     if (tagging.keysAreFaithful()) {
       return of(context, new ItemSet.Union(order, 1, 1), atoms).first(tagging.model());
     }
     ItemSet.Union union = new ItemSet.Union(order, 2, 1);
-    var best =
-        Sequences.total(
-            context,
-            atoms,
-            new Carried<>(union),
-            (inner, item) -> {
-              Atom atom = ((Atom) item).here();
-              Context rows = inner.where(atom.present());
-              return singletons(rows, union, List.of(atom, tagging.tagged(rows, atom))).cells();
-            });
-    return tagging.untagged(new ItemSets(union, best).first(tagging.taggedModel()));
+    ItemSets best = ofPairs(context, union, atoms, tagging::tagged);
+    return tagging.untagged(best.first(tagging.taggedModel()));
   }
 
   /** Each start's union of the sets on its targets. */
@@ -135,18 +141,18 @@ public record ItemSets(ItemSet.Union union, Operator<Cells<ItemSet>> cells) {
         Carrying.map("items", wanted, set -> set.items().stream().map(List::getLast).toList()));
   }
 
-  /** The same, with timestamps in the order of their clocks. */
-  PartRows partsByClocks(Context context) {
+  /** A part for the first value of each item, in the order of their last values. */
+  PartRows partsByLastValues(Context context, boolean descending) {
+    var direction = new Ordering.Direction(descending, false);
     return PartRows.of(
         context,
         Carrying.map(
-            "items by clocks",
+            "items by last values " + direction,
             Carrying.where(context.wanted().operator(), cells),
             set ->
                 set.items().stream()
-                    .map(it -> Map.entry(ClockOrder.key(it.getLast()), it.getLast()))
-                    .sorted(Map.Entry.comparingByKey())
-                    .map(Map.Entry::getValue)
+                    .sorted((one, other) -> direction.compare(one.getLast(), other.getLast()))
+                    .map(List::getFirst)
                     .toList()));
   }
 

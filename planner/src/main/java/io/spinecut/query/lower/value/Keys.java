@@ -109,7 +109,7 @@ public final class Keys {
   /** Whether distinct values are to be sorted in the order in which they come. */
   public static boolean sortAsSpelled(Value distinct) {
     StringFacts strings = StringFacts.among(distinct);
-    return !distinct.isConstant() || !(strings.forms().mayMixLayouts() || strings.mayBeAmounts());
+    return !(strings.forms().mayMixLayouts() || strings.mayBeAmounts() || strings.areNumberings());
   }
 
   private static Textual asJson(Context context, Atom atom) {

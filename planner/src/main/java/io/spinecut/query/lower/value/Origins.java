@@ -7,6 +7,7 @@ import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Atom.Remote;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.tree.StringKind;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -79,6 +80,13 @@ public record Origins(Mask ofString, Mask ofMatch) {
   /** A key that stands for several texts asks for text unless another kind is among them. */
   static Textual ofKey(Textual key, Mask hasOthers) {
     return key.from(new Origins(hasOthers.not(), Mask.NONE));
+  }
+
+  /** An order of equal atoms, in which the first stands for them all. */
+  static List<SortKey> othersFirst(Atom atom) {
+    return atom instanceof Textual text && areMixed(text)
+        ? List.of(SortKey.ascending(Atom.Truth.of(text.types().origins().ofString)))
+        : List.of();
   }
 
   static boolean hasMatches(Value items) {

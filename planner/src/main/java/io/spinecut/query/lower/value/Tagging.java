@@ -1,26 +1,44 @@
 package io.spinecut.query.lower.value;
 
+import io.spinecut.query.column.Texts;
 import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.operator.scalar.Strings;
+import io.spinecut.query.physical.Operator;
 import io.spinecut.tree.JsonType;
 import java.util.List;
 
 /**
  * Lets a JSON value travel as one string, with its spelling and its type. Where it may have several
- * types, the string starts with a digit that tells which. Other atoms travel as they are.
+ * types, the string starts with a digit that tells which. One before that tells whether {@code
+ * string} gave it, if that varies. Other atoms travel as they are.
  *
  * @param model a value with every type that those to be carried may have
  */
-record Tagging(Atom model) {
+record Tagging(Atom model, boolean hasMixedOrigins) {
+  /** It sorts first, so that of two equal strings the one that doesn't ask for text is kept. */
+  private static final String OF_OTHERS = "0";
+
+  private static final String OF_STRING = "1";
+
   Tagging {
     model = model.here();
+  }
+
+  Tagging(Atom model) {
+    this(model, Origins.areMixed(model));
+  }
+
+  /** For any item of an atomized sequence of one type. */
+  static Tagging ofAll(Context context, Value atoms) {
+    return new Tagging(Keys.model(context, atoms), Origins.areMixed(atoms));
   }
 
   /** Whether a value that is made a key comes back as it was. */
   boolean keysAreFaithful() {
     return !(model instanceof Textual text)
-        || (text.types().possible().size() == 1
+        || (!hasMixedOrigins
+            && text.types().possible().size() == 1
             && text.types().mayBe(JsonType.NONE, JsonType.STRING, JsonType.BOOLEAN));
   }
 
@@ -40,6 +58,15 @@ record Tagging(Atom model) {
       }
       text = DerivedTexts.join(context, List.of(Textual.of(tags), value), Text.of(""));
     }
+    if (hasMixedOrigins) {
+      Text origin =
+          Text.choose(value.types().origins().ofString(), Text.of(OF_STRING), Text.of(OF_OTHERS));
+      text =
+          DerivedTexts.join(
+              context,
+              List.of(Textual.of(origin), Textual.of(text).where(value.present())),
+              Text.of(""));
+    }
     return new Textual(text, value.present(), value.untyped());
   }
 
@@ -55,20 +82,31 @@ record Tagging(Atom model) {
       return carried;
     }
     var whole = value.text().column().operator();
-    var rest =
-        Strings.map(
-            "drop the type",
-            whole,
-            text -> text.set(text.bytes(), Math.min(text.start() + 1, text.end()), text.end()));
+    var typed = hasMixedOrigins ? withoutTag(whole) : whole;
+    Origins origins = like.types().origins().gathered();
     return new Textual(
-        isMixed() ? value.text().derived(rest) : value.text(),
+        isMixed()
+            ? value.text().derived(withoutTag(typed))
+            : hasMixedOrigins ? value.text().derived(typed) : value.text(),
         value.present(),
         like.untyped(),
-        JsonTypes.of(
-                like.types().possible(),
-                type -> Mask.of(Strings.startsWith(whole, Strings.constant(tag(type)))))
+        JsonTypes.of(like.types().possible(), type -> startsWith(typed, tag(type)))
             .having(like.types().strings())
-            .from(like.types().origins().gathered()));
+            .from(
+                hasMixedOrigins
+                    ? new Origins(startsWith(whole, OF_STRING), origins.ofMatch())
+                    : origins));
+  }
+
+  private static Operator<Texts> withoutTag(Operator<Texts> tagged) {
+    return Strings.map(
+        "drop the type",
+        tagged,
+        text -> text.set(text.bytes(), Math.min(text.start() + 1, text.end()), text.end()));
+  }
+
+  private static Mask startsWith(Operator<Texts> tagged, String tag) {
+    return Mask.of(Strings.startsWith(tagged, Strings.constant(tag)));
   }
 
   private static String tag(JsonType type) {
