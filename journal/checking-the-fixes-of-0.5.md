@@ -27,7 +27,24 @@ Commit 6ac7151b was timed in the same way, with `bench reuse --size 100MB --seed
 | median append of lines, ms | 685, 429, 427 | 757, 486, 588 | 1.11, 1.13, 1.38 |
 | median append anywhere, ms | 325, 344, 342 | 327, 385, 396 | 1.01, 1.12, 1.16 |
 
-Not timed: a busy hour, reading CSV and Parquet, `--into`, the extra pass for grouping timestamps, `math:pow` and `path()`.
+Commit cc76145c ran three things at once: `bench busy-hour --size 200MB --seconds 45 --seed 7` on 16 cores, the same `bench appends` on 8, and commands on a table on 8.
+That table is a CSV file of two million rows, half of which share one key. The commands' times include the command line's start, and their answers weren't checked. The queries' figures are those of a second asking.
+
+| Figure, in ms | 0.4.0 | 0.5.0 |
+|---|---|---|
+| busy hour, median wait | 37.9, 37.5, 39.6 | 43.8, 39.5, 37.3 |
+| busy hour, p99 | 136, 118, 149 | 126, 129, 135 |
+| median append of lines | 1,541, 1,431, 1,658 | 1,762, 1,587, 1,588 |
+| median append anywhere | 276, 278, 272 | 366, 333, 333 |
+| ingest of the CSV file | 15,155, 13,250, 14,715 | 11,456, 15,296, 13,328 |
+| ingest of it as Parquet | 15,458, 15,079, 16,972 | 22,291, 17,181, 16,262 |
+| `--into` of half its rows | 2,795, 6,607, 7,571 | 9,709, 6,504, 7,594 |
+| a sum over a join on the shared key | 471, 468, 382 | 816, 902, 772 |
+| words of that join's pairs | 571, 981, 790 | 1,507, 923, 853 |
+| `serialize` of each row | 808, 1,286, 1,246 | 1,222, 1,157, 1,030 |
+
+Two costs are beyond the noise: a small append takes 55 to 90 ms more, and the join on a hot key nearly twice as long. Neither was traced to one fix.
+Not timed: the extra pass for grouping timestamps, `math:pow` and `path()`.
 
 ## What testing found
 
