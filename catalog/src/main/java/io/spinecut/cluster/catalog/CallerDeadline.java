@@ -23,6 +23,11 @@ public final class CallerDeadline {
     return ScopedValue.where(NANOS, Optional.empty()).call(work::get);
   }
 
+  /** Whether this thread's next call could outlast its deadline. */
+  public static boolean isNear() {
+    return patience().filter(it -> it.toNanos() == LEAST_NANOS).isPresent();
+  }
+
   /** How long this thread's next call may take, if it has a deadline. */
   static Optional<Duration> patience() {
     return NANOS

@@ -267,6 +267,10 @@ final class Admission {
     return change(() -> askedBy(userWithRoomFor(name, 0)));
   }
 
+  boolean isOverloaded() {
+    return change(pressure::isOverloaded);
+  }
+
   synchronized int running() {
     return running;
   }

@@ -6,12 +6,13 @@ import io.spinecut.query.Query;
 import io.spinecut.query.syntax.Parameters;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Parses and plans queries, a few at a time, on platform threads. Nothing preempts a virtual
@@ -31,35 +32,58 @@ final class Planning {
     this.threads = threads;
   }
 
-  /** {@code check} is polled until the query's turn, and throws if that is no longer wanted. */
+  /**
+   * {@code check} is polled until the plan is there, and throws if that is no longer wanted. A plan
+   * that has begun goes on, and keeps its turn.
+   */
   Query plan(String user, String text, Parameters parameters, Runnable check) {
     Semaphore own = byUser.computeIfAbsent(user, _ -> new Semaphore(atOnce - atOnce / 4, true));
-    return inTurn(own, check, () -> inTurn(all, check, () -> parse(text, parameters)));
-  }
-
-  private Query parse(String text, Parameters parameters) {
     try {
-      return CompletableFuture.supplyAsync(() -> Query.parse(text, parameters), threads).join();
-    } catch (CompletionException e) {
-      throw RpcErrors.fromStatus(e);
-    } catch (RejectedExecutionException e) {
-      throw QueryService.shuttingDown();
-    }
-  }
-
-  private static Query inTurn(Semaphore line, Runnable check, Supplier<Query> work) {
-    try {
-      do {
-        check.run();
-      } while (!line.tryAcquire(POLL_MILLIS, TimeUnit.MILLISECONDS));
+      awaitTurn(own, check);
+      try {
+        awaitTurn(all, check);
+      } catch (RuntimeException | InterruptedException e) {
+        own.release();
+        throw e;
+      }
+      return await(parse(text, parameters, own), check);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw QueryService.shuttingDown();
     }
+  }
+
+  /** It gives back both turns when it ends. */
+  private Future<Query> parse(String text, Parameters parameters, Semaphore own) {
+    CompletableFuture<Query> plan;
     try {
-      return work.get();
-    } finally {
-      line.release();
+      plan = CompletableFuture.supplyAsync(() -> Query.parse(text, parameters), threads);
+    } catch (RejectedExecutionException e) {
+      plan = CompletableFuture.failedFuture(QueryService.shuttingDown());
+    } catch (OutOfMemoryError noThread) {
+      plan = CompletableFuture.failedFuture(noThread);
+    }
+    return plan.whenComplete((_, _) -> {
+      all.release();
+      own.release();
+    });
+  }
+
+  private static void awaitTurn(Semaphore line, Runnable check) throws InterruptedException {
+    do {
+      check.run();
+    } while (!line.tryAcquire(POLL_MILLIS, TimeUnit.MILLISECONDS));
+  }
+
+  private static Query await(Future<Query> plan, Runnable check) throws InterruptedException {
+    while (true) {
+      try {
+        return plan.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException e) {
+        check.run();
+      } catch (ExecutionException e) {
+        throw RpcErrors.fromStatus(e);
+      }
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.queries;
 
+import io.spinecut.cluster.catalog.CallerDeadline;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Version;
@@ -323,6 +324,7 @@ public final class QueryService implements AutoCloseable {
             : Evaluation.Shortcut.NONE;
     start.shortcut = holdsRows ? leases.holdingForRows(asked.getUser(), reusing) : reusing;
     start.awaitTurn(start.leftOf(Collections.min(List.of(LONGEST_UNPINNED, timeout, wait))));
+    checkWanted(start.ticket);
     Duration patience = Collections.min(List.of(Speculation.LONGEST, timeout, wait));
     Speculation.Early early =
         speculation
@@ -357,7 +359,7 @@ public final class QueryService implements AutoCloseable {
     Query query;
     try {
       query =
-          planning.plan(key.user(), asked.getText(), Outcomes.parameters(asked), ticket::checkKept);
+          planning.plan(key.user(), asked.getText(), Outcomes.parameters(asked), () -> checkWanted(ticket));
     } catch (RuntimeException | Error e) {
       admission.leave(ticket, Work.NONE.unfinished());
       SpinecutException refusal = RpcErrors.fromStatus(e);
@@ -371,7 +373,19 @@ public final class QueryService implements AutoCloseable {
           .orElseThrow(() -> refusal);
     }
     try (Start start = new Start(key, asked, query, ticket, nanos)) {
+      checkWanted(ticket);
       return run.apply(start);
+    }
+  }
+
+  /**
+   * Throws if a query that has yet to be pinned has lost its place. Under overload it also throws
+   * once the pin could take it past its caller's deadline, since a late reply may find him gone.
+   */
+  private void checkWanted(Admission.Ticket ticket) {
+    ticket.checkKept();
+    if (CallerDeadline.isNear() && admission.isOverloaded()) {
+      throw Admission.full("queries waiting");
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -46,5 +47,32 @@ class PlanningTest {
     begun.take().run();
     assertThat(other.join().givesScalar()).isTrue();
     slow.forEach(Runnable::run);
+  }
+
+  @Test
+  void oneThatIsShedWhileItIsPlannedHearsSoButKeepsItsThread() throws InterruptedException {
+    List<Runnable> slow = new ArrayList<>();
+    while (slow.size() < 3) {
+      AtomicBoolean shed = new AtomicBoolean();
+      var planned = plan("ada", () -> refuseIf(shed.get()));
+      slow.add(begun.take());
+      shed.set(true);
+      assertThatThrownBy(planned::get).hasMessageContaining("too many queries");
+    }
+    AtomicInteger polls = new AtomicInteger();
+    assertThatThrownBy(plan("ada", () -> refuseIf(polls.incrementAndGet() > 2))::get)
+        .hasMessageContaining("too many queries");
+    assertThat(begun).isEmpty();
+
+    slow.forEach(Runnable::run);
+    var next = plan("ada", () -> {});
+    begun.take().run();
+    assertThat(next.join().givesScalar()).isTrue();
+  }
+
+  private static void refuseIf(boolean isShed) {
+    if (isShed) {
+      throw Admission.full("queries");
+    }
   }
 }
