@@ -359,7 +359,8 @@ public final class QueryService implements AutoCloseable {
     Query query;
     try {
       query =
-          planning.plan(key.user(), asked.getText(), Outcomes.parameters(asked), () -> checkWanted(ticket));
+          planning.plan(
+              key.user(), asked.getText(), Outcomes.parameters(asked), () -> checkWanted(ticket));
     } catch (RuntimeException | Error e) {
       admission.leave(ticket, Work.NONE.unfinished());
       SpinecutException refusal = RpcErrors.fromStatus(e);
@@ -524,7 +525,8 @@ public final class QueryService implements AutoCloseable {
   private void resume(Execution execution) {
     leases.renew(execution);
     if (execution.key.storing() instanceof Storing storing && storing.isDone(execution.entry)) {
-      executions.end(execution, () -> Outcomes.shown(execution.entry));
+      executions.end(
+          execution, () -> Outcomes.shown(execution.entry, QueryOutcome.getDefaultInstance()));
     }
     start(execution);
   }

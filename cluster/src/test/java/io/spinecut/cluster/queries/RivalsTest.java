@@ -163,7 +163,8 @@ class RivalsTest {
 
   @Test
   void rowsThatTheFirstHasStoredAreNotStoredAgain() throws Exception {
-    QueryEntry entry = answered();
+    // A download passes its entry on without the first page.
+    QueryEntry entry = answered().toBuilder().clearAnswer().build();
     var view = new CatalogView(catalog);
     view.refresh();
     var storing = new Storing(new StoredResults(catalog, view, channels::get), true);
