@@ -6,12 +6,13 @@
 
 **Fix.** An upload that 0.4.0 began is also compared by the old digest, if every file has a length. The files of libs/04 had none, and those stay refused.
 
-**Another query** with the same tag and length then got the first one's version (libs/04). If only the old digest matches and the files have at most 64 MiB, they are now fetched again and compared by checksum. An open upload starts over.
+**Another query** with the same tag and length then got the first one's version (libs/04). So such files are fetched again and compared by checksum, and an open upload starts over.
 
-**Cost.** That download. A table that now converts differently gets `SOURCE_CHANGED`, which names the stored version.
+At first that took place within the beginning, and so only for up to 64 MiB, and only if the new URL had a query. But the first URL may have had one, whatever the second has.
+Now every repeat of an old ID for `https://` files is compared. The beginning returns an upload of its own, which the client watches and resumes as any other, and which never commits. An `s3://` URL has no query.
 
-**Still open.** Larger files, whose download would outlast the client's wait for a beginning, and a URL that has lost its query. To catch that, every repeat of an old ID would have to fetch everything.
+**Cost.** That download, at each repeat. A table that now converts differently gets `SOURCE_CHANGED`, which names the stored version.
 
-**Test.** `RepeatedFetchTest.anIdThatTheLastReleaseBeganStillTakesItsUrl` and the two after it, of which the last is expected to fail.
+**Test.** `RepeatedFetchTest.anIdThatTheLastReleaseBeganStillTakesItsUrl` and the four after it.
 
 A model testing the upgrade found it too, as storage9/04.

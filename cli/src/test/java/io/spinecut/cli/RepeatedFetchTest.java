@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpsServer;
 import io.spinecut.client.ApiException;
 import io.spinecut.client.Request;
 import io.spinecut.client.SpinecutClient;
+import io.spinecut.cluster.catalog.proto.Upload.State;
 import io.spinecut.cluster.ingest.proto.SourceDescription;
 import io.spinecut.cluster.remote.RemoteSettings;
 import io.spinecut.cluster.storage.Envelope;
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fetch is sent again under its ID, while its source changes or goes. */
 final class RepeatedFetchTest {
@@ -41,6 +41,7 @@ final class RepeatedFetchTest {
   private final String url;
   private volatile CompletableFuture<Boolean> mayServe = CompletableFuture.completedFuture(true);
   private boolean appends;
+  private volatile byte[] padding = {};
   private volatile int status = 200;
   private volatile String tag = "first";
 
@@ -64,9 +65,10 @@ final class RepeatedFetchTest {
     mayServe.join();
     try (exchange) {
       exchange.getResponseHeaders().add("ETag", '"' + tag + '"');
-      exchange.sendResponseHeaders(status, ROWS.length);
+      exchange.sendResponseHeaders(status, ROWS.length + padding.length);
       boolean isSecond = "day=2".equals(exchange.getRequestURI().getQuery());
       exchange.getResponseBody().write(isSecond ? SECOND_DAY : ROWS);
+      exchange.getResponseBody().write(padding);
     }
   }
 
@@ -201,10 +203,34 @@ final class RepeatedFetchTest {
   }
 
   @Test
-  @ExpectedToFail("libs/04: nothing shows that the first URL had a query")
   void soTheyDoForAUrlWithoutAQuery() {
     client.call(fetch("?day=2").header("Spinecut-Upload", beginAsTheLastRelease()));
     assertThat(refusal(fetch(""))).contains("SOURCE_CHANGED");
+  }
+
+  @Test
+  void andForALargeFileWhoseComparisonAClientWatches() {
+    padding = (" ".repeat(1_023) + "\n").repeat(65 << 10).getBytes(UTF_8);
+    client.call(fetch("?day=2").header("Spinecut-Upload", beginAsTheLastRelease()));
+
+    String watched = begin();
+    assertThat(client.call(new Request("GET", "uploads", watched)).number("totalBytes"))
+        .isEqualTo(ROWS.length + padding.length);
+    assertThat(refusal(fetch("").header("Spinecut-Upload", watched)))
+        .contains("SOURCE_CHANGED", "made version 1");
+  }
+
+  @Test
+  void aComparisonCanBeRepeatedAndLeavesNoUploadOpen() {
+    client.call(fetch("").header("Spinecut-Upload", beginAsTheLastRelease()));
+    String watched = begin();
+    for (int copy = 0; copy < 2; copy++) {
+      assertThat(client.call(fetch("").header("Spinecut-Upload", watched)).number("version"))
+          .isOne();
+    }
+    assertThat(rig.catalog.upload(watched).orElseThrow().getState()).isEqualTo(State.ABORTED);
+    rig.catalog.removeDocument("d");
+    assertThat(refusal(fetch("").header("Spinecut-Upload", watched))).contains("has been removed");
   }
 
   /** That left the query out of its digest of the listing, and had none of the order. */

@@ -54,6 +54,10 @@ public final class Delivery {
     return new Delivery(Optional.of(id), lateSince, hasLeft, stores);
   }
 
+  Delivery namingNone() {
+    return new Delivery(Optional.empty(), lateSince, hasLeft, stores);
+  }
+
   boolean hasLeft() {
     return hasLeft.getAsBoolean();
   }

@@ -7,6 +7,7 @@ import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.ingest.proto.FetchProgress;
 import io.spinecut.cluster.ingest.proto.FetchReply;
 import io.spinecut.cluster.ingest.proto.FetchRequest;
@@ -34,7 +35,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -63,8 +63,8 @@ public final class Fetches {
   private static final int LIST_TRIES = 4;
   private static final Duration CUT_OFF = Duration.ofMinutes(2);
 
-  /** Up to this length, two files may well have the same by chance, and are quick to read. */
-  private static final long MOST_COMPARED_BYTES = 64 << 20;
+  /** It begins the listing's digest of an upload that is only compared with a version. */
+  private static final String COMPARISON = "comparison-";
 
   /** In place of a listing's digest, for an upload that is begun only to be refused. */
   static final String UNLISTED = "unlisted";
@@ -132,16 +132,24 @@ public final class Fetches {
           sources.stream().map(UnsignedUrl::of));
     }
 
+    Order with(Uploads.Request other) {
+      return new Order(other, tokenDocuments, sources, format, skipBadLines, dtd, onListed);
+    }
+
     Reading reading(Listing listing) {
       return new Reading(
           format.orElseGet(() -> InputFormat.ofFileNames(listing.names())), skipBadLines);
     }
   }
 
-  /** An order's upload. If that has committed, there may be no files. */
-  private record Opened(Upload record, Listing listing) {
+  /**
+   * An order's upload. If that has committed, there may be no files.
+   *
+   * @param comparison present if its version is the answer only once the files prove to be its own
+   */
+  private record Opened(Upload record, Listing listing, Optional<Upload> comparison) {
     Opened(Upload committed) {
-      this(committed, new Listing(List.of(), false));
+      this(committed, new Listing(List.of(), false), Optional.empty());
     }
   }
 
@@ -216,8 +224,8 @@ public final class Fetches {
 
   /** Opens the upload with the order's key, or finds it again, so that a client can watch it. */
   public UploadStatus begin(Order order) {
-    Opened opened = open(order);
-    Upload record = opened.record;
+    Opened opened = open(namingNoComparison(order));
+    Upload record = opened.comparison.orElse(opened.record);
     if (!record.hasVersion() && record.getAttempt() == 1) {
       var nothingYet = FetchProgress.newBuilder().setTotalBytes(opened.listing.bytes()).build();
       upload(record).saveProgress(PROGRESS_PART, nothingYet);
@@ -249,7 +257,21 @@ public final class Fetches {
       }
       return new Opened(refuseUnlisted(order, e));
     }
-    return new Opened(open(order, listing, reading), listing);
+    Upload record = open(order, listing, reading);
+    boolean isInDoubt =
+        record.hasVersion()
+            && mayHaveHadOtherUrls(order, listing, record)
+            && VersionInfo.of(record.getVersion()).sourceChecksum().isPresent();
+    return new Opened(
+        record,
+        listing,
+        isInDoubt ? Optional.of(openComparison(order, listing, record)) : Optional.empty());
+  }
+
+  private boolean mayHaveHadOtherUrls(Order order, Listing listing, Upload record) {
+    return upload(record).order().isEmpty()
+        && order.request.delivery().upload().isEmpty()
+        && listing.files.stream().anyMatch(it -> !it.getUrl().startsWith("s3:"));
   }
 
   private Upload open(Order order, Listing listing, Reading reading) {
@@ -258,16 +280,9 @@ public final class Fetches {
     Upload record = uploads.openFetched(request, order.dtd, order.digest(), digest);
     OpenUpload upload = upload(record);
     if (listing.began(upload, reading)) {
-      boolean mayBeOther =
-          !upload.listing().equals(digest)
-              && request.delivery().upload().isEmpty()
-              && listing.bytes() <= MOST_COMPARED_BYTES;
-      if (mayBeOther && !record.hasVersion()) {
+      if (!record.hasVersion() && mayHaveHadOtherUrls(order, listing, record)) {
         upload.refuseAll(Uploads.closed());
         return open(order, listing, reading);
-      }
-      if (mayBeOther && !isSource(order, listing, record.getVersion())) {
-        throw Uploads.usedOtherwise(record, "from other bytes");
       }
       if (!record.hasVersion() && record.getAttempt() > 1) {
         resume(order, record);
@@ -295,30 +310,61 @@ public final class Fetches {
         record, "with other sources or options, or its files have changed since");
   }
 
-  /** Fetches the files for an upload that never commits, to compare them with a version's. */
-  private boolean isSource(Order order, Listing listing, Version version) {
+  /**
+   * Release 0.4.0 left queries out of its digest, so a URL may have had another. The upload that
+   * this returns never commits. It takes the files, to compare them with the version's.
+   */
+  private Upload openComparison(Order order, Listing listing, Upload committed) {
     Reading reading = order.reading(listing);
-    var keyless =
+    String digest = COMPARISON + digest(committed.getId(), Stream.of(listing.digest(reading)));
+    var request =
         new Uploads.Request(
             order.request.user(),
             order.request.document(),
-            "",
+            "r" + services.peers().view().position().epoch() + "-" + digest,
             OptionalLong.empty(),
             reading.stored(),
             listing.textBytes());
-    OpenUpload trial =
-        upload(uploads.openFetched(keyless, order.dtd, order.digest(), listing.digest(reading)));
+    return uploads.openFetched(request, order.dtd, order.digest(), digest);
+  }
+
+  /** A client names the upload that its beginning gave it, and a comparison is not its key's. */
+  private Order namingNoComparison(Order order) {
+    Delivery delivery = order.request.delivery();
+    return delivery
+        .upload()
+        .flatMap(services.peers().catalog()::upload)
+        .filter(it -> it.getUser().equals(order.request.user()))
+        .filter(it -> it.getDocument().equals(order.request.document()))
+        .filter(it -> upload(it).listing().startsWith(COMPARISON))
+        .map(_ -> order.with(order.request.withDelivery(delivery.namingNone())))
+        .orElse(order);
+  }
+
+  private void compare(Order order, Listing listing, OpenUpload comparison, Upload committed) {
+    boolean isSame;
     try {
-      OptionalInt stored = VersionInfo.of(version).sourceChecksum();
-      return stored.isEmpty()
-          || stored.equals(read(order, listing, trial, (work, _) -> work.checksum()));
+      isSame =
+          VersionInfo.of(committed.getVersion())
+              .sourceChecksum()
+              .equals(read(order, listing, comparison, (work, _) -> work.checksum()));
     } catch (SpinecutException e) {
+      if (e.retryable() || RESUMABLE.contains(e.code())) {
+        throw e;
+      }
+      comparison.refuseAll(Uploads.closed());
+      if (e.code().equals("UPLOAD_CLOSED")) {
+        throw SpinecutException.unavailable(
+            Refusals.OVERTAKEN, "Another request has ended the comparison with this ID's version.");
+      }
       if (e.kind() != SpinecutException.Kind.INVALID) {
         throw e;
       }
-      return false;
-    } finally {
-      trial.abort();
+      isSame = false;
+    }
+    comparison.refuseAll(Uploads.closed());
+    if (!isSame) {
+      throw Uploads.usedOtherwise(committed, "from other bytes");
     }
   }
 
@@ -403,9 +449,11 @@ public final class Fetches {
   }
 
   /** Fetches what isn't saved yet, and returns once the version is on three machines. */
-  public Version fetch(Order order) {
+  public Version fetch(Order asked) {
+    Order order = namingNoComparison(asked);
     Opened opened = open(order);
     Upload record = opened.record;
+    opened.comparison.ifPresent(it -> compare(order, opened.listing, upload(it), record));
     if (record.hasVersion()) {
       return uploads.status(record.getUser(), record.getId()).version().orElseThrow();
     }

@@ -95,6 +95,10 @@ public final class Uploads {
       this(user, document, key, ifMatch, format, sizeHint, Optional.empty());
     }
 
+    Request withDelivery(Delivery other) {
+      return new Request(user, document, key, ifMatch, format, sizeHint, under, other);
+    }
+
     Request withSource(Format newFormat, long bytes) {
       return new Request(user, document, key, ifMatch, newFormat, bytes, under, delivery);
     }
