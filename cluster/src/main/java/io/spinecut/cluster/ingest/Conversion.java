@@ -288,7 +288,8 @@ final class Conversion {
   private void advance(int chunks) {
     converted.addAndGet(chunks);
     if (stopped.getAsBoolean()) {
-      throw SpinecutException.unavailable("CONVERSION_STOPPED", "another node goes on with it");
+      throw SpinecutException.unavailable(
+          "CONVERSION_STOPPED", "its turn or its node's lease has ended");
     }
     long now = peers.concurrency().nanoTime();
     long last = notedNanos.get();

@@ -8,6 +8,7 @@ import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemberStates;
 import io.spinecut.cluster.ingest.RepackedChunks.Aim;
+import io.spinecut.cluster.ingest.RepackedChunks.Bound;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Concurrency.Pending;
 import io.spinecut.cluster.storage.Manifests;
@@ -25,7 +26,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,16 +47,7 @@ public final class Conversions implements AutoCloseable {
   /** The longest rest, in healing intervals. It doubles after each pass that only fails. */
   private static final int LONGEST_REST = 8;
 
-  /** After so many passes that find a newer version, a document's appends are made to pause. */
-  private static final int BUSY_PASSES = 6;
-
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(10);
-
-  /** How much longer appends are left alone after a pause that was too short. */
-  private static final int PASSES_AFTER_OVERRUN = 120;
-
-  /** How much source each worker writes again in such a pause. */
-  private static final long PAUSE_BYTES = 16 << 20;
 
   private final String node;
   private final Services services;
@@ -70,7 +64,7 @@ public final class Conversions implements AutoCloseable {
   private volatile List<Long> settledAt = List.of();
 
   /** Where a forgotten switch can be. Workers that joined after a backup register in their time. */
-  private record Scope(long epoch, Set<Long> disks) {}
+  private record Scope(long epoch, boolean isFormat6, Set<Long> disks) {}
 
   /** The last in which this node has looked for every forgotten switch. */
   private volatile @Nullable Scope searched;
@@ -84,8 +78,8 @@ public final class Conversions implements AutoCloseable {
   /** The latest versions that are known not to be worth compacting to some aim. */
   private final Map<String, Aim> compact = new ConcurrentHashMap<>();
 
-  /** By document, the passes that have found a newer version since one was compact. */
-  private final Map<String, Integer> busyPasses = new ConcurrentHashMap<>();
+  /** By name. */
+  private final Map<String, BusyDocument> busy = new ConcurrentHashMap<>();
 
   Conversions(String node, Services services, Manifests manifests) {
     this.node = node;
@@ -124,6 +118,7 @@ public final class Conversions implements AutoCloseable {
     long epoch = peers.view().position().epoch();
     return new Scope(
         epoch,
+        peers.view().isFormat6(),
         epoch == 0
             ? Set.of()
             : Set.copyOf(
@@ -190,8 +185,7 @@ public final class Conversions implements AutoCloseable {
       }
       wereLatest = documents.keySet();
       compact.keySet().retainAll(wereLatest);
-      busyPasses
-          .keySet()
+      busy.keySet()
           .retainAll(
               documents.values().stream().map(Document::getName).collect(Collectors.toSet()));
     }
@@ -297,31 +291,39 @@ public final class Conversions implements AutoCloseable {
       attempt(
           placement,
           () -> {
-            Optional<RepackedChunks> plan = plan(placement, aim, Long.MAX_VALUE);
+            Optional<RepackedChunks> plan = plan(placement, aim, Bound.WIDEST);
             if (plan.isPresent() && !isDue && !plan.get().changesAnything()) {
               compact.put(upload, aim);
               return false;
             }
-            return plan.filter(chunks -> write(placement, chunks)).isPresent();
+            try {
+              return plan.filter(chunks -> write(placement, chunks)).isPresent();
+            } finally {
+              if (plan.isPresent() && document != null && hasNewerVersion(document)) {
+                // The next pause is likely to be too short as well.
+                busy(document).hurry();
+              }
+            }
           });
+    }
+
+    private boolean hasNewerVersion(Document document) {
+      return latest(document).getNumber() > document.getLatest().getNumber();
     }
 
     /** Takes a turn among a busy document's appends, if its last version was worth one. */
     private void compactIfNeverIdle(Document document) {
-      String name = document.getName();
       String upload = document.getLatest().getUploadId();
       if (compact.containsKey(upload) || awaitsOperator(document)) {
-        busyPasses.remove(name);
-      } else if (!wereLatest.contains(upload)
-          && busyPasses.merge(name, 1, Integer::sum) >= BUSY_PASSES) {
-        busyPasses.remove(name);
-        compactable(upload)
-            .ifPresent(it ->
-                attempt(
-                    it,
-                    () ->
-                        shortPlan(it, aim(document)).isPresent()
-                            && compactInTurn(name, aim(document))));
+        Optional.ofNullable(busy.get(document.getName())).ifPresent(BusyDocument::countAnew);
+        return;
+      }
+      if (!wereLatest.contains(upload)) {
+        busy(document).noteNewerVersion();
+      }
+      if (busy.get(document.getName()) instanceof BusyDocument state && state.isDue()) {
+        state.countAnew();
+        attempt(upload, () -> isWorthATurn(document) && compactInTurn(document));
       }
     }
 
@@ -330,21 +332,17 @@ public final class Conversions implements AutoCloseable {
       return Restores.isRestored(peers.view(), document.getLatest()) && !hasRetention(document);
     }
 
-    private static boolean hasRetention(Document document) {
-      return document.getKeepVersions() > 0 && !document.getRetentionSuspended();
-    }
-
-    private static Aim aim(Document document) {
-      return hasRetention(document) || document.getVersionCount() == 1
-          ? Aim.SPEED_AND_SPACE
-          : Aim.SPEED;
-    }
-
     private void attempt(Placement placement, BooleanSupplier switches) {
       String upload = placement.getUploadId();
+      if (!switched.contains(upload)) {
+        attempt(upload, () -> unlessRemoved(placement, switches));
+      }
+    }
+
+    private void attempt(String upload, BooleanSupplier switches) {
       try {
         hasFailed |= stopped;
-        if (!stopped && !switched.contains(upload) && switches.getAsBoolean()) {
+        if (!stopped && switches.getAsBoolean()) {
           switched.add(upload);
         }
       } catch (SpinecutException e) {
@@ -354,27 +352,81 @@ public final class Conversions implements AutoCloseable {
     }
   }
 
-  private boolean compactInTurn(String document, Aim aim) {
+  /**
+   * The version isn't held. Once it is removed, its old and new files are deleted under the work.
+   */
+  private boolean unlessRemoved(Placement placement, BooleanSupplier work) {
+    try {
+      return work.getAsBoolean();
+    } catch (SpinecutException e) {
+      if (version(placement).isPresent()) {
+        throw e;
+      }
+      LOG.info("Upload {} needs no new files, as its version has gone", placement.getUploadId());
+      return false;
+    }
+  }
+
+  private static boolean hasRetention(Document document) {
+    return document.getKeepVersions() > 0 && !document.getRetentionSuspended();
+  }
+
+  private static Aim aim(Document document) {
+    return hasRetention(document) || document.getVersionCount() == 1
+        ? Aim.SPEED_AND_SPACE
+        : Aim.SPEED;
+  }
+
+  private BusyDocument busy(Document document) {
+    return busy.computeIfAbsent(document.getName(), _ -> new BusyDocument());
+  }
+
+  private Version latest(Document document) {
+    return peers.catalog().resolve(document.getName(), Conventions.LATEST, Duration.ZERO);
+  }
+
+  /** A version that goes before it can be judged is no reason to leave the next alone. */
+  private boolean isWorthATurn(Document document) {
+    Optional<Placement> last = compactable(latest(document).getUploadId());
+    return last.filter(it ->
+            unlessRemoved(it, () -> shortPlan(it, document).isPresent()) || version(it).isEmpty())
+        .isPresent();
+  }
+
+  private boolean compactInTurn(Document document) {
     Pending<Boolean> work;
     var isOver = new AtomicBoolean();
-    try (var _ = new Turns(peers).take(document, LEASE + " " + node, () -> {})) {
-      work = peers.concurrency().fork(() -> compactLatest(document, aim, isOver::get));
-      peers.concurrency().awaitAny(List.of(work), LONGEST_PAUSE);
+    var begun = new AtomicReference<RepackedChunks>();
+    boolean hasTimeToSpare;
+    try (var _ = new Turns(peers).take(document.getName(), LEASE + " " + node, () -> {})) {
+      work = peers.concurrency().fork(() -> compactLatest(document, begun::set, isOver::get));
+      peers.concurrency().awaitAny(List.of(work), LONGEST_PAUSE.dividedBy(2));
+      hasTimeToSpare = work.isDone();
+      peers.concurrency().awaitAny(List.of(work), LONGEST_PAUSE.dividedBy(2));
     }
+    Optional<RepackedChunks> plan = Optional.ofNullable(begun.get());
     if (!work.isDone()) {
       // The next append names the old chunks, so more new ones would only take space.
       isOver.set(true);
-      busyPasses.put(document, -PASSES_AFTER_OVERRUN);
+      busy(document).noteOverrun(plan.map(RepackedChunks::made).orElse(0));
     }
-    return work.join();
+    if (plan.filter(RepackedChunks::leavesMostlyWaste).isPresent()) {
+      busy(document).hurry();
+    }
+    boolean hasSwitched = work.join();
+    plan.filter(_ -> hasSwitched && hasTimeToSpare)
+        .ifPresent(it -> busy(document).noteTimeToSpare(it.made()));
+    return hasSwitched;
   }
 
-  private boolean compactLatest(String document, Aim aim, BooleanSupplier isOver) {
-    Version latest = peers.catalog().resolve(document, Conventions.LATEST, Duration.ZERO);
-    return !Restores.isRestored(peers.view(), latest)
-        && compactable(latest.getUploadId())
-            .flatMap(it -> shortPlan(it, aim).filter(chunks -> write(it, chunks, isOver)))
-            .isPresent();
+  private boolean compactLatest(
+      Document document, Consumer<RepackedChunks> begun, BooleanSupplier isOver) {
+    Version latest = latest(document);
+    Optional<Placement> placement =
+        compactable(latest.getUploadId()).filter(_ -> !Restores.isRestored(peers.view(), latest));
+    Optional<RepackedChunks> plan = placement.flatMap(it -> shortPlan(it, document));
+    plan.ifPresent(begun);
+    return plan.isPresent() && write(placement.orElseThrow(), plan.get(), isOver);
   }
 
   private Optional<Placement> compactable(String upload) {
@@ -384,18 +436,18 @@ public final class Conversions implements AutoCloseable {
         .filter(it -> it.getAppended() && !laterUploads(it).isEmpty());
   }
 
-  private Optional<RepackedChunks> shortPlan(Placement placement, Aim aim) {
-    return plan(placement, aim, PAUSE_BYTES * services.roster().workers().size())
-        .filter(RepackedChunks::changesAnything);
+  private Optional<RepackedChunks> shortPlan(Placement placement, Document document) {
+    Bound bound = busy(document).bound(services.roster().workers().size());
+    return plan(placement, aim(document), bound).filter(RepackedChunks::changesAnything);
   }
 
   /** A node of release 0.4.0 knows of no second compaction, so that waits for it. */
-  private Optional<RepackedChunks> plan(Placement placement, Aim aim, long mostBytes) {
+  private Optional<RepackedChunks> plan(Placement placement, Aim aim, Bound bound) {
     return stored(placement)
         .filter(_ ->
             isFirstCompaction(placement)
                 || peers.view().members().stream().noneMatch(Backlog::isOlder))
-        .flatMap(old -> successors(old).map(it -> new RepackedChunks(old, it, aim, mostBytes)));
+        .flatMap(old -> successors(old).map(it -> new RepackedChunks(old, it, aim, bound)));
   }
 
   private static boolean isFirstCompaction(Placement placement) {

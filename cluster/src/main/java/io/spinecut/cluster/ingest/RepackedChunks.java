@@ -10,12 +10,15 @@ import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.splice.Repacking;
 import io.spinecut.tree.splice.Rewrite;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -27,19 +30,24 @@ final class RepackedChunks implements NewChunks {
   /** A segment is left once a version uses less of it than this. */
   private static final double LEAST_USED = 0.75;
 
-  /**
-   * The switch is one command, with room for some 30,000 groups. A plan can have four times this
-   * many, and leaves the rest to the next.
-   */
-  private static final int MOST_CHUNKS = 7_000;
+  /** About how much source a plan takes from segments that it leaves, and as much around gaps. */
+  record Bound(long bytes, int chunks) {
+    /**
+     * The switch is one command, with room for some 30,000 groups. A plan can have four times this
+     * many, and leaves the rest to the next.
+     */
+    static final Bound WIDEST = new Bound(Long.MAX_VALUE, 7_000);
+  }
 
   private final StoredChunks old;
   private final Map<String, Repacking.Successor> successors;
   private final Repacking repacking;
   private final List<Rewrite> rewrites;
+  private final boolean leavesMostlyWaste;
+  private final Set<Integer> made = ConcurrentHashMap.newKeySet();
 
   RepackedChunks(
-      StoredChunks old, Map<String, Repacking.Successor> successors, Aim aim, long mostBytes) {
+      StoredChunks old, Map<String, Repacking.Successor> successors, Aim aim, Bound bound) {
     this.old = old;
     this.successors = successors;
     Manifest manifest = old.manifest();
@@ -50,13 +58,17 @@ final class RepackedChunks implements NewChunks {
                 services.roster().workers(),
                 services.peers().settings().maxSliceBytes())
             .merged();
-    long most = Math.min(mostBytes, (long) MOST_CHUNKS * chunkBytes);
+    long most = Math.min(bound.bytes, (long) bound.chunks * chunkBytes);
     boolean closesGaps = aim != Aim.FORMAT && !isRepacked();
     repacking =
         aim == Aim.SPEED_AND_SPACE && (closesGaps || !partlyDead(List.of()).isEmpty())
             ? freeingSpace(chunkBytes, most)
             : new Repacking(manifest, closesGaps ? chunkBytes : 0, _ -> false);
     rewrites = repacking.rewrites();
+    leavesMostlyWaste =
+        aim == Aim.SPEED_AND_SPACE
+            && uses(rewrites).stream().mapToLong(it -> it.allBytes - it.namedBytes).sum()
+                > IntStream.range(0, manifest.chunkCount()).mapToLong(manifest::chunkBytes).sum();
   }
 
   /** The gaps that one compaction leaves, another would too, and a version can have only a few. */
@@ -67,18 +79,19 @@ final class RepackedChunks implements NewChunks {
             .anyMatch(chunk -> manifest.segmentOf(chunk).equals(Manifest.OWN_SEGMENT));
   }
 
-  /** Closing gaps replaces chunks too, which may leave further segments partly dead. */
+  /**
+   * Closing gaps replaces chunks too, which may leave further segments partly dead. A bounded plan
+   * begins with the emptiest, since a segment frees nothing until all of it has been left.
+   */
   private Repacking freeingSpace(int chunkBytes, long mostBytes) {
     Manifest manifest = old.manifest();
-    Set<String> leaving = partlyDead(List.of());
+    Map<String, List<Integer>> chunks = chunksBySegment();
+    Set<String> leaving = new LinkedHashSet<>(partlyDead(List.of()));
     Repacking plan;
     do {
-      plan =
-          new Repacking(
-              manifest,
-              chunkBytes,
-              chunk -> leaving.contains(manifest.segmentOf(chunk)),
-              mostBytes);
+      List<Integer> inOrder =
+          leaving.stream().flatMap(it -> chunks.getOrDefault(it, List.of()).stream()).toList();
+      plan = new Repacking(manifest, chunkBytes, inOrder, mostBytes);
     } while (leaving.addAll(partlyDead(plan.rewrites())));
     return plan;
   }
@@ -92,28 +105,60 @@ final class RepackedChunks implements NewChunks {
     SPEED_AND_SPACE
   }
 
-  private Set<String> partlyDead(List<Rewrite> planned) {
+  /** The emptiest first. */
+  private List<String> partlyDead(List<Rewrite> planned) {
+    return uses(planned).stream()
+        .filter(it -> it.share() < LEAST_USED)
+        .sorted(Comparator.comparingDouble(Use::share))
+        .map(Use::segment)
+        .toList();
+  }
+
+  /** How much of a segment the version names. */
+  private record Use(String segment, long namedBytes, long allBytes) {
+    double share() {
+      return (double) namedBytes / allBytes;
+    }
+  }
+
+  /** Of each segment of which some chunks would be named, and some not. */
+  private List<Use> uses(List<Rewrite> planned) {
     Manifest manifest = old.manifest();
     Set<Integer> replaced =
         planned.stream().flatMap(it -> it.inputs().stream()).collect(Collectors.toSet());
-    Map<String, Long> used = new HashMap<>();
-    Map<String, Long> counts = new HashMap<>();
-    for (int chunk = 0; chunk < manifest.chunkCount(); chunk++) {
-      if (!replaced.contains(chunk)) {
-        used.merge(manifest.segmentOf(chunk), manifest.chunkBytes(chunk), Long::sum);
-        counts.merge(manifest.segmentOf(chunk), 1L, Long::sum);
-      }
-    }
-    Set<String> dead = new HashSet<>();
-    used.forEach((segment, bytes) -> {
-      List<Group> groups =
-          old.services().peers().view().placement(old.version(), segment).getGroupsList();
-      if (counts.getOrDefault(segment, 0L) < groups.stream().mapToLong(Group::getChunks).sum()
-          && bytes < LEAST_USED * groups.stream().mapToLong(Group::getBytes).sum()) {
-        dead.add(segment);
-      }
-    });
-    return dead;
+    List<Use> uses = new ArrayList<>();
+    chunksBySegment()
+        .forEach((segment, chunks) -> {
+          List<Integer> named = chunks.stream().filter(it -> !replaced.contains(it)).toList();
+          List<Group> groups =
+              old.services().peers().view().placement(old.version(), segment).getGroupsList();
+          if (!named.isEmpty()
+              && named.size() < groups.stream().mapToLong(Group::getChunks).sum()) {
+            uses.add(
+                new Use(
+                    segment,
+                    named.stream().mapToLong(manifest::chunkBytes).sum(),
+                    groups.stream().mapToLong(Group::getBytes).sum()));
+          }
+        });
+    return uses;
+  }
+
+  private Map<String, List<Integer>> chunksBySegment() {
+    return IntStream.range(0, old.manifest().chunkCount())
+        .boxed()
+        .collect(
+            Collectors.groupingBy(old.manifest()::segmentOf, TreeMap::new, Collectors.toList()));
+  }
+
+  /** Whether replaced chunks will still take more space than the version itself. */
+  boolean leavesMostlyWaste() {
+    return leavesMostlyWaste;
+  }
+
+  /** How many chunks workers have made so far. */
+  int made() {
+    return made.size();
   }
 
   boolean changesAnything() {
@@ -165,7 +210,9 @@ final class RepackedChunks implements NewChunks {
             .addAllInputs(rewrite.inputs().stream().map(it -> old.copies(it, worker)).toList())
             .setNumber(chunk)
             .setChecked(true);
-    return old.services().network().ingest(worker.getAddress()).rewrite(request.build());
+    Product product = old.services().network().ingest(worker.getAddress()).rewrite(request.build());
+    made.add(chunk);
+    return product;
   }
 
   @Override

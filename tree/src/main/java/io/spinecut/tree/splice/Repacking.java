@@ -63,6 +63,15 @@ public final class Repacking {
 
   /** The same for about {@code mostBytes} of source that is leaving, and as much around gaps. */
   public Repacking(Manifest base, long chunkBytes, IntPredicate leaving, long mostBytes) {
+    this(
+        base,
+        chunkBytes,
+        IntStream.range(0, base.chunkCount()).filter(leaving).boxed().toList(),
+        mostBytes);
+  }
+
+  /** The same, with the chunks that are leaving in the order in which they are to be taken. */
+  public Repacking(Manifest base, long chunkBytes, List<Integer> leaving, long mostBytes) {
     this.base = base;
     tour = new Tour(base, 0);
     long cost = IntStream.range(0, base.chunkCount()).mapToLong(base::chunkCost).sum();
@@ -71,10 +80,7 @@ public final class Repacking {
     tour.stretches.forEach(stretch -> stepsOfChunk[stretch.chunk()] += steps(stretch));
     BitSet chosen = new BitSet();
     double mostCost = (double) mostBytes * cost / Math.max(1, base.sourceBytes());
-    choose(
-        IntStream.range(0, base.chunkCount()).filter(leaving).mapToObj(List::of).toList(),
-        mostCost,
-        chosen);
+    choose(leaving.stream().map(List::of).toList(), mostCost, chosen);
     List<Gap> gaps = costlyGaps();
     if (!chosen.isEmpty()
         || (gaps.size() >= FEW_GAPS && gaps.size() * GAP_COST >= cost / PARTS_OF_DOCUMENT)) {

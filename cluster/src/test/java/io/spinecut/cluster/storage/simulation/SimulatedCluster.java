@@ -95,6 +95,9 @@ public final class SimulatedCluster implements AutoCloseable {
   /** Is given the name of each call of a coordinator's that the catalog has just carried out. */
   Consumer<String> afterCatalogCall = _ -> {};
 
+  /** How much longer a compaction takes over each chunk. */
+  Duration compactionDelay = Duration.ZERO;
+
   public SimulatedCluster(long seed) {
     scheduler = new Scheduler(seed);
     catalog = InProcessCatalog.create(() -> scheduler.nanos() / 1_000_000, seed, state::apply);
@@ -185,6 +188,9 @@ public final class SimulatedCluster implements AutoCloseable {
           && arguments[0] instanceof RewriteRequest rewrite
           && rewrite.getChecked()) {
         count("chunk compacted");
+        if (compactionDelay.isPositive()) {
+          process.sleep(compactionDelay);
+        }
       }
       Object[] sent = copy(arguments);
       Scheduler.Job<Optional<Object>> job =
