@@ -93,10 +93,17 @@ record GroupState(Placement placement, int index, Survey survey) {
 
   /** Whether it was seen complete on fewer than three of the machines that the catalog counts. */
   boolean isShort() {
-    List<Long> counted = group().getDisksList();
-    return Spread.machines(
-            complete().stream().filter(it -> counted.contains(it.getDiskId())).toList())
-        < Conventions.COPIES;
+    return Spread.machines(counted()) < Conventions.COPIES;
+  }
+
+  /** The same for racks, of which so many are there to be had. */
+  boolean lacksRack(long racks) {
+    return Spread.racks(counted()) < Math.min(racks, Conventions.COPIES);
+  }
+
+  private List<Member> counted() {
+    List<Long> disks = group().getDisksList();
+    return complete().stream().filter(it -> disks.contains(it.getDiskId())).toList();
   }
 
   /** Whether any holding is complete, even one that has left the placement. */

@@ -71,7 +71,7 @@ final class PlacementPlanner {
     this.setbacks = setbacks;
     this.receivers = receivers;
     this.overall = new Loads(assignments);
-    this.racks = racks(survey.receivers());
+    this.racks = Spread.labelledRacks(survey.receivers());
     this.idle = new LinkedHashSet<>(receivers.trusted(survey.receivers()));
     idle.removeIf(this::hasEnoughToCopy);
   }
@@ -173,21 +173,14 @@ final class PlacementPlanner {
 
   /** Whether a file has its copies, but on fewer racks than it could. */
   private boolean lacksRack(OpenFiles.Sighting file) {
-    if (racks < 2 || file.isShort()) {
-      return false;
-    }
-    List<Member> holders = file.staying();
-    long unlabelled = holders.stream().filter(it -> it.getRack().isEmpty()).count();
-    return racks(holders) + unlabelled < Math.min(racks, Conventions.COPIES);
+    return racks > 1
+        && !file.isShort()
+        && Spread.racks(file.staying()) < Math.min(racks, Conventions.COPIES);
   }
 
   private boolean hasEnoughToCopy(Member worker) {
     return moves.getOrDefault(worker.getDiskId(), 0) >= MOST_MOVES
         || receivers.promised(worker) >= MOST_PROMISED_BYTES;
-  }
-
-  private static long racks(List<Member> workers) {
-    return workers.stream().map(Member::getRack).filter(rack -> !rack.isEmpty()).distinct().count();
   }
 
   /** Each version is balanced on its own, since a query waits for the worker with most of it. */
@@ -235,7 +228,7 @@ final class PlacementPlanner {
     }
 
     private boolean isCrowded(Member holder, List<Member> holders) {
-      return Spread.rackMates(holder, holders) > 0 && racks(holders) < racks;
+      return Spread.rackMates(holder, holders) > 0 && Spread.labelledRacks(holders) < racks;
     }
 
     Group.Builder next(GroupState state) {

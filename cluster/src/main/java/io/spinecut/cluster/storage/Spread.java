@@ -57,6 +57,16 @@ public final class Spread {
     return workers.stream().map(Member::getMachine).distinct().count();
   }
 
+  /** How many racks they are on. An unlabelled machine is on its own. */
+  static long racks(Collection<Member> workers) {
+    return labelledRacks(workers)
+        + machines(workers.stream().filter(it -> it.getRack().isEmpty()).toList());
+  }
+
+  static long labelledRacks(Collection<Member> workers) {
+    return workers.stream().map(Member::getRack).filter(rack -> !rack.isEmpty()).distinct().count();
+  }
+
   /** Refuses with the retryable {@code TOO_FEW_MACHINES}. */
   public static void requireMachines(Collection<Member> workers) {
     if (machines(workers) < Conventions.COPIES) {

@@ -75,7 +75,8 @@ public record VersionFiles(Peers peers, Version version, List<String> segments) 
 
   /**
    * Returns once each group has just been seen on three machines, which the catalog knows of. Those
-   * that are short are repaired at once, without the healer's wait for a reboot.
+   * that are short are repaired at once, without the healer's wait for a reboot. So are those that
+   * lack a rack, as far as one can take them.
    *
    * @return whether that took a repair
    * @throws SpinecutException retryable, if the repair gets no further
@@ -89,8 +90,10 @@ public record VersionFiles(Peers peers, Version version, List<String> segments) 
     assignments.values().forEach(it -> disks.addAll(it.fingerprints().keySet()));
     List<Member> holders =
         peers.view().members().stream().filter(it -> disks.contains(it.getDiskId())).toList();
+    long racks =
+        Spread.labelledRacks(peers.view().members().stream().filter(Spread::takesCopies).toList());
     if (groups(assignments, Survey.ofSegments(holders, assignments, peers))
-        .noneMatch(GroupState::isShort)) {
+        .noneMatch(it -> it.isShort() || it.lacksRack(racks))) {
       return false;
     }
     repair(manifests);
@@ -108,7 +111,9 @@ public record VersionFiles(Peers peers, Version version, List<String> segments) 
     for (int round = 1; ; round++) {
       Map<String, Assignment> assignments = assignments();
       Survey survey = Survey.ofSegments(peers.view().members(), assignments, peers);
-      Predicate<GroupState> isLacking = it -> it.isShort() && !recruited.provedSpare(it);
+      long racks = Spread.labelledRacks(survey.receivers());
+      Predicate<GroupState> isShort = it -> it.isShort() && !recruited.provedSpare(it);
+      Predicate<GroupState> isLacking = isShort.or(it -> !it.isShort() && it.lacksRack(racks));
       List<GroupState> lacking = groups(assignments, survey).filter(isLacking).toList();
       if (lacking.isEmpty()) {
         return;
@@ -127,6 +132,8 @@ public record VersionFiles(Peers peers, Version version, List<String> segments) 
       repairs.start();
       if ((fills.await() || changed) && round < MOST_ROUNDS) {
         advancedNanos = clock.nanoTime();
+      } else if (lacking.stream().noneMatch(isShort)) {
+        return;
       } else if (clock.nanoTime() - advancedNanos < patience.toNanos()) {
         clock.sleep(patience.dividedBy(20));
       } else {

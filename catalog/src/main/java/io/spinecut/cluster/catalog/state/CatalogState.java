@@ -272,6 +272,7 @@ public final class CatalogState {
     if (timeline.isFormat6() && !wasFormat6) {
       documents.beginPastVersions(raise.getRestoredFrom());
       restoredFrom.delete();
+      documents.markCompacted();
       // An upgrade begins with a backup, which earlier formats didn't note.
       documents.backups().noteBegun();
       documents.backups().noteSaved(timeline.revision());

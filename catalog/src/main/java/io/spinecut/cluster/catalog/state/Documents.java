@@ -476,6 +476,10 @@ final class Documents implements QueryVersions.Source {
         .forEach(document -> save(document.toBuilder().setRetentionSuspended(true).build()));
   }
 
+  void markCompacted() {
+    segments.markCompacted();
+  }
+
   void beginTallies() {
     tallies.addAll(Tallies.Of.HOLDS, holds.sums(_ -> 1));
   }

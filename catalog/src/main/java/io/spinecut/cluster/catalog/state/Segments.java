@@ -6,6 +6,7 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +38,20 @@ final class Segments {
   /** The other uploads whose chunks a version names. */
   List<String> namedBy(String uploadId) {
     return shared.get(uploadId).<List<String>>map(Command.UploadIds::getIdsList).orElse(List.of());
+  }
+
+  /**
+   * Marks the placements of compactions as appended, which release 0.4.0 left out. One that shares
+   * nothing has no waste, and is left as it is.
+   */
+  void markCompacted() {
+    List<String> compacted = new ArrayList<>();
+    shared.scanFrom(
+        "", (owner, _) -> !owner.endsWith(Conventions.CONVERTED) || compacted.add(owner));
+    compacted.stream()
+        .flatMap(id -> placements.get(id).stream())
+        .filter(it -> !it.getAppended())
+        .forEach(it -> placements.put(it.toBuilder().setAppended(true).build()));
   }
 
   /** An append may name only what its base keeps in being. */

@@ -12,6 +12,7 @@ import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.storage.VersionFiles;
 import io.spinecut.cluster.storage.simulation.SimulatedCluster.Worker;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The copies, the health and the compaction of versions that share files. */
 final class SharedFilesTest {
@@ -54,6 +54,29 @@ final class SharedFilesTest {
     assertThat(document.invariants.fewestCopies(appended)).isEqualTo(3);
     document.cluster.workers.subList(1, 3).forEach(document::destroy);
     document.assertExact(appended);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"up", "silent", "full"})
+  void andSpreadsItOverTheRacksThatCanTakeIt(String secondRack) {
+    try (var racked = new GrowingDocument(1, 0)) {
+      List.of("m0", "m1", "m2").forEach(machine -> racked.cluster.addWorker(machine, "A"));
+      racked.coordinator.peers().view().refresh();
+      racked.ingest(RECORDS, RECORDS.repeat(30));
+      Worker second = racked.cluster.addWorker("m3", "B");
+      racked.cluster.addWorker("m4", "C");
+      racked.coordinator.peers().view().refresh();
+      switch (secondRack) {
+        case "silent" -> second.kill();
+        case "full" -> second.disk.full = true;
+        default -> {}
+      }
+
+      Version appended = racked.append("<late/>");
+
+      racked.cluster.workers.subList(0, 4).forEach(racked::destroy);
+      racked.assertExact(appended);
+    }
   }
 
   @Test
@@ -175,9 +198,13 @@ final class SharedFilesTest {
   }
 
   @Test
-  @ExpectedToFail("appends: a compaction by 0.4.0 doesn't say that its version was appended")
   void soIsOneThatTheLastReleaseCompacted() {
+    document.cluster.state.holdBackAt(5);
+    document.coordinator.kill();
+    document.coordinator.start();
     Version first = document.growWasteful();
+    // Nothing is then kept for a backup from before the upgrade.
+    document.catalog.removeVersion(NAME, first.getNumber());
     document.catalog.noteConversion(document.latest().getUploadId(), 1);
     document.cluster.state.rewrite(sent -> {
       Command.Builder older = sent.toBuilder();
@@ -188,11 +215,14 @@ final class SharedFilesTest {
     });
     document.settle();
     document.cluster.state.rewrite(sent -> sent);
+    assertThat(document.holders(first, "")).isNotEmpty();
+    document.cluster.state.raise();
 
     document.catalog.setRetention(NAME, 1);
     document.settle();
 
     assertThat(document.holders(first, "")).isEmpty();
+    document.assertExact(document.latest());
   }
 
   @Test
