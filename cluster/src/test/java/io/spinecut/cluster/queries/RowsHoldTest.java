@@ -8,6 +8,7 @@ import static io.spinecut.cluster.catalog.Samples.placement;
 import static io.spinecut.cluster.catalog.Samples.registerWorkers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
@@ -59,6 +60,31 @@ class RowsHoldTest {
         .isInstanceOf(SpinecutException.class);
     assertThat(catalog.upload(read.own().getUploadId()).orElseThrow().getState())
         .isEqualTo(Upload.State.DELETED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"//a, 0", "//a, 90", "collection('*')//a, 0", "collection('*')//a, 90"})
+  void aHoldThatHasLapsedIsTakenAgainAfterACompaction(String text, int secondsLater) {
+    registerWorkers(catalog, 3);
+    ingest(catalog, "doc");
+    ingest(catalog, "other");
+    catalog.setRetention("doc", 1);
+    QueryEntry pinned = askAndLoseTheCoordinator(text);
+    catalog.record(USER, "q", bytes("rows"), Leases.KEEP_ANSWER);
+    pause(90);
+    catalog.convert(pinned.getVersion().getUploadId(), placement(), ByteString.EMPTY);
+    pause(secondsLater);
+
+    try (var queries = new QueryService(catalog, (_, _) -> fail(), (_, _, _) -> {}, 4, 4)) {
+      QueryEntry done = catalog.query(USER, "q").orElseThrow();
+      for (int renewals = 0; renewals < 3; renewals++) {
+        queries.hold(done);
+        ingest(catalog, "doc");
+        pause(SECONDS_TO_RENEW_PAST_TWO_COORDINATORS);
+        QueryVersions held = catalog.resolveAgain(USER, QueryVersions.of(done), Duration.ZERO);
+        assertThat(held.own().getNumber()).isOne();
+      }
+    }
   }
 
   private void pause(int seconds) {
