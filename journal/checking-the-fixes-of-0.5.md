@@ -103,4 +103,5 @@ The mends of those 8 have had no such test. These leads are left:
 - After a restore, a drain is dropped silently if three other machines register more than 10 s late. A worker with a stale list may order drains that a newer list can't undo.
 - An append's check of its shared segments counts machines, and not racks. `GET ?hold=true` may hold nothing if the version was compacted after an earlier hold lapsed.
 - *Seen:* `to_parquet(partition_cols=…)` loses a named range index. DuckDB's infinities in nanoseconds become the years 2262 and 1677. A German row of totals, or one with a rounded sum, is stored as data.
-- *Seen:* `[day = tokenize(text)]` is refused if any text has a timestamp in it. The command line prints a stack trace for a path that isn't ASCII in a Latin-1 locale.
+- `[day = tokenize(text)]` was [a bug](bugs/timestamps-02-a-timestamp-in-prose.md).
+- *Seen:* The command line prints a stack trace for a path that isn't ASCII in a Latin-1 locale.

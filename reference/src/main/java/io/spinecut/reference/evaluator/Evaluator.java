@@ -359,6 +359,9 @@ public final class Evaluator {
       peaks.noteGathered(arguments.getFirst(), name.equals("string-join"));
     }
     List<Object> result = new Functions(arguments, scope).call(name);
+    if (name.equals("tokenize")) {
+      return result.stream().map(strings::word).toList();
+    }
     if (name.equals("concat")) {
       strings.noteJoined(arguments, result.getFirst());
     }

@@ -22,6 +22,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -62,6 +63,9 @@ final class StringRule {
   /** The same for those that {@code string} gave. */
   private final Set<Object> askingForText = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** The same for those that {@code tokenize} gave. */
+  private final Set<Object> words = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private final IdentityHashMap<Object, Use> uses = new IdentityHashMap<>();
 
   /** The JSON strings on one side of an equality, and those with the strings that are no nodes. */
@@ -69,8 +73,16 @@ final class StringRule {
     final Set<String> nodes = new HashSet<>();
     final Set<String> all = new HashSet<>();
 
-    void add(List<Object> atoms) {
+    /** Whether it has a word that is neither a date nor a timestamp. */
+    boolean isProse;
+
+    void add(List<Object> atoms, Set<Object> words) {
       for (Object atom : atoms) {
+        isProse |=
+            words.contains(atom)
+                && atom instanceof String word
+                && !Values.trim(word).isEmpty()
+                && !isIso(word);
         if (atom instanceof Untyped value
             && value.type() == JsonType.STRING
             && isIso(value.text())) {
@@ -88,10 +100,16 @@ final class StringRule {
 
     boolean misleadsBeside(Side other) {
       return hasTimeAndDate(nodes, other.all)
-          || hasTimeAndDate(other.all, nodes)
+          || hasTimeAndDate(other.all, other.isProse ? timesAmong(nodes) : nodes)
           || zonesAreInDoubt(nodes, other.all)
           || differ(nodes, other.all, StringRule::isTimestamp, it -> "span " + mayBeSpan(it))
           || differ(nodes, other.nodes, StringRule::isTimestamp, it -> "local " + lacksZone(it));
+    }
+
+    private static Set<String> timesAmong(Set<String> values) {
+      return values.stream()
+          .filter(it -> isTimestamp(it) || isLoose(it))
+          .collect(Collectors.toSet());
     }
 
     private static boolean hasTimeAndDate(Set<String> times, Set<String> dates) {
@@ -115,6 +133,13 @@ final class StringRule {
   String literal(Expr.StringLiteral literal) {
     literals.add(literal.value());
     return literal.value();
+  }
+
+  /** A copy of what {@code tokenize} gave. */
+  Object word(Object text) {
+    String copy = new String(((String) text).toCharArray());
+    words.add(copy);
+    return copy;
   }
 
   /** A copy of what {@code string} gave, which is equal to a timestamp only as text. */
@@ -167,8 +192,9 @@ final class StringRule {
       noteLiterals(use, right, left);
     } else {
       Use use = uses.computeIfAbsent(comparison, _ -> new Use());
-      use.equatedLeft.add(left.stream().filter(it -> !askingForText.contains(it)).toList());
-      use.equatedRight.add(right.stream().filter(it -> !askingForText.contains(it)).toList());
+      use.equatedLeft.add(left.stream().filter(it -> !askingForText.contains(it)).toList(), words);
+      use.equatedRight.add(
+          right.stream().filter(it -> !askingForText.contains(it)).toList(), words);
     }
   }
 

@@ -48,6 +48,8 @@ public final class StringSurvey extends Sink<Sightings> {
     NUMERALS,
     /** Those that begin as ISO dates, by {@link StringKind#formToEquate}. */
     DATES,
+    /** The same, and whether there is any other, which counts as {@link StringKind#OTHER}. */
+    DATES_AND_A_WORD,
     /** Amounts and minus infinity, which may belong before a number. */
     AMOUNTS,
     /** The rows hold JSON numbers. */
@@ -87,7 +89,7 @@ public final class StringSurvey extends Sink<Sightings> {
   public static StringSurvey ofDatesAmongWords(
       Operator<long[]> rows, Operator<Texts> values, Regex separator) {
     return new StringSurvey(
-        Aim.DATES, Constant.of(StringKind.BLANK.form()), rows, values, null, separator);
+        Aim.DATES_AND_A_WORD, Constant.of(StringKind.BLANK.form()), rows, values, null, separator);
   }
 
   private StringSurvey(
@@ -135,7 +137,12 @@ public final class StringSurvey extends Sink<Sightings> {
   }
 
   private int formOf(Slice text) {
-    return aim == Aim.DATES ? StringKind.formToEquate(text) : StringKind.looseFormOf(text);
+    if (aim != Aim.DATES && aim != Aim.DATES_AND_A_WORD) {
+      return StringKind.looseFormOf(text);
+    }
+    int form = StringKind.formToEquate(text);
+    StringKind kind = StringKind.of(form);
+    return kind == StringKind.BLANK || kind.beginsAsIsoDate() ? form : SOME_OTHER.form();
   }
 
   private boolean isSought(int form, int usual) {
@@ -239,7 +246,11 @@ public final class StringSurvey extends Sink<Sightings> {
               new Slice(),
               (_, word) -> {
                 int form = formOf(word);
-                if (isSought(form, expected.in(frame))) {
+                if (form == SOME_OTHER.form()) {
+                  if (!hasWords(partial)) {
+                    partial.add(SOME_OTHER);
+                  }
+                } else if (isSought(form, expected.in(frame))) {
                   word.set(
                       word.bytes(), word.start(), Math.min(word.end(), word.start() + KEPT_BYTES));
                   partial.add(new Sighting(form, Sightings.NOWHERE, "", word.toString()));
@@ -255,7 +266,7 @@ public final class StringSurvey extends Sink<Sightings> {
   }
 
   private boolean takesAnyWord() {
-    return aim == Aim.ANY_KIND || aim == Aim.UNTIL_A_WORD;
+    return aim == Aim.ANY_KIND || aim == Aim.UNTIL_A_WORD || aim == Aim.DATES_AND_A_WORD;
   }
 
   private static void keepFirstOfEachForm(

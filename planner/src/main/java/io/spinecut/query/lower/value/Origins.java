@@ -15,10 +15,12 @@ import java.util.stream.Stream;
  *
  * @param ofString where {@code string} gave it, so that it equals a JSON timestamp only as text
  * @param ofMatch where it is a match or group of {@code analyze-string}, and stands for a node
+ * @param areWords whether {@code tokenize} gave it on all rows, so that it may be part of prose
  */
-public record Origins(Mask ofString, Mask ofMatch) {
-  static final Origins NONE = new Origins(Mask.NONE, Mask.NONE);
-  static final Origins MATCH = new Origins(Mask.NONE, Mask.ALL);
+public record Origins(Mask ofString, Mask ofMatch, boolean areWords) {
+  static final Origins NONE = new Origins(Mask.NONE, Mask.NONE, false);
+  static final Origins MATCH = new Origins(Mask.NONE, Mask.ALL, false);
+  static final Origins WORD = new Origins(Mask.NONE, Mask.NONE, true);
 
   /** What {@code string} gives. Without JSON timestamps, nothing could tell it from others. */
   public static Textual askingForText(Context context, Textual string) {
@@ -27,7 +29,7 @@ public record Origins(Mask ofString, Mask ofMatch) {
             .profile()
             .stringForms(Labels.ELEMENTS.toTest())
             .mayHave(StringKind.TIMESTAMP)
-        ? string.from(new Origins(Mask.ALL, Mask.NONE))
+        ? string.from(new Origins(Mask.ALL, Mask.NONE, false))
         : string;
   }
 
@@ -37,20 +39,28 @@ public record Origins(Mask ofString, Mask ofMatch) {
       case Textual text ->
           text.present().isNone() ? Stream.empty() : Stream.of(text.types().origins());
       case Remote(_, Atom there, Atom otherwise) -> Stream.concat(of(there), of(otherwise));
-      case Atom _, Words _, Value.Nodes _, Value.Row _ -> Stream.of(NONE);
+      case Words _ -> Stream.of(WORD);
+      case Atom _, Value.Nodes _, Value.Row _ -> Stream.of(NONE);
       default -> items.sources().stream().flatMap(Origins::of);
     };
   }
 
   /** For texts that have left their rows: what holds for all of them. */
   static Origins gathered(Stream<Origins> some) {
-    return some.map(it -> new Origins(Mask.of(it.ofString.isAll()), Mask.of(it.ofMatch.isAll())))
-        .reduce((a, b) -> new Origins(a.ofString.and(b.ofString), a.ofMatch.and(b.ofMatch)))
+    return some.map(it ->
+            new Origins(Mask.of(it.ofString.isAll()), Mask.of(it.ofMatch.isAll()), it.areWords))
+        .reduce((a, b) ->
+            new Origins(
+                a.ofString.and(b.ofString), a.ofMatch.and(b.ofMatch), a.areWords && b.areWords))
         .orElse(NONE);
   }
 
   Origins gathered() {
     return gathered(Stream.of(this));
+  }
+
+  static boolean areWords(Value strings) {
+    return gathered(of(strings)).areWords;
   }
 
   /** Whether {@code string} may have given some texts and not others. */
@@ -79,7 +89,7 @@ public record Origins(Mask ofString, Mask ofMatch) {
 
   /** A key that stands for several texts asks for text unless another kind is among them. */
   static Textual ofKey(Textual key, Mask hasOthers) {
-    return key.from(new Origins(hasOthers.not(), Mask.NONE));
+    return key.from(new Origins(hasOthers.not(), Mask.NONE, false));
   }
 
   /** An order of equal atoms, in which the first stands for them all. */
@@ -99,7 +109,8 @@ public record Origins(Mask ofString, Mask ofMatch) {
       return items;
     }
     return switch (items) {
-      case Textual text -> text.from(new Origins(text.types().origins().ofString, Mask.NONE));
+      case Textual text ->
+          text.from(new Origins(text.types().origins().ofString, Mask.NONE, false));
       case Remote(Value.Nodes node, Atom there, Atom otherwise) ->
           new Remote(node, (Atom) withoutMatches(there), (Atom) withoutMatches(otherwise));
       default -> items.withSources(items.sources().stream().map(Origins::withoutMatches).toList());
@@ -109,7 +120,8 @@ public record Origins(Mask ofString, Mask ofMatch) {
   static Origins choose(Mask condition, Origins chosen, Origins others) {
     return new Origins(
         choose(condition, chosen.ofString, others.ofString),
-        choose(condition, chosen.ofMatch, others.ofMatch));
+        choose(condition, chosen.ofMatch, others.ofMatch),
+        chosen.areWords && others.areWords);
   }
 
   private static Mask choose(Mask condition, Mask chosen, Mask others) {
@@ -122,7 +134,7 @@ public record Origins(Mask ofString, Mask ofMatch) {
 
   /** Those on the target of a route that has at most one. */
   Origins via(Route route) {
-    return new Origins(via(route, ofString), via(route, ofMatch));
+    return new Origins(via(route, ofString), via(route, ofMatch), areWords);
   }
 
   private static Mask via(Route route, Mask rows) {

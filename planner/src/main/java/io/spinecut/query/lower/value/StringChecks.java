@@ -139,9 +139,15 @@ public final class StringChecks {
 
   /** For {@code =} and {@code !=} with other nodes' values, or else with literals. */
   static void ofEquality(
-      Context context, Value left, Value right, List<Constant<String>> literals, boolean ofNodes) {
+      Context context,
+      Value left,
+      Value right,
+      List<Constant<String>> literals,
+      boolean ofNodes,
+      boolean ofWords) {
     List<StringSurvey> first = survey(context, left, Aim.DATES, NO_FORM, STRING);
-    List<StringSurvey> second = survey(context, right, Aim.DATES, NO_FORM, STRING);
+    List<StringSurvey> second =
+        survey(context, right, ofWords ? Aim.DATES_AND_A_WORD : Aim.DATES, NO_FORM, STRING);
     if (ItemTypes.onlyLeaves(right, Words.class::isInstance) instanceof Value all) {
       var _ =
           Sequences.convert(
@@ -155,7 +161,7 @@ public final class StringChecks {
     }
     check(
         context,
-        List.of("equality", first.size(), literals, ofNodes),
+        List.of("equality", first.size(), literals, ofNodes, ofWords),
         first,
         second,
         frame -> {
@@ -166,7 +172,8 @@ public final class StringChecks {
                 new Sightings.Sighting(
                     StringKind.formToEquate(Slice.of(text)), Sightings.NOWHERE, "", text));
           }
-          return StringVerdicts.onEquality(found(frame, first), others, ofNodes);
+          return StringVerdicts.onEquality(
+              found(frame, first), others, ofNodes, ofWords && others.has(StringKind.OTHER));
         });
   }
 

@@ -142,11 +142,13 @@ final class StringVerdicts {
   }
 
   /** For an equality, where timestamps compare as instants if their zones tell those. */
-  static Optional<String> onEquality(Sightings left, Sightings right, boolean ofNodes) {
+  static Optional<String> onEquality(
+      Sightings left, Sightings right, boolean ofNodes, boolean isProse) {
+    // In prose, a timestamp is just one more word that isn't the date.
     return pair(left, TIMESTAMP, right, DATE)
-        .or(() -> pair(left, DATE, right, TIMESTAMP))
+        .or(() -> pair(left, DATE, right, TIMESTAMP).filter(_ -> !isProse))
         .or(() -> pair(left, LOOSE_TIMESTAMP, right, DATE))
-        .or(() -> pair(left, DATE, right, LOOSE_TIMESTAMP))
+        .or(() -> pair(left, DATE, right, LOOSE_TIMESTAMP).filter(_ -> !isProse))
         .map(StringVerdicts::timestampAndDate)
         .or(() ->
             pair(left, LOOSE_TIMESTAMP, right, TIMESTAMP)

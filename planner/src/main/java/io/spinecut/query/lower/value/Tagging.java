@@ -94,7 +94,7 @@ record Tagging(Atom model, boolean hasMixedOrigins) {
             .having(like.types().strings())
             .from(
                 hasMixedOrigins
-                    ? new Origins(startsWith(whole, OF_STRING), origins.ofMatch())
+                    ? new Origins(startsWith(whole, OF_STRING), origins.ofMatch(), false)
                     : origins));
   }
 

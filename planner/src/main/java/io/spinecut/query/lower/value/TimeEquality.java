@@ -90,7 +90,8 @@ final class TimeEquality {
           nodes,
           literals.isEmpty() ? asNodes(others) : Atoms.ABSENT,
           literals,
-          ItemTypes.hasUntyped(others));
+          ItemTypes.hasUntyped(others),
+          Origins.areWords(others));
     }
   }
 

@@ -112,7 +112,9 @@ public record Words(Route toText, Textual string, Regex separator) implements Va
         PartRows.ofParts(context, WordParts.of(context.wanted().operator(), text, separator));
     Text word = string.text().derived(WordParts.texts(rows.parts()));
     return new Parted(
-        rows, Mask.ALL, new Textual(word, Mask.of(Carrying.valid(rows.values())), false));
+        rows,
+        Mask.ALL,
+        new Textual(word, Mask.of(Carrying.valid(rows.values())), false).from(Origins.WORD));
   }
 
   @Override
@@ -166,7 +168,7 @@ public record Words(Route toText, Textual string, Regex separator) implements Va
         position.low() == 1
             ? Mask.of(Strings.compare(text.whole(context), Relation.NOT_EQUAL, Strings.EMPTY))
             : count(context).atLeast(position.low());
-    return new Textual(text.derived(part), present, false);
+    return new Textual(text.derived(part), present, false).from(Origins.WORD);
   }
 
   /** On the parts of the rows that have these words, the word at a position that each gives. */
@@ -179,7 +181,8 @@ public record Words(Route toText, Textual string, Regex separator) implements Va
             text.whole(owners),
             separator,
             position.operator());
-    return new Textual(text.derived(found.texts()), Mask.of(found.present()), false);
+    return new Textual(text.derived(found.texts()), Mask.of(found.present()), false)
+        .from(Origins.WORD);
   }
 
   /** The rows where some part compares so with one of a list of single values. */
