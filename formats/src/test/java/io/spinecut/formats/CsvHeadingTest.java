@@ -61,6 +61,8 @@ class CsvHeadingTest {
           sep=,/land,2020/x,5 ~ {'land':'x','2020':5}
           sep=,/tags/a;b/c;d ~ {'tags':'a;b'}{'tags':'c;d'}
           sep=,/in|out,n/x|y,3 ~ {'in|out':'x|y','n':3}
+          sex,age/Total,0/Total,5/Total,10/Total,15 ~ {'sex':'Total','age':0}{'sex':'Total','age':5}{'sex':'Total','age':10}{'sex':'Total','age':15}
+          sex,age/Male,0/Total,0/Male,1/Total,1 ~ {'sex':'Male','age':0}{'sex':'Total','age':0}{'sex':'Male','age':1}{'sex':'Total','age':1}
           firm,n/Shell,1/BP,2/Total,4 ~ {'firm':'Shell','n':1}{'firm':'BP','n':2}{'firm':'Total','n':4}
           """)
   void isReadAsMeant(String source, String rows) {
@@ -140,6 +142,9 @@ class CsvHeadingTest {
           day,k,n/2024-01-05,x,7/2024-01-09,y,5/2024-01-31,Total,12 ~ totals
           area,k,n/East,x,7/East,y,5/East,Subtotal,12 ~ totals
           n,k/7,x/5,y/12,Total ~ totals
+          firm,n/Total,7/BP,5/Grand total,12 ~ totals
+          k,n/x,7/y,5/Gesamtergebnis,12 ~ totals
+          k,n/x,7/y,5/Insgesamt,12 ~ totals
           k,n/x,6.99995/y,5e-05/Total,7 ~ totals
           k,n/x, -2/y, 9/Total, 7 ~ totals
           id/1/2/id ~ heading is repeated

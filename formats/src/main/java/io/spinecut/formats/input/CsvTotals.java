@@ -2,6 +2,8 @@ package io.spinecut.formats.input;
 
 import java.nio.CharBuffer;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -11,9 +13,10 @@ import java.util.stream.IntStream;
 final class CsvTotals {
   private static final Pattern LABEL =
       Pattern.compile(
-          "(?i)\\s*((grand|sub)[ -]?)?(total[es]?|totaal|sum|summe|somme|suma|gesamt|合计|总计|合計)\\s*:?\\s*");
+          "(?i)\\s*((grand|sub)[ -]?)?(total[es]?|totaal|sum|summe|somme|suma|(ins)?gesamt|gesamt(summe|ergebnis)|zwischensumme|合计|总计|合計)\\s*:?\\s*");
   private static final int LONGEST_LABEL = 16;
   private static final int LONGEST_NUMBER = 24;
+  private static final int EARLY_ROWS = 200;
   private static final double TOLERANCE = 1e-9;
 
   /** By column: of all rows, of those since the last totals, and of the row in hand. */
@@ -26,7 +29,16 @@ final class CsvTotals {
   private final char[][] labels;
 
   private final int[] labelLengths;
+
+  /**
+   * The labels that early rows have without being totals, as a sex or a firm may. Only so early
+   * does a series such as 0, 1, 2, 3 meet its own sum.
+   */
+  private final Set<Label> ofOrdinaryRows = new HashSet<>();
+
   private long rows;
+
+  private record Label(int column, String text) {}
 
   CsvTotals(int columns) {
     sums = new double[columns];
@@ -85,6 +97,9 @@ final class CsvTotals {
     for (int at = 0; at < cells.length; at++) {
       sums[at] += cells[at];
       latest[at] += cells[at];
+      if (rows < EARLY_ROWS && hasLabel(at)) {
+        ofOrdinaryRows.add(label(at));
+      }
     }
     rows++;
     return false;
@@ -100,7 +115,12 @@ final class CsvTotals {
 
   private boolean hasLabel(int column) {
     return labelLengths[column] > 0
-        && LABEL.matcher(CharBuffer.wrap(labels[column], 0, labelLengths[column])).matches();
+        && LABEL.matcher(CharBuffer.wrap(labels[column], 0, labelLengths[column])).matches()
+        && !ofOrdinaryRows.contains(label(column));
+  }
+
+  private Label label(int column) {
+    return new Label(column, new String(labels[column], 0, labelLengths[column]));
   }
 
   private static boolean isNear(double cell, double sum) {
