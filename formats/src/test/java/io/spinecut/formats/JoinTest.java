@@ -67,6 +67,7 @@ class JoinTest {
             "<r/>",
             "<r xmlns='v'/>",
             "<r xmlns='u' xmlns:p='w'/>",
+            "<r xmlns='u' xml:lang='de'/>",
             "<!DOCTYPE r [<!ENTITY e 'x'>]><r xmlns='u'/>")) {
       assertThat(Converted.of(XML, false, "<r xmlns='u'/>", other).outcome())
           .startsWith("!DIFFERENT_ROOTS f2: ");
@@ -75,6 +76,8 @@ class JoinTest {
       assertThat(Converted.of(JSON, false, "[]", other).outcome())
           .startsWith("!DIFFERENT_ROOTS f2: ");
     }
+    assertJoins(
+        XML, "<r xml:lang='de'>ab</r>", "<r xml:lang='de'>a</r>", "<r n='2' xml:lang=\"de\">b</r>");
     String withEntity = "<!DOCTYPE r [<!ENTITY e 'x'>]><r>&e;</r>";
     assertJoins(XML, "<r>xx</r>", withEntity, withEntity);
   }

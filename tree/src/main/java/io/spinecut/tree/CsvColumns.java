@@ -82,15 +82,9 @@ public record CsvColumns(Map<String, Content> byName) {
     return byName.get(name) instanceof Content own && own.or(content).equals(own);
   }
 
-  /**
-   * Without the names under which a document has numbers from a format that has types. Only the
-   * names that it lists count: the others share their types, so one number would strike them all.
-   *
-   * @param untyped that document's own columns
-   */
-  public CsvColumns withoutTypedIn(Description document, CsvColumns untyped) {
+  public CsvColumns without(Set<String> names) {
     Map<String, Content> kept = new HashMap<>(byName);
-    untyped.otherNames(document, JsonType.NUMBER, JsonType.BOOLEAN).forEach(kept::remove);
+    kept.keySet().removeAll(names);
     return new CsvColumns(kept);
   }
 
@@ -122,7 +116,7 @@ public record CsvColumns(Map<String, Content> byName) {
         all.putIfAbsent(name.name(), amounts);
       }
     }
-    return new CsvColumns(all).withoutTypedIn(names, only(it -> !it.hasText && !it.hasSeconds));
+    return new CsvColumns(all);
   }
 
   /** Those whose content passes a test. */

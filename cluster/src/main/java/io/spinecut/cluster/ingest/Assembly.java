@@ -232,7 +232,11 @@ public final class Assembly {
     Set<String> strings = new HashSet<>();
     for (Version source : all.isEmpty() ? List.<Version>of() : sources) {
       Manifest manifest = manifests.load(source);
-      untyped = untyped.withoutTypedIn(manifest.description(), manifest.csvColumns());
+      var stored = new StoredChunks(services, source, manifest);
+      var surveys = new Surveys(services, upload, stored::file, stored::folders, () -> {});
+      // Those with text are kept in any case.
+      Set<String> names = untyped.only(it -> !it.hasText()).byName().keySet();
+      untyped = untyped.without(surveys.typedNames(names, manifest, 0));
       strings.addAll(manifest.csvColumns().otherNames(manifest.description(), JsonType.STRING));
     }
     return new SourceColumns(untyped.plus(all.only(CsvColumns.Content::hasText)), strings);
@@ -247,8 +251,13 @@ public final class Assembly {
     requireWanted();
     var finisher = new Finisher(services, manifests, upload, chain, slices, origin);
     Manifest sealed = finisher.sealAll();
-    Manifest manifest =
-        sealed.with(columns.csv.handedOn(sealed.profile(), sealed.description(), columns.strings));
+    CsvColumns handed =
+        columns.csv.handedOn(sealed.profile(), sealed.description(), columns.strings);
+    // Codes were written as strings, so a number under their name has come with a type.
+    Set<String> names = handed.only(it -> it.hasText() || it.hasSeconds()).byName().keySet();
+    var surveys =
+        new Surveys(services, upload, finisher::fileOf, finisher::copiesOf, finisher::heartbeat);
+    Manifest manifest = sealed.with(handed.without(surveys.typedNames(names, sealed, 0)));
     var _ = finisher.commit(manifest, SkippedLines.NONE, Optional.empty());
   }
 

@@ -77,6 +77,7 @@ final class Finisher {
   private final Set<Integer> temporary = new HashSet<>();
 
   private List<NewFiles.Stored> sealed = List.of();
+  private List<NewFiles.Stored> added = List.of();
   private long sealedDepth;
 
   Finisher(Services services, Manifests manifests, OpenUpload upload, SavedWork work) {
@@ -175,28 +176,32 @@ final class Finisher {
   }
 
   String fileOf(int chunk) {
-    return sealed.get(chunk).product().getFile();
+    return stored(chunk).product().getFile();
   }
 
-  /** The folder of a sealed chunk on each disk that has it. */
+  private NewFiles.Stored stored(int chunk) {
+    return chunk < sealed.size() ? sealed.get(chunk) : added.get(chunk - sealed.size());
+  }
+
+  /** The folder of a sealed or added chunk on each disk that has it. */
   Map<Long, Holding> copiesOf(int chunk) {
     Map<Long, Holding> copies = new LinkedHashMap<>();
-    sealed.get(chunk).disks().forEach(disk -> copies.put(disk, holdingOf(chunk)));
+    stored(chunk).disks().forEach(disk -> copies.put(disk, holdingOf(chunk)));
     return copies;
   }
 
   /** Stores more chunks, which are numbered on from the sealed ones, and returns their reports. */
   List<ByteString> addChunks(List<NewFiles.Maker> makers) {
-    List<NewFiles.Stored> made =
+    added =
         concurrency.map(
             makers,
             makers.size(),
             maker -> services.newFiles().store(draftDisks(0), holding(0), maker));
-    for (NewFiles.Stored chunk : made) {
+    for (NewFiles.Stored chunk : added) {
       chunkGroups.add(0);
       add(0, FileName.parse(chunk.product().getFile()), chunk);
     }
-    return made.stream().map(chunk -> chunk.product().getReport()).toList();
+    return added.stream().map(chunk -> chunk.product().getReport()).toList();
   }
 
   private Manifest sealAll(SpinePlan plan) {

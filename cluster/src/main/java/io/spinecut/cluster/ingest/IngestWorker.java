@@ -38,6 +38,7 @@ import io.spinecut.tree.spine.Run;
 import io.spinecut.tree.splice.Probe;
 import io.spinecut.tree.splice.Rewrite;
 import io.spinecut.tree.splice.Site;
+import io.spinecut.tree.splice.Survey;
 import io.spinecut.tree.write.ChunkConverter;
 import io.spinecut.tree.write.Draft;
 import java.io.OutputStream;
@@ -182,13 +183,21 @@ public final class IngestWorker {
   }
 
   public Product probe(ProbeRequest request) {
-    var probe = new Probe(request.getSlot(), request.getForText(), request.getAt());
     return reading(
         List.of(request.getChunk()),
         request.getTarget(),
         new ArrayList<>(),
-        chunks ->
-            reportOf(() -> probe.run(chunks.getFirst()).map(Site::toBytes).orElse(new byte[0])));
+        chunks -> reportOf(() -> answer(request, chunks.getFirst())));
+  }
+
+  private byte[] answer(ProbeRequest request, Chunk chunk) {
+    if (!request.getSurvey().isEmpty()) {
+      return Survey.fromBytes(request.getSurvey().toByteArray())
+          .run(chunk, compute::giveWay)
+          .toBytes();
+    }
+    var probe = new Probe(request.getSlot(), request.getForText(), request.getAt());
+    return probe.run(chunk).map(Site::toBytes).orElse(new byte[0]);
   }
 
   public Product rewrite(RewriteRequest request) {

@@ -32,7 +32,8 @@ record Splicing(
                 services.roster().workers(),
                 services.peers().settings().maxSliceBytes())
             .merged();
-    var splice = new Splice(before, source, target.position(), chunkBytes, this::probe);
+    var surveys = new Surveys(services, upload, this::file, this::folders, finisher::heartbeat);
+    var splice = new Splice(before, source, target.position(), chunkBytes, this::probe, surveys);
     Product wrapper =
         near(
             before.chunkCount() + source.chunkOf(0),
@@ -94,10 +95,12 @@ record Splicing(
   }
 
   private ChunkCopies copies(int chunk, Member reader) {
+    return StoredChunks.copies(services, file(chunk), folders(chunk), reader);
+  }
+
+  private String file(int chunk) {
     int added = chunk - before.chunkCount();
-    return added < 0
-        ? stored().copies(chunk, reader)
-        : stored().copies(finisher.fileOf(added), finisher.copiesOf(added), reader);
+    return added < 0 ? stored().file(chunk) : finisher.fileOf(added);
   }
 
   private Map<Long, Holding> folders(int chunk) {

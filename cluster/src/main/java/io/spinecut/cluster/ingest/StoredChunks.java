@@ -15,11 +15,16 @@ import java.util.Optional;
 /** Tells workers where the chunks of a committed version are. */
 record StoredChunks(Services services, Version version, Manifest manifest) {
   ChunkCopies copies(int chunk, Member reader) {
-    return copies(Manifests.chunkFile(manifest, chunk).toString(), folders(chunk), reader);
+    return copies(services, file(chunk), folders(chunk), reader);
+  }
+
+  String file(int chunk) {
+    return Manifests.chunkFile(manifest, chunk).toString();
   }
 
   /** The same for any file. */
-  ChunkCopies copies(String file, Map<Long, Holding> folders, Member reader) {
+  static ChunkCopies copies(
+      Services services, String file, Map<Long, Holding> folders, Member reader) {
     var copies = ChunkCopies.newBuilder().setFile(file);
     Optional.ofNullable(folders.get(reader.getDiskId())).ifPresent(copies::setOwn);
     return copies.addAllSources(services.roster().sources(folders)).build();

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.node;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,12 +13,12 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nests rows, and stores answers as documents, through the HTTP API. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -167,12 +168,50 @@ class ClusterDerivationTest {
   }
 
   @Test
-  @ExpectedToFail("clients11/06: the types under a name that isn't listed are unknown")
   void andSoDoNumbersStayNumbers() {
     String key = "k".repeat(200);
     lines("typed", "{\"%s\":1}".formatted(key));
     admin.send("POST", "/v1/documents/typed/append?format=csv", key + "\nx\n2\n").expect(201);
     assertThat(content("typed")).contains(":1}");
+
+    csv("coded", key + "\nx\n2\n");
+    String row = "{\"%s\":1}".formatted(key);
+    admin.send("POST", "/v1/documents/coded/append?format=jsonl", row).expect(400);
+
+    lines("number", row);
+    into("coded", "both", "(/json/_, doc('number')/json/_)").expect(201);
+    assertThat(content("both")).contains(":1}", ":\"2\"}");
+  }
+
+  @Test
+  void aNumberIsFoundAmongThousandsOfNames() {
+    String wide =
+        IntStream.range(0, 2000)
+            .mapToObj("\"k%d\":1.50"::formatted)
+            .collect(joining(",", "{", "}"));
+    lines("wide", wide);
+    admin
+        .send(
+            "POST",
+            "/v1/documents/wide/append?format=csv",
+            "k0,k999,k1999,lot\nx,x,x,B7\n2,2,2,1e3\n")
+        .expect(201);
+    assertThat(content("wide")).contains(wide, "\"lot\":\"1e3\"");
+  }
+
+  @Test
+  void anAppendLeavesOnlyTheNumbersThatAreStoredInARange() {
+    admin.ingest("batches", "<r><a id='5'>100</a><a id='6'>1</a></r>");
+    admin
+        .send(
+            "POST",
+            "/v1/documents/batches/append?format=xml&under=//a%5B1%5D",
+            "<r id='900'><b id='7'/></r>")
+        .expect(201);
+    JsonNode names = admin.get("/v1/documents/batches").expect(200);
+    assertThat(names.findValuesAsText("maximum"))
+        .filteredOn(it -> !it.equals("null"))
+        .containsExactlyInAnyOrder("1", "7", "100");
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.formats.source.Utf8;
 import io.spinecut.formats.source.ValueBuffer;
 import io.spinecut.formats.source.Wire;
+import io.spinecut.tree.InheritedAttributes;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -178,6 +179,7 @@ final class Joiner {
       } else if (!Arrays.equals(first.dtd, other.dtd)) {
         difference = "its DTD declares other entities or attributes than the first source's";
       } else {
+        InheritedAttributes.requireKept(other.root.inherited(), first.root.inherited());
         return;
       }
       throw SpinecutException.invalid("DIFFERENT_ROOTS", difference);

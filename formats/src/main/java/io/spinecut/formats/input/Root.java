@@ -9,6 +9,7 @@ import io.spinecut.formats.source.Bytes;
 import io.spinecut.formats.source.Malformed;
 import io.spinecut.formats.source.Utf8;
 import io.spinecut.formats.xml.XmlHeader;
+import io.spinecut.tree.InheritedAttributes;
 import io.spinecut.tree.bits.Characters;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,11 +22,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name as a message shows it, and the same just if the roots are alike
  * @param opener the element's name as bytes of ISO-8859-1, or the bracket
+ * @param inherited its {@link InheritedAttributes}, as they are written
  * @param end where its start tag or bracket ends
  * @param isEmptyTag whether that tag is its end too
  */
 record Root(
-    String name, String opener, Map<String, String> namespaces, int end, boolean isEmptyTag) {
+    String name,
+    String opener,
+    Map<String, String> namespaces,
+    Map<String, String> inherited,
+    int end,
+    boolean isEmptyTag) {
   private static final Pattern START = Pattern.compile("<([^\\s<>/!?]++)");
   private static final Pattern ATTRIBUTE =
       Pattern.compile("\\s++([^\\s<>=/]++)\\s*+=\\s*+(\"[^\"<]*+\"|'[^'<]*+')");
@@ -37,7 +44,7 @@ record Root(
       int at = Bytes.skipSpace(bytes, Utf8.markLength(bytes, 0));
       String name = bytes[at] == '[' ? "an array" : "an object";
       return at < limit && (bytes[at] == '[' || bytes[at] == '{')
-          ? new Root(name, Character.toString(bytes[at]), Map.of(), at + 1, false)
+          ? new Root(name, Character.toString(bytes[at]), Map.of(), Map.of(), at + 1, false)
           : null;
     }
     int at = Math.min(limit, XmlHeader.skipNotes(bytes, prolog.header().end(), limit));
@@ -47,15 +54,19 @@ record Root(
     }
     String opener = tag.group(1);
     Map<String, String> namespaces = new HashMap<>();
+    Map<String, String> inherited = new HashMap<>();
     int end = tag.end();
     for (; tag.usePattern(ATTRIBUTE).region(end, limit - at).lookingAt(); end = tag.end()) {
+      String value = tag.group(2).substring(1, tag.group(2).length() - 1);
       if (tag.group(1).equals("xmlns") || tag.group(1).startsWith("xmlns:")) {
-        namespaces.put(tag.group(1), tag.group(2).substring(1, tag.group(2).length() - 1));
+        namespaces.put(tag.group(1), value);
+      } else if (InheritedAttributes.NAMES.contains(tag.group(1))) {
+        inherited.put(tag.group(1), value);
       }
     }
     String name = "<" + Malformed.quote(new String(opener.getBytes(ISO_8859_1), UTF_8)) + ">";
     return tag.usePattern(CLOSE).lookingAt()
-        ? new Root(name, opener, namespaces, at + tag.end(), !tag.group(1).isEmpty())
+        ? new Root(name, opener, namespaces, inherited, at + tag.end(), !tag.group(1).isEmpty())
         : null;
   }
 

@@ -18,6 +18,7 @@ import io.spinecut.tree.splice.Repacking;
 import io.spinecut.tree.splice.Rewrite;
 import io.spinecut.tree.splice.Site;
 import io.spinecut.tree.splice.Splice;
+import io.spinecut.tree.splice.Survey;
 import io.spinecut.tree.write.Draft;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -33,7 +34,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** A document in memory that is appended to, by the steps that a cluster takes. */
 record Grown(Manifest manifest, List<Chunk> chunks) {
@@ -44,21 +44,29 @@ record Grown(Manifest manifest, List<Chunk> chunks) {
   /** {@code mergedBytes} is how large small chunks may become together. */
   Grown append(String text, IngestOptions options, long position, long depth, long mergedBytes) {
     Grown source = seal(text, options, depth - 1);
-    List<Chunk> inputs = Stream.concat(chunks.stream(), source.chunks.stream()).toList();
+    List<Chunk> inputs = new ArrayList<>(chunks);
+    inputs.addAll(source.chunks);
     var splice =
         new Splice(
             manifest,
             source.manifest,
             position,
             mergedBytes,
-            (chunk, probe) -> probe.run(inputs.get(chunk)).map(it -> Site.fromBytes(it.toBytes())));
+            (chunk, probe) -> probe.run(inputs.get(chunk)).map(it -> Site.fromBytes(it.toBytes())),
+            (some, survey) -> some.stream().map(it -> survey(inputs.get(it), survey)).toList());
     var wrapper =
         splice
             .wrapper()
             .run(inputs::get, options.tiles(), OutputStream.nullOutputStream(), () -> {});
     List<Chunk> own = new ArrayList<>(source.chunks);
     List<Rewrite.Result> results = run(splice.rewrites(), inputs, options.tiles(), own);
+    inputs.addAll(own.subList(source.chunks.size(), own.size()));
     return next(splice.finish(id(), _ -> false, wrapper, results), own);
+  }
+
+  private static Survey.Findings survey(Chunk chunk, Survey survey) {
+    return Survey.Findings.fromBytes(
+        Survey.fromBytes(survey.toBytes()).run(chunk, () -> {}).toBytes());
   }
 
   /** Compacts it, and checks each new chunk. */

@@ -128,6 +128,11 @@ public final class Census implements Profile {
     }
   }
 
+  /** Replaces a listed name's range by that of some numbers. */
+  public void setRange(NodeKind kind, String name, List<BigDecimal> numbers) {
+    Objects.requireNonNull(listed.get(new Key(kind, name))).setRange(numbers);
+  }
+
   /** Forgets its counts, and so can be merged into a census that has its nodes already. */
   public Census uncounted() {
     listed.values().forEach(tally -> tally.subtract(tally));

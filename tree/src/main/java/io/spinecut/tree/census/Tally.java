@@ -5,6 +5,7 @@ import io.spinecut.tree.StringForms;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
 import java.math.BigDecimal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Census} knows of the nodes of one kind and name, or of a kind's unlisted nodes. */
@@ -82,6 +83,13 @@ public final class Tally {
       minimum = minimum == null ? number : minimum.min(number);
       maximum = maximum == null ? number : maximum.max(number);
     }
+  }
+
+  void setRange(List<BigDecimal> numbers) {
+    settle();
+    minimum = null;
+    maximum = null;
+    numbers.forEach(this::include);
   }
 
   void merge(Tally other) {

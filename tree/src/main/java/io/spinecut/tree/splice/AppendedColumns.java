@@ -17,15 +17,28 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The {@link CsvColumns} of an append. */
-record AppendedColumns(Manifest base, Manifest source) {
+record AppendedColumns(Manifest base, Manifest source, Surveyor surveyor) {
   private static final String OWNER = "the document's";
+
+  /** Those of the new version. It throws if the source doesn't fit. */
+  CsvColumns merged(boolean atRoot) {
+    requireFit(atRoot);
+    CsvColumns merged =
+        base.csvColumns()
+            .plus(source.csvColumns())
+            .without(surveyor.typedNames(source.csvColumns().byName().keySet(), base, 0))
+            .without(
+                surveyor.typedNames(
+                    base.csvColumns().byName().keySet(), source, base.chunkCount()));
+    requireCodesToStay(merged);
+    return merged;
+  }
 
   /**
    * Throws unless a table has the columns of more rows for the base. Below the root, it may be
    * another table.
    */
-  void requireFit(boolean atRoot) {
-    requireCodesToStay();
+  private void requireFit(boolean atRoot) {
     if (source.csvColumns().isEmpty()) {
       return;
     }
@@ -47,9 +60,9 @@ record AppendedColumns(Manifest base, Manifest source) {
   }
 
   /** Codes go by their name, so either they or the new numbers would change their type. */
-  private void requireCodesToStay() {
+  private void requireCodesToStay(CsvColumns merged) {
     CsvColumns codes = base.csvColumns().only(it -> it.hasText() && it.hasNumbers());
-    CsvColumns after = codes.isEmpty() ? codes : merged().only(CsvColumns.Content::hasText);
+    CsvColumns after = merged.only(CsvColumns.Content::hasText);
     for (String name : codes.byName().keySet()) {
       if (!after.byName().containsKey(name)) {
         throw SpinecutException.invalid(
@@ -83,12 +96,5 @@ record AppendedColumns(Manifest base, Manifest source) {
         .filter(name -> !name.equals("json") && !name.equals("_"))
         .collect(
             Collectors.toCollection(() -> new TreeSet<>(table.csvColumns().byName().keySet())));
-  }
-
-  CsvColumns merged() {
-    return base.csvColumns()
-        .plus(source.csvColumns())
-        .withoutTypedIn(base.description(), base.csvColumns())
-        .withoutTypedIn(source.description(), source.csvColumns());
   }
 }

@@ -2,6 +2,7 @@ package io.spinecut.tree.splice;
 
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.DocumentVisitor;
+import io.spinecut.tree.InheritedAttributes;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
@@ -41,6 +42,7 @@ public record Probe(int slot, boolean forText, long at) {
 
   private static final class ElementSearch extends Search {
     private final Map<String, String> namespaces = new LinkedHashMap<>();
+    private final Map<String, String> inherited = new LinkedHashMap<>();
     private long toPass;
     private long start;
 
@@ -85,6 +87,9 @@ public record Probe(int slot, boolean forText, long at) {
       toPass--;
       step += 2;
       start = depth == 1 ? step : start;
+      if (depth == 1 && InheritedAttributes.NAMES.contains(name)) {
+        inherited.put(name, value.toString());
+      }
     }
 
     @Override
@@ -93,7 +98,7 @@ public record Probe(int slot, boolean forText, long at) {
     @Override
     public void close(Label label) {
       if (depth > 0 && --depth == 0) {
-        found = new Site(label, start, step, null, namespaces);
+        found = new Site(label, start, step, null, namespaces, inherited);
       }
       step++;
     }
@@ -146,7 +151,7 @@ public record Probe(int slot, boolean forText, long at) {
     @Override
     public void close(Label label) {
       if (label.kind() == NodeKind.TEXT && (opened == wanted || step == wanted)) {
-        found = new Site(label, step, step, value, Map.of());
+        found = new Site(label, step, step, value, Map.of(), Map.of());
       }
       inText = false;
       step++;

@@ -1,9 +1,14 @@
 package io.spinecut.tree.splice;
 
+import io.spinecut.tree.InheritedAttributes;
 import io.spinecut.tree.JsonType;
+import io.spinecut.tree.Label;
+import io.spinecut.tree.Numeral;
 import io.spinecut.tree.census.Census;
 import io.spinecut.tree.error.SpinecutException;
+import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -32,6 +37,14 @@ record Seam(Site target, Site root, @Nullable Site lastText, @Nullable Site firs
           "DIFFERENT_ROOTS",
           "the source's root is %s, whose content can't be appended to %s: put it in %s"
               .formatted(noun(given), noun(wanted), noun(wanted)));
+    }
+    if (root.inherited() instanceof Map<String, String> wanting
+        && !wanting.isEmpty()
+        && target.inherited() instanceof Map<String, String> ofTarget
+        && rootOfBase.get().inherited() instanceof Map<String, String> ofBase) {
+      Map<String, String> inScope = new HashMap<>(ofBase);
+      inScope.putAll(ofTarget);
+      InheritedAttributes.requireKept(wanting, inScope);
     }
     if (root.namespaces().isEmpty()) {
       return;
@@ -73,6 +86,37 @@ record Seam(Site target, Site root, @Nullable Site lastText, @Nullable Site firs
     }
     if (root.hasOneLeaf() && (hadValue || target.start() == target.close())) {
       census.recountValue(target.label(), joined, 1);
+    }
+  }
+
+  /** The base's numbers that {@link #recount} takes out. */
+  Map<Survey.Name, Survey.Range> lostOfBase() {
+    Map<Survey.Name, Survey.Range> lost = new HashMap<>();
+    if (lastText != null && firstText != null) {
+      addNumber(lastText.label(), lastText.value(), lost);
+    }
+    if (lastText != null && target.hasOneLeaf()) {
+      addNumber(target.label(), lastText.value(), lost);
+    }
+    return lost;
+  }
+
+  /** The same for the source, with those of its wrapper. */
+  Map<Survey.Name, Survey.Range> lostOfSource(Census wrapper) {
+    Map<Survey.Name, Survey.Range> lost = AppendedRanges.of(wrapper.describe(List.of()));
+    if (lastText != null && firstText != null) {
+      addNumber(firstText.label(), firstText.value(), lost);
+    }
+    if (firstText != null && root.hasOneLeaf()) {
+      addNumber(root.label(), firstText.value(), lost);
+    }
+    return lost;
+  }
+
+  private static void addNumber(
+      Label label, @Nullable String value, Map<Survey.Name, Survey.Range> ranges) {
+    if (value != null && Numeral.parse(value) instanceof BigDecimal number) {
+      ranges.merge(Survey.Name.of(label), new Survey.Range(number, number), Survey.Range::or);
     }
   }
 

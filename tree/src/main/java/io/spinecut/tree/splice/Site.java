@@ -1,5 +1,6 @@
 package io.spinecut.tree.splice;
 
+import io.spinecut.tree.InheritedAttributes;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
@@ -15,9 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param close the step that closes it
  * @param value a text's, unless that is stored in fragments
  * @param namespaces those that an element declares
+ * @param inherited its own {@link InheritedAttributes}; null from a worker of 0.4.0
  */
 public record Site(
-    Label label, long start, long close, @Nullable String value, Map<String, String> namespaces) {
+    Label label,
+    long start,
+    long close,
+    @Nullable String value,
+    Map<String, String> namespaces,
+    @Nullable Map<String, String> inherited) {
   /** Whether it has one child, which is a leaf in the same piece. */
   boolean hasOneLeaf() {
     return close - start == 2;
@@ -29,12 +36,19 @@ public record Site(
     out.writeVarint(start);
     out.writeVarint(close);
     out.writeString(Objects.requireNonNullElse(value, ""));
-    out.writeVarint(namespaces.size());
-    namespaces.forEach((name, bound) -> {
-      out.writeString(name);
-      out.writeString(bound);
-    });
+    write(namespaces, out);
+    if (inherited != null) {
+      write(inherited, out);
+    }
     return out.toArray();
+  }
+
+  private static void write(Map<String, String> byName, ByteWriter out) {
+    out.writeVarint(byName.size());
+    byName.forEach((name, text) -> {
+      out.writeString(name);
+      out.writeString(text);
+    });
   }
 
   public static Site fromBytes(byte[] bytes) {
@@ -43,10 +57,16 @@ public record Site(
     long start = in.readVarint();
     long close = in.readVarint();
     String value = in.readString();
-    Map<String, String> namespaces = new LinkedHashMap<>();
+    Map<String, String> namespaces = readMap(in);
+    Map<String, String> inherited = in.position() < bytes.length ? readMap(in) : null;
+    return new Site(label, start, close, value.isEmpty() ? null : value, namespaces, inherited);
+  }
+
+  private static Map<String, String> readMap(ByteReader in) {
+    Map<String, String> byName = new LinkedHashMap<>();
     for (int left = in.readCount(); left > 0; left--) {
-      namespaces.put(in.readString(), in.readString());
+      byName.put(in.readString(), in.readString());
     }
-    return new Site(label, start, close, value.isEmpty() ? null : value, namespaces);
+    return byName;
   }
 }

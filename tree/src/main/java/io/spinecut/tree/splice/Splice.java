@@ -1,5 +1,6 @@
 package io.spinecut.tree.splice;
 
+import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.census.Census;
 import io.spinecut.tree.census.DepthProfile;
@@ -37,6 +38,8 @@ public final class Splice {
   private final Manifest base;
   private final Manifest source;
   private final Prober prober;
+  private final Surveyor surveyor;
+  private final CsvColumns columns;
   private final Tour ofBase;
   private final Tour ofSource;
   private final Seam seam;
@@ -54,18 +57,27 @@ public final class Splice {
    * @param source sealed with its root at the target's depth
    * @param position the target's in the base, or {@link #ROOT}
    * @param chunkBytes how much source an ingest of the whole would put in a chunk
+   * @param surveyor numbers chunks as the prober does: the base's, the source's, then the new ones
    */
-  public Splice(Manifest base, Manifest source, long position, long chunkBytes, Prober prober) {
+  public Splice(
+      Manifest base,
+      Manifest source,
+      long position,
+      long chunkBytes,
+      Prober prober,
+      Surveyor surveyor) {
     this.base = base;
     this.source = source;
     this.prober = prober;
+    this.surveyor = surveyor;
     ofBase = new Tour(base, 0);
     ofSource = new Tour(source, base.chunkCount());
     Found target = position == ROOT ? root(ofBase) : element(ofBase.place(position));
     Found root = root(ofSource);
     Seam.requireFit(target.site, root.site, () -> root(ofBase).site);
-    new AppendedColumns(base, source)
-        .requireFit(position == ROOT || target.site.label().name().equals("json"));
+    columns =
+        new AppendedColumns(base, source, surveyor)
+            .merged(position == ROOT || target.site.label().name().equals("json"));
     List<Stretch> all = ofSource.stretches;
     int start = ofSource.cut(root.piece, root.site.start());
     int end = ofSource.cut(root.piece, root.site.close());
@@ -192,6 +204,7 @@ public final class Splice {
       }
     }
     parts.addRewritten(results, source.chunkCount());
+    narrowRanges(parts.census, leftOut);
     parts.addUnused(IntStream.range(0, source.chunkCount()).filter(stored).mapToObj(source::chunk));
     Manifest manifest =
         parts.finish(
@@ -202,6 +215,21 @@ public final class Splice {
         != base.nodes() + source.nodes() - wrapperNodes - (joinedTo.isEmpty() ? 0 : 1)) {
       throw new IllegalStateException("an append has lost or gained nodes");
     }
-    return manifest.with(new AppendedColumns(base, source).merged());
+    return manifest.with(columns);
+  }
+
+  private void narrowRanges(Census census, Census ofWrapper) {
+    if (!surveyor.isReady()) {
+      return;
+    }
+    int firstNew = base.chunkCount() + source.chunkCount();
+    List<Integer> added = new ArrayList<>();
+    List<Integer> shared = new ArrayList<>();
+    IntStream.range(0, rewrites().size()).forEach(number -> added.add(firstNew + number));
+    for (int chunk : assembly.keptChunks()) {
+      (chunk < base.chunkCount() ? shared : added).add(chunk);
+    }
+    new AppendedRanges(base.description(), seam.lostOfBase(), seam.lostOfSource(ofWrapper))
+        .narrow(census, added, shared, surveyor);
   }
 }
