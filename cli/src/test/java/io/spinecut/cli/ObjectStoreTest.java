@@ -1,6 +1,8 @@
 package io.spinecut.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.remote.RemoteSettings;
@@ -13,8 +15,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -256,25 +261,33 @@ final class ObjectStoreTest {
     var _ = putAll("r/%d.jsonl", days);
     try (var trial = new Trial()) {
       assertThat(trial.ingest("d", URL + "r/0.jsonl").status()).isZero();
-      // The last file starts only once two runs are saved.
-      trial.relay.spoil(
-          head -> head.contains("r/9.jsonl") ? FaultyRelay.Fault.DENY : FaultyRelay.Fault.NONE);
+      // The file before the last is still being read when that is refused.
+      var refused = new CompletableFuture<Boolean>();
+      trial.relay.spoil(head -> {
+        if (head.contains("r/9.jsonl")) {
+          refused.complete(true);
+          return FaultyRelay.Fault.DENY;
+        }
+        if (head.contains("r/8.jsonl")) {
+          var _ = refused.thenApplyAsync(it -> it, delayedExecutor(1, SECONDS)).join();
+        }
+        return FaultyRelay.Fault.NONE;
+      });
       assertThat(trial.refusal(URL + "r/", "--append", "--id=k"))
           .contains("r/9.jsonl: the server answered 403");
-      Map<String, Integer> reads = new ConcurrentHashMap<>();
+      Queue<String> reads = new ConcurrentLinkedQueue<>();
       trial.relay.spoil(head -> {
-        head.lines()
-            .limit(1)
-            .filter(line -> line.contains(".jsonl"))
-            .forEach(line -> reads.merge(line, 1, Integer::sum));
+        reads.add(head);
         return FaultyRelay.Fault.NONE;
       });
       for (int i = 0; i < 2; i++) {
         assertThat(trial.ingest("d", URL + "r/", "--append", "--id=k").out())
             .startsWith("d version 2:");
       }
-      // A second request for a file may be a late one of the refused run.
-      assertThat(reads.values()).hasSizeBetween(1, 8).allMatch(requests -> requests <= 2);
+      assertThat(reads)
+          .filteredOn(head -> head.contains(".jsonl"))
+          .hasSizeBetween(1, 8)
+          .allMatch(head -> head.contains("r/9.jsonl"));
       assertThat(trial.text("d")).isEqualTo(days[0] + String.join("", days));
       var _ = put("r/3.jsonl", days[3].replace('n', 'm'));
       assertThat(trial.refusal(URL + "r/", "--append", "--id=k"))

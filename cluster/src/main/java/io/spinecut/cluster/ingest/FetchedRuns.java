@@ -186,7 +186,8 @@ final class FetchedRuns {
       } catch (CancellationException e) {
         return false;
       } catch (SpinecutException e) {
-        if (e.kind() == SpinecutException.Kind.INVALID) {
+        // The runs before it go on, since a resume would have to read them again.
+        if (e.kind() == SpinecutException.Kind.INVALID || e.code().equals(Fetches.REFUSED)) {
           refused.put(span, e);
         } else if (!e.retryable()) {
           tasks.stop(e);

@@ -55,7 +55,7 @@ public final class Fetches {
   /** The part that holds a server's refusal, until the upload is begun again. */
   private static final String REFUSAL_PART = "refused";
 
-  private static final String REFUSED = "SOURCE_REFUSED";
+  static final String REFUSED = "SOURCE_REFUSED";
 
   /** About how much text a byte of a compressed file or of Parquet makes. */
   private static final int PACKING = 6;
