@@ -1,32 +1,39 @@
 package io.spinecut.cluster.ingest;
 
 import io.spinecut.cluster.ingest.RepackedChunks.Bound;
+import io.spinecut.cluster.storage.Peers;
 
 /** When a document's appends are next made to pause for a compaction, and how much that writes. */
 final class BusyDocument {
   /** A turn is due after so many passes that find a newer version. */
   private static final int BUSY_PASSES = 6;
 
-  /** How much longer appends are left alone after a turn that no smaller plan would have fitted. */
-  private static final int PASSES_AFTER_OVERRUN = 120;
+  /** How many healing intervals pass after a turn that no smaller plan would have fitted. */
+  private static final int INTERVALS_AFTER_OVERRUN = 120;
 
   /** How much source each worker writes again in a turn, at most. */
   private static final long WORKER_BYTES = 16 << 20;
 
+  private final Peers peers;
   private int passes;
+  private long restsUntilNanos;
   private int mostChunks = Bound.WIDEST.chunks();
+
+  BusyDocument(Peers peers) {
+    this.peers = peers;
+    restsUntilNanos = peers.concurrency().nanoTime();
+  }
 
   synchronized void noteNewerVersion() {
     passes++;
   }
 
-  /** Makes a turn due, unless appends are being left alone. */
   synchronized void hurry() {
-    passes = passes < 0 ? passes : BUSY_PASSES;
+    passes = BUSY_PASSES;
   }
 
   synchronized boolean isDue() {
-    return passes >= BUSY_PASSES;
+    return passes >= BUSY_PASSES && peers.concurrency().nanoTime() - restsUntilNanos >= 0;
   }
 
   synchronized void countAnew() {
@@ -40,7 +47,8 @@ final class BusyDocument {
   /** A plan can have twice its bound, so the next has about half of what was made in time. */
   synchronized void noteOverrun(int madeChunks) {
     if (madeChunks == 0 || mostChunks == 0) {
-      passes = -PASSES_AFTER_OVERRUN;
+      long rest = INTERVALS_AFTER_OVERRUN * peers.settings().healInterval().toNanos();
+      restsUntilNanos = peers.concurrency().nanoTime() + rest;
     }
     mostChunks = Math.min(mostChunks, madeChunks) / 4;
   }

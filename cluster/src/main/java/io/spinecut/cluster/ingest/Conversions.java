@@ -378,7 +378,7 @@ public final class Conversions implements AutoCloseable {
   }
 
   private BusyDocument busy(Document document) {
-    return busy.computeIfAbsent(document.getName(), _ -> new BusyDocument());
+    return busy.computeIfAbsent(document.getName(), _ -> new BusyDocument(peers));
   }
 
   private Version latest(Document document) {

@@ -75,6 +75,29 @@ final class BusyDocumentTest {
   }
 
   @Test
+  void turnsGoOnSomeTimeAfterAStallHoweverFewTheAppends() {
+    Version first = document.growWasteful();
+    document.catalog.setRetention(NAME, 1);
+    cluster.compactionDelay = Duration.ofSeconds(11);
+    appendBeforeEachPass(6);
+    assertThat(cluster.counts).containsKey("chunk compacted");
+    assertThat(shared()).contains(first.getUploadId());
+
+    cluster.compactionDelay = Duration.ZERO;
+    cluster.sleep(SimulatedCluster.SETTINGS.healInterval().multipliedBy(120));
+    appendBeforeEachPass(6);
+
+    assertThat(shared()).doesNotContain(first.getUploadId());
+  }
+
+  private void appendBeforeEachPass(int passes) {
+    for (int pass = 0; pass < passes; pass++) {
+      document.append("<x/>");
+      document.convert();
+    }
+  }
+
+  @Test
   void aPlanThatOutlastsItsTurnIsCutToFit() {
     Version first = document.ingest("", PART.repeat(30));
     document.catalog.setRetention(NAME, 1);
