@@ -15,6 +15,9 @@ final class Hedging {
 
   private static final long LONG_LINE_NANOS = 1_000_000_000;
 
+  /** A worker's pause is to cost a query less than a second. */
+  private static final long MOST_BEARABLE_NANOS = 800_000_000;
+
   private static final int FEW_RUNNING = 4;
 
   /** A call is overdue after this many times the median one's time, if most have ended. */
@@ -81,10 +84,12 @@ final class Hedging {
         > policy.giveUp().toNanos()) {
       return Lateness.HOPELESS;
     }
-    if (silence > Math.max(policy.lost().toNanos(), 8 * usual)) {
+    boolean matters = silence > bearableSilence(call, now - silence);
+    if (matters && silence > Math.max(policy.lost().toNanos(), 8 * usual)) {
       return Lateness.LOST;
     }
-    if (silence > Math.max(policy.silent().toNanos(), 4 * usual)
+    if (matters
+        && silence > Math.max(policy.silent().toNanos(), 4 * usual)
         && silence > 1.5 * call.share.worker.longestGapNanos(now)) {
       return Lateness.SILENT;
     }
@@ -95,6 +100,17 @@ final class Hedging {
       return Lateness.SLOW;
     }
     return isBehind(call, running, now) ? Lateness.BEHIND : Lateness.ON_TIME;
+  }
+
+  /**
+   * A pause adds little to a call that has long been in line. Hedges for silence need no budget, so
+   * each pause would otherwise send that worker's whole line to the others.
+   */
+  private long bearableSilence(Call call, long silentSince) {
+    long waited = silentSince - call.sentNanos;
+    return call.share.worker.busy && waited > LONG_LINE_NANOS
+        ? Math.min(waited / 4, MOST_BEARABLE_NANOS)
+        : 0;
   }
 
   private boolean waitsLikeTheOthers(Call call, long now) {

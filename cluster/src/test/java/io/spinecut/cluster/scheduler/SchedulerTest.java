@@ -265,6 +265,39 @@ class SchedulerTest {
     assertThat(hedges).isLessThan((int) (cluster.firstAttempts / 500));
   }
 
+  /** The line takes about 20 s. Each worker in turn stands still, as for a collection. */
+  @Test
+  void shortPausesOfWorkersWithALongLineDoNotSendItElsewhere() {
+    for (int query = 0; query < 400; query++) {
+      cluster.submit(0, document, 1);
+    }
+    for (int worker = 0; worker < 8; worker++) {
+      var pausing = cluster.worker(worker);
+      cluster.at(
+          (4 + worker) * 1_000 * MILLIS, () -> pausing.pausedUntil = cluster.now + 600 * MILLIS);
+    }
+    cluster.heartbeatsUntil(20_000 * MILLIS);
+    cluster.runToEnd();
+    assertThat(hedgedTasks()).isLessThan(400 * 128 / 10);
+  }
+
+  private int hedgedTasks() {
+    return cluster.queries.stream().mapToInt(query -> query.runs.getFirst().hedged).sum();
+  }
+
+  @Test
+  void butALastingPauseDoesWithinASecond() {
+    for (int query = 0; query < 400; query++) {
+      cluster.submit(0, document, 1);
+    }
+    cluster.at(8_000 * MILLIS, () -> cluster.worker(2).pausedUntil = 60_000 * MILLIS);
+    AtomicLong hedged = new AtomicLong();
+    cluster.at(9_000 * MILLIS, () -> hedged.set(hedgedTasks()));
+    cluster.runToEnd();
+    assertThat(hedged).hasPositiveValue();
+    assertThat(cluster.queries).noneMatch(SimulatedQuery::failed);
+  }
+
   @Test
   void aFrozenWorkerGetsNoHedgeWhileAnotherCopyMayStillAnswer() {
     SimulatedCluster three = new SimulatedCluster(1, 3, 1, HedgePolicy.DEFAULT);
