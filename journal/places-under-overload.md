@@ -78,5 +78,5 @@ These are single runs under unequal load, so they don't show that the changes ar
 - **A crowd of cheap queries.** Its places and the quiet ones together hold 0.3 s of work, and much of that crowd is quiet by task time. Adapting those places to a cheap query's wait, as `CostlyPlaces` does to the workers, has not been measured.
 - **A starved coordinator.** A query that fails before its tasks run teaches admission that it is cheap, and so does a refusal on an unknown document. That is probably why the quiet places were all taken in the second failed check. And a request's `wait` doesn't bound its wait for the catalog.
 - **A quiet user who begins with a rush.** In a simulation of load/02's crowd he is refused for 1 s if costly queries take 50 ms, and for 8 s if they take 1 s. They fill every place before any has ended, so nothing has a price, and by his count he is the median user.
-  Working out who is quiet ten times a second did not help: in seven settings his refusals went from 108 to 133, and in one the work done fell by 40%. `AdmissionTest` has the case, and expects it to fail.
+  Working out who is quiet ten times a second did not help: in seven settings his refusals went from 108 to 133, and in one the work done fell by 40%. [That was fixed later](bugs/overload-on-three-cores.md).
 - None of this has run on separate machines, or under TLS.

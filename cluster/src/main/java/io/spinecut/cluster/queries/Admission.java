@@ -34,6 +34,9 @@ final class Admission {
   /** For each ordinary place. Quiet users ask for little, so most of these are free. */
   private static final int QUIET_PLACES = 2;
 
+  /** Their users only seem quiet, so such queries leave most of the quiet places free. */
+  private static final int MOST_UNDERPRICED = 6;
+
   /** An older query was not part of the rush. */
   private static final long EVICTABLE_NANOS = 30_000_000_000L;
 
@@ -62,9 +65,16 @@ final class Admission {
     private long startedNanos;
     private boolean running;
     private boolean passed;
+    private boolean costly;
 
     private Ticket(
-        User user, Room.Place bytes, QueryCosts.Kind kind, double expectedNanos, long now) {
+        User user,
+        Room.Place bytes,
+        QueryCosts.Kind kind,
+        double expectedNanos,
+        boolean costly,
+        long now) {
+      this.costly = costly;
       this.kind = kind;
       this.expectedNanos = expectedNanos;
       this.user = user;
@@ -85,7 +95,7 @@ final class Admission {
     }
 
     private boolean holdsCostlyPlace() {
-      return !passed && expectedNanos >= COSTLY_NANOS;
+      return !passed && costly;
     }
 
     /** For a query that has had its turn. */
@@ -164,10 +174,11 @@ final class Admission {
       User user = userWithRoomFor(name, size);
       double expected = user.demand.guess(all.typical());
       boolean hasRoom =
-          Math.min(running - passed, pressure.places()) + waiting + coming
+          Math.min(takenPlaces(), pressure.places()) + waiting + coming
                   < pressure.places() + pressure.line()
-              && (waiting < pressure.line() || mayStart(user, expected));
-      if (!hasRoom && !(user.coming == 0 && (needsSample(user) || hasPrecedence(user, expected)))) {
+              && (waiting < pressure.line() || mayStart(user, expected >= COSTLY_NANOS));
+      if (!hasRoom
+          && !(user.coming == 0 && (needsSample(user) || hasPrecedence(user, expected, false)))) {
         user.demand.unpriced(now);
         throw refuse();
       }
@@ -203,14 +214,15 @@ final class Admission {
     return change(() -> {
       User user = userWithRoomFor(name, size);
       double expected = costs.nanos(kind);
+      boolean isCostly = expected >= COSTLY_NANOS || isInDoubt(kind);
       if (waiting >= pressure.line()
-          && !mayStart(user, expected)
-          && !hasPrecedence(user, expected)) {
+          && !mayStart(user, isCostly)
+          && !hasPrecedence(user, expected, isUnderpriced(kind, expected, isCostly))) {
         chargeRefusal(user, kind);
         throw refuse();
       }
       pressure.arrived();
-      Ticket ticket = new Ticket(user, bytes.enter(name, size), kind, expected, now);
+      Ticket ticket = new Ticket(user, bytes.enter(name, size), kind, expected, isCostly, now);
       if (hasPlaceFor(ticket)) {
         start(ticket);
       } else {
@@ -221,6 +233,23 @@ final class Admission {
       }
       return ticket;
     });
+  }
+
+  /**
+   * Cheap queries end first, so a prediction is too low while costly ones still run. A new text is
+   * therefore doubted beside one on its document that is slow, or is the first there.
+   */
+  private boolean isInDoubt(QueryCosts.Kind kind) {
+    if (costs.isProven(kind)) {
+      return false;
+    }
+    boolean isFirst = !costs.isProven(kind.anyText());
+    return started.stream()
+        .anyMatch(it -> it.kind.document().equals(kind.document()) && (isFirst || isSlow(it)));
+  }
+
+  private boolean isSlow(Ticket running) {
+    return now - running.startedNanos > Pressure.WINDOW_NANOS;
   }
 
   /** Repeating it is harmless. */
@@ -242,7 +271,7 @@ final class Admission {
     if (work.finished() || nanos > expected) {
       ticket.user.demand.ran(nanos, now);
       all.ran(nanos, now);
-      costs.ran(ticket.kind, (double) nanos);
+      costs.ran(ticket.kind, (double) nanos, work.finished());
     } else if (costs.knows(ticket.kind)) {
       ticket.user.demand.failed(nanos, expected, now);
       all.failed(nanos, expected, now);
@@ -300,6 +329,7 @@ final class Admission {
     now = clockNanos.getAsLong();
     int unplaced = waiting + Math.max(0, running + coming - mostRunning);
     List<Integer> limits = limits();
+    boolean wasOverloaded = pressure.isOverloaded();
     pressure.advance(now, unplaced > 0);
     if (unplaced >= CROWD && inLine.size() + comingUsers >= CROWD) {
       pressure.overload(now);
@@ -308,7 +338,7 @@ final class Admission {
       admit();
       shed();
     }
-    if (now - sweptNanos > Pressure.WINDOW_NANOS) {
+    if (now - sweptNanos > Pressure.WINDOW_NANOS || pressure.isOverloaded() != wasOverloaded) {
       sweptNanos = now;
       users
           .values()
@@ -316,9 +346,16 @@ final class Admission {
               it -> it.running + it.coming + it.waiting.size() == 0 && it.demand.isForgotten(now));
       mostAskedByQuiet = mostAskedByQuiet();
       if (pressure.isOverloaded()) {
+        countSlowAsCostly();
         evict();
       }
     }
+  }
+
+  private void countSlowAsCostly() {
+    started.forEach(ticket -> ticket.costly |= isSlow(ticket));
+    costly = (int) started.stream().filter(Ticket::holdsCostlyPlace).count();
+    admit();
   }
 
   private List<Integer> limits() {
@@ -330,12 +367,13 @@ final class Admission {
    * the oldest first, so the newest lose least. A few users' queries delay nobody else there.
    */
   private void evict() {
-    int surplus = running - passed - pressure.backlog();
+    List<Ticket> backlog = started.stream().filter(Ticket::holdsCostlyPlace).toList();
+    int surplus = backlog.size() - pressure.backlog();
     if (surplus <= 0 || started.stream().map(it -> it.user).distinct().count() < CROWD / 2) {
       return;
     }
-    started.reversed().stream()
-        .filter(ticket -> !ticket.passed && now - ticket.startedNanos < EVICTABLE_NANOS)
+    backlog.reversed().stream()
+        .filter(ticket -> now - ticket.startedNanos < EVICTABLE_NANOS)
         .limit(surplus)
         .forEach(ticket -> news.add(() -> ticket.eviction.completeExceptionally(full("queries"))));
   }
@@ -374,8 +412,8 @@ final class Admission {
   }
 
   /** Whether a full line is no reason to refuse this user. */
-  private boolean hasPrecedence(User user, double expected) {
-    return mayPass(user, expected) || displacesAnother(user, expected);
+  private boolean hasPrecedence(User user, double expected, boolean isUnderpriced) {
+    return mayPass(user, expected, isUnderpriced) || displacesAnother(user, expected);
   }
 
   private SpinecutException refuse() {
@@ -384,23 +422,46 @@ final class Admission {
   }
 
   private boolean hasPlaceFor(Ticket ticket) {
-    return mayStart(ticket.user, ticket.expectedNanos)
-        || mayPass(ticket.user, ticket.expectedNanos);
+    return mayStart(ticket.user, ticket.costly) || mayPass(ticket);
   }
 
-  private boolean mayStart(User user, double expected) {
+  private boolean mayStart(User user, boolean isCostly) {
     int places = pressure.places();
     return running < mostRunning
-        && running - passed < places
+        && takenPlaces() < places
         && user.running < places - places / 4
-        && (expected < COSTLY_NANOS || costly < pressure.costlyPlaces());
+        && (!isCostly || costly < pressure.costlyPlaces());
   }
 
-  private boolean mayPass(User user, double expected) {
+  /** However many costly queries run, they leave a quarter of the places to cheap ones. */
+  private int takenPlaces() {
+    int places = pressure.places();
+    return running - passed - Math.max(0, costly - (places - places / 4));
+  }
+
+  private boolean mayPass(Ticket ticket) {
+    return mayPass(ticket.user, ticket.expectedNanos, isUnderpriced(ticket));
+  }
+
+  private boolean mayPass(User user, double expected, boolean isUnderpriced) {
     return user.running == 0
         && running < mostRunning
         && passed < QUIET_PLACES * pressure.places()
-        && isQuiet(user, expected);
+        && isQuiet(user, expected)
+        && !(isUnderpriced && underpricedPassers() >= MOST_UNDERPRICED);
+  }
+
+  private boolean isUnderpriced(Ticket ticket) {
+    return isUnderpriced(ticket.kind, ticket.expectedNanos, ticket.costly);
+  }
+
+  /** Whether it counts as costly, but no answer on its document has shown how costly. */
+  private boolean isUnderpriced(QueryCosts.Kind kind, double expected, boolean isCostly) {
+    return isCostly && (expected < COSTLY_NANOS || !costs.isProven(kind.anyText()));
+  }
+
+  private long underpricedPassers() {
+    return started.stream().filter(it -> it.passed && isUnderpriced(it)).count();
   }
 
   private boolean isQuiet(User user, double expected) {
@@ -453,7 +514,7 @@ final class Admission {
 
   private boolean hasPlace() {
     int places = pressure.places();
-    return running < mostRunning && (running - passed < places || passed < QUIET_PLACES * places);
+    return running < mostRunning && (takenPlaces() < places || passed < QUIET_PLACES * places);
   }
 
   private void admit() {
@@ -475,7 +536,7 @@ final class Admission {
   }
 
   private void start(Ticket ticket) {
-    ticket.passed = mayPass(ticket.user, ticket.expectedNanos);
+    ticket.passed = mayPass(ticket);
     passed += ticket.passed ? 1 : 0;
     costly += ticket.holdsCostlyPlace() ? 1 : 0;
     started.add(ticket);

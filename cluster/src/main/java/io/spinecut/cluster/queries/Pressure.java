@@ -104,8 +104,10 @@ final class Pressure {
     return overloaded;
   }
 
+  /** They grow as soon as this second's departures allow, since overload begins with the least. */
   int places() {
-    return limit(LEAST_PLACES, mostRunning, RUNNING_SECONDS);
+    int least = Math.max(LEAST_PLACES, (int) (departures * RUNNING_SECONDS));
+    return limit(least, mostRunning, RUNNING_SECONDS);
   }
 
   /** How many of the places may go to queries that need much of the workers. */

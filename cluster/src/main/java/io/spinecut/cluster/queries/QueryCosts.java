@@ -15,31 +15,42 @@ final class QueryCosts {
   record Kind(String document, int textHash) {
     static final Kind UNKNOWN = new Kind("", 0);
 
-    private Kind anyText() {
+    Kind anyText() {
       return new Kind(document, 0);
     }
   }
 
-  private final Cache<Kind, Double> known =
+  private record Cost(double nanos, boolean proven) {
+    Cost then(Cost latest) {
+      return new Cost(nanos + LEARNING_RATE * (latest.nanos - nanos), proven || latest.proven);
+    }
+  }
+
+  private static final Cost LEAST = new Cost((double) LEAST_NANOS, false);
+
+  private final Cache<Kind, Cost> known =
       Caffeine.newBuilder().maximumSize(MOST_KNOWN).executor(Runnable::run).build();
 
-  void ran(Kind kind, double nanos) {
-    learn(kind, nanos);
-    learn(kind.anyText(), nanos);
+  /** Unless it has {@code finished}, that is only the least that it costs. */
+  void ran(Kind kind, double nanos, boolean finished) {
+    Cost cost = new Cost(nanos, finished);
+    known.asMap().merge(kind, cost, Cost::then);
+    known.asMap().merge(kind.anyText(), cost, Cost::then);
   }
 
-  private void learn(Kind kind, double nanos) {
-    known.asMap().merge(kind, nanos, (old, latest) -> old + LEARNING_RATE * (latest - old));
+  /** Whether its prediction rests on a query that was answered. */
+  boolean isProven(Kind kind) {
+    return known.asMap().getOrDefault(kind, LEAST).proven();
   }
 
-  /** Whether a query on its document has lately been answered. */
+  /** Whether a query on its document has lately run. */
   boolean knows(Kind kind) {
     return known.asMap().containsKey(kind.anyText());
   }
 
   /** One on an unknown document is taken to be cheap, since only running it can tell. */
   double nanos(Kind kind) {
-    double onItsDocument = known.asMap().getOrDefault(kind.anyText(), (double) LEAST_NANOS);
-    return known.asMap().getOrDefault(kind, onItsDocument);
+    Cost onItsDocument = known.asMap().getOrDefault(kind.anyText(), LEAST);
+    return known.asMap().getOrDefault(kind, onItsDocument).nanos();
   }
 }

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionTest {
   private static final long SECOND = 1_000_000_000;
@@ -255,11 +254,11 @@ class AdmissionTest {
    * The crowd of load/02: 250 users send 1,500 queries a second, of which 15% take a second. One
    * worker serves all that run in equal shares. The quiet user's queries are all cheap.
    */
-  @Test
-  @ExpectedToFail("overload: until costly queries have ended, he looks like the median user")
-  void aQuietUserWhoBeginsWithARushIsNotRefusedWithIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void aQuietUserWhoBeginsWithARushIsNotRefusedWithIt(int seed) {
     admission = new Admission(64, 1_024, 1_000, () -> nanos);
-    Random random = new Random(1);
+    Random random = new Random(seed);
     var cheap = new QueryCosts.Kind("tiny", 2);
     List<Job> open = new ArrayList<>();
     int refused = 0;
