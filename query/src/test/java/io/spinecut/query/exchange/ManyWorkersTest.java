@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Messages follow the data, and not the number of workers times that of workers or chunks. */
 class ManyWorkersTest {
@@ -29,12 +30,7 @@ class ManyWorkersTest {
   private static final String SEMI_JOIN = "count(/r/x[@ref = /r/x/@id])";
 
   /** About 2,000 chunks, each of which has most of the few keys. Half of the references hold. */
-  private static final LocalDocument DOCUMENT =
-      LocalIngest.inMemory(
-          IntStream.range(0, ROWS)
-              .mapToObj(at -> "<x id='%d' ref='%d' k='%d'/>".formatted(at, 2 * at, at % FEW))
-              .collect(Collectors.joining("", "<r>", "</r>")),
-          IngestOptions.of(Format.XML).withChunkBytes(7 << 10));
+  private static final LocalDocument DOCUMENT = document(ROWS);
 
   /** As small as the document is, so that every table stays and has a thousand partitions. */
   private static final ExchangeSettings SETTINGS =
@@ -42,6 +38,14 @@ class ManyWorkersTest {
           0, 20_000, 6_400, 100_000, ExchangeSettings.MAX_GROUPS, ExchangeSettings.MAX_KEY_BYTES);
 
   @TempDir Path dir;
+
+  private static LocalDocument document(int rows) {
+    return LocalIngest.inMemory(
+        IntStream.range(0, rows)
+            .mapToObj(at -> "<x id='%d' ref='%d' k='%d'/>".formatted(at, 2 * at, at % FEW))
+            .collect(Collectors.joining("", "<r>", "</r>")),
+        IngestOptions.of(Format.XML).withChunkBytes(7 << 10));
+  }
 
   private ManyWorkers workers(int count) {
     return new ManyWorkers(count, DOCUMENT.chunks(), SETTINGS, dir);
@@ -73,6 +77,21 @@ class ManyWorkersTest {
     ManyWorkers join = workers(count);
     assertThat(answer(SEMI_JOIN, join)).isEqualTo(ROWS / 2);
     assertThat(join.fetches.sum()).isLessThan(4 * mostCalls);
+  }
+
+  /** The busy hour's aim is to take at most 1.5 times as long on 500 workers as on 30. */
+  @Test
+  @ExpectedToFail("many keys: with the same rows on each worker, more workers each make more calls")
+  void aJoinCostsEachOf500WorkersLittleMoreThanEachOf30() {
+    assertThat(callsOfEach(500)).isLessThan(1.5 * callsOfEach(30));
+  }
+
+  private double callsOfEach(int count) {
+    LocalDocument document = document(count * (ROWS / 500));
+    var workers = new ManyWorkers(count, document.chunks(), SETTINGS, dir);
+    String join = "count(for $a in /r/x, $b in /r/x where $a/@ref = $b/@id return $a)";
+    var _ = Query.parse(join).run(document.manifest(), Page.FIRST, workers);
+    return (double) workers.fetches.sum() / count;
   }
 
   @ParameterizedTest
