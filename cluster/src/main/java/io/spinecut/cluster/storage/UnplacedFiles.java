@@ -9,6 +9,7 @@ import io.spinecut.cluster.storage.proto.Inventory;
 import io.spinecut.cluster.storage.proto.Source;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +34,9 @@ import org.slf4j.LoggerFactory;
  */
 final class UnplacedFiles {
   private static final Logger LOG = LoggerFactory.getLogger(UnplacedFiles.class);
+
+  /** How long an operator has to go on to the next machine. A fault may look like a deletion. */
+  private static final long DISCARDED_NANOS = Duration.ofHours(1).toNanos();
 
   /**
    * What one survey showed.
@@ -85,8 +89,8 @@ final class UnplacedFiles {
   /** The segments that each forgotten manifest names. */
   private final Map<FileName, List<String>> named = new HashMap<>();
 
-  /** The uploads that an operator has begun to delete by hand. Only a drain still copies them. */
-  private final Set<String> discarded = new HashSet<>();
+  /** When each upload was last deleted from a disk by hand. Only a drain still copies them. */
+  private final Map<String, Long> discarded = new HashMap<>();
 
   /** By disk, the placed uploads that were as expected in the last survey, if it answered that. */
   private Map<Long, Set<String>> wereAsExpected = Map.of();
@@ -100,7 +104,14 @@ final class UnplacedFiles {
 
   /** Call it from one thread at a time, with a survey of every worker and placement. */
   Sight look(Survey survey) {
-    List<String> uploads = survey.unplaced();
+    folders.keySet().removeIf(disk -> epoch != survey.epoch || peers.view().holder(disk).isEmpty());
+    epoch = survey.epoch;
+    // A disk counts as heard while it is silent, so what it had must count too.
+    List<String> uploads =
+        Stream.concat(
+                survey.unplaced().stream(), folders(_ -> true).map(it -> it.holding.getUpload()))
+            .distinct()
+            .toList();
     List<Upload.State> states =
         uploads.isEmpty() ? List.of() : peers.catalog().uploadStates(uploads);
     Set<String> ended = new LinkedHashSet<>();
@@ -123,15 +134,14 @@ final class UnplacedFiles {
       return new Sight(ended, Set.of(), List.of());
     }
     list(survey, upload -> ended.contains(upload) || forgotten.contains(upload));
-    discarded.retainAll(forgotten);
+    discarded.values().removeIf(since -> survey.startNanos - since > DISCARDED_NANOS);
+    discarded.keySet().retainAll(forgotten);
     kept = keptOf(ended, forgotten, survey);
     return new Sight(
         ended, kept, shortages(survey, it -> kept.contains(it) || forgotten.contains(it)));
   }
 
   private void list(Survey survey, Predicate<String> wanted) {
-    folders.keySet().removeIf(disk -> epoch != survey.epoch || peers.view().holder(disk).isEmpty());
-    epoch = survey.epoch;
     List<Survey.Report> reports = List.copyOf(survey.reports());
     var answers = peers.concurrency().map(reports, Survey.WIDTH, report -> list(report, wanted));
     Map<Long, Set<String>> asExpected = new HashMap<>();
@@ -140,7 +150,7 @@ final class UnplacedFiles {
       answers
           .get(at)
           .ifPresent(found -> {
-            noteDeletions(report, found.keySet());
+            noteDeletions(report, survey.startNanos);
             folders.put(report.member().getDiskId(), found);
             asExpected.put(report.member().getDiskId(), report.asExpected());
           });
@@ -148,14 +158,17 @@ final class UnplacedFiles {
     wereAsExpected = asExpected;
   }
 
-  /** No fault takes whole folders from a worker that goes on answering, and spares its others. */
-  private void noteDeletions(Survey.Report report, Set<Holding> found) {
+  /** Few faults take all folders of an upload from a running worker, and spare its others. */
+  private void noteDeletions(Survey.Report report, long nanos) {
     long disk = report.member().getDiskId();
     if (wereAsExpected.get(disk) instanceof Set<String> placed
         && report.asExpected().containsAll(placed)) {
+      Set<String> left =
+          report.entries().keySet().stream().map(Holding::getUpload).collect(Collectors.toSet());
       folders.getOrDefault(disk, Map.of()).keySet().stream()
-          .filter(it -> !found.contains(it))
-          .forEach(it -> discarded.add(it.getUpload()));
+          .map(Holding::getUpload)
+          .filter(it -> !left.contains(it))
+          .forEach(it -> discarded.put(it, nanos));
     }
   }
 
@@ -265,7 +278,7 @@ final class UnplacedFiles {
             .filter(it -> Spread.machines(it.staying) < Conventions.COPIES)
             // A conversion that is under way has no record either, but the census sees to it.
             .filter(it -> it.isDrained || !survey.conversions.contains(it.holding.getUpload()))
-            .filter(it -> it.isDrained || !discarded.contains(it.holding.getUpload()))
+            .filter(it -> it.isDrained || !discarded.containsKey(it.holding.getUpload()))
             .ifPresent(it -> {
               shortages.add(it);
               since.put(folder.group(), it.sinceNanos);

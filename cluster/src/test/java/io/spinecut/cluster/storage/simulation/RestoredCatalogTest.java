@@ -292,6 +292,23 @@ final class RestoredCatalogTest {
     document.assertExact(document.latest());
   }
 
+  @Test
+  void andRemembersWhatAForgottenVersionSharesWhileItsWorkersRestart() {
+    document.growWasteful();
+    Runnable older = document.backUp();
+    List<Worker> later = Stream.generate(document::addWorker).limit(8).toList();
+    Runnable newer = appendOnlyTo(later);
+    older.run();
+    catalog.removeDocument(NAME);
+    document.settle();
+    later.forEach(Worker::kill);
+    document.heal();
+    later.forEach(Worker::start);
+    newer.run();
+    document.settle();
+    document.assertExact(document.latest());
+  }
+
   /** Returns what restores a backup with a version whose own files no other worker has. */
   private Runnable appendOnlyTo(List<Worker> chosen) {
     List<Worker> others = document.running().stream().filter(it -> !chosen.contains(it)).toList();
