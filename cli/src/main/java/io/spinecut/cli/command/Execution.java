@@ -13,6 +13,7 @@ import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -73,6 +74,12 @@ public final class Execution {
       }
       case UncheckedIOException e -> report(Objects.requireNonNull(e.getCause()), err);
       case NoSuchFileException e -> say(err, e.getFile() + ": no such file", WRONG_INPUT);
+      case InvalidPathException e ->
+          say(
+              err,
+              e.getInput()
+                  + ": this path can't be spelled in the locale; set LC_ALL to one that is installed, such as C.UTF-8",
+              WRONG_INPUT);
       case AccessDeniedException e -> say(err, e.getFile() + ": permission denied", WRONG_INPUT);
       case IOException e when "Broken pipe".equals(e.getMessage()) -> CLOSED_PIPE;
       case IOException e -> say(err, e.getMessage(), WRONG_INPUT);
