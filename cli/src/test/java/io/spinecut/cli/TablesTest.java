@@ -52,7 +52,7 @@ class TablesTest {
     for (List<String> order : List.of(List.of(numbers, text), List.of(text, numbers))) {
       shell().output("ingest", "grown", order.getFirst());
       shell().output("ingest", "grown", order.getLast(), "--append");
-      assertThat(shell().output("query", "grown", keys).strip()).isEqualTo("10 2.1 2.10 2.x");
+      assertThat(shell().output("query", "grown", keys).strip()).isEqualTo("2.1 2.10 10 2.x");
     }
     assertThat(shell().output("query", "grown", keys, "--version", "1").strip()).isEqualTo("2.1");
   }
@@ -121,6 +121,15 @@ class TablesTest {
     shell().output("ingest", "laps", file("a.jsonl", "{\"o\":{\"ms\":[250]}}"));
     assertThat(shell().error(WRONG_INPUT, "ingest", "laps", waits, "--append"))
         .contains("another unit");
+  }
+
+  @Test
+  @ExpectedToFail("answers9/04: nothing stored says that these numbers are seconds")
+  void secondsAreAppendedToSeconds() throws IOException {
+    String waits = "../formats/src/test/resources/parquet/durations.parquet";
+    shell().output("ingest", "waits", waits);
+    shell().output("ingest", "copied", file("a.jsonl", shell().output("export", "waits")));
+    shell().output("ingest", "copied", waits, "--append");
   }
 
   @Test
@@ -206,6 +215,11 @@ class TablesTest {
   void aRecordAfterTheDamageOnItsLineIsKept() throws IOException {
     String file = file("a.jsonl", "{'n':1}\n{'n':2,{'n':3}\n".replace('\'', '"'));
     assertThat(shell().run("eval", file, "sum(//n)", "--skip-bad-lines").out()).isEqualTo("4\n");
+  }
+
+  @Test
+  void aPathThatTheLocaleCannotSpellIsRefused() {
+    assertThat(shell().error(WRONG_INPUT, "eval", "z\ud800.xml", "count(/a)")).contains("locale");
   }
 
   @Test

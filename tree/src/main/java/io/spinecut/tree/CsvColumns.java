@@ -102,15 +102,27 @@ public record CsvColumns(Map<String, Content> byName) {
    * them, so every name that has both numerals and words goes on being ordered as they were.
    *
    * @param strings the names under which its sources have strings from a format that has types
+   * @param namesVersions tells the names under which renamed versions keep their order
    */
-  public CsvColumns handedOn(Profile made, Description names, Set<String> strings) {
+  public CsvColumns handedOn(
+      Profile made, Description names, Set<String> strings, Predicate<String> namesVersions) {
+    Optional<Content> versions =
+        byName.values().stream().filter(it -> it.hasText && it.isNumbering).reduce(Content::or);
     Content amounts = new Content(true, true);
     Map<String, Content> all = new HashMap<>(byName);
+    boolean hasAmounts = byName.containsValue(amounts);
     for (Description.Name name :
-        byName.containsValue(amounts) ? names.names() : List.<Description.Name>of()) {
+        hasAmounts || versions.isPresent() ? names.names() : List.<Description.Name>of()) {
+      if (name.kind() != NodeKind.ELEMENT || strings.contains(name.name())) {
+        continue;
+      }
       StringForms forms = made.stringForms(LabelTest.named(NodeKind.ELEMENT, name.name()));
-      if (name.kind() == NodeKind.ELEMENT
-          && !strings.contains(name.name())
+      if (versions.isPresent()
+          && namesVersions.test(name.name())
+          && name.types().contains(JsonType.STRING)
+          && !forms.mayHave(StringKind.TIMESTAMP)) {
+        all.putIfAbsent(name.name(), versions.get());
+      } else if (hasAmounts
           && forms.mayHave(StringKind.NUMERAL)
           && forms.mayHave(StringKind.OTHER)) {
         all.putIfAbsent(name.name(), amounts);

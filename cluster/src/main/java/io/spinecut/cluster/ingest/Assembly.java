@@ -15,6 +15,7 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.Passage;
 import io.spinecut.formats.SliceChain;
 import io.spinecut.formats.SliceReport;
+import io.spinecut.formats.input.ColumnNames;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.JsonType;
@@ -252,7 +253,8 @@ public final class Assembly {
     var finisher = new Finisher(services, manifests, upload, chain, slices, origin);
     Manifest sealed = finisher.sealAll();
     CsvColumns handed =
-        columns.csv.handedOn(sealed.profile(), sealed.description(), columns.strings);
+        columns.csv.handedOn(
+            sealed.profile(), sealed.description(), columns.strings, ColumnNames::isOfVersions);
     // Codes were written as strings, so a number under their name has come with a type.
     Set<String> names = handed.only(it -> it.hasText() || it.hasSeconds()).byName().keySet();
     var surveys =

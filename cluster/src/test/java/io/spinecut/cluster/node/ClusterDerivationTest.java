@@ -215,6 +215,18 @@ class ClusterDerivationTest {
   }
 
   @Test
+  void versionsKeepTheirOrderUnderAnotherNameOfVersions() {
+    csv("hosts", "version\n1.9.0\n1.10.0\n1.2.3\n");
+    into(
+            "hosts",
+            "counts",
+            "for $r in /json/_ group by $py_version := $r/version return [$py_version, count($r)]")
+        .expect(201);
+    into("counts", "latest", "sort(//py_version)[last()] ! string()").expect(201);
+    assertThat(content("latest")).isEqualTo("\"1.10.0\"");
+  }
+
+  @Test
   void theStringsOfJsonDoNotBecomeCodes() {
     csv("zips", "zip\n02134\n10001\n");
     lines("hashes", "{\"h\":\"72\"}{\"h\":\"0a\"}");

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Makes the keys of a table's rows, and tells what they suggest. */
-final class ColumnNames {
+public final class ColumnNames {
   private static final Pattern BETWEEN_WORDS = Pattern.compile("\\P{L}+|(?<=\\p{Ll})(?=\\p{Lu})");
   private static final Pattern USUAL =
       Pattern.compile(
@@ -35,7 +35,7 @@ final class ColumnNames {
   }
 
   /** The same for a word that never names an amount, as {@code section} and {@code release} may. */
-  static boolean isOfVersions(String name) {
+  public static boolean isOfVersions(String name) {
     return endsIn(VERSIONS, name);
   }
 

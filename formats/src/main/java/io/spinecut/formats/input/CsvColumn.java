@@ -3,13 +3,21 @@ package io.spinecut.formats.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.spinecut.tree.CsvColumns;
+import java.util.regex.Pattern;
 
 /** Learns from a column's cells whether it holds codes. */
 final class CsvColumn {
+  /** 1.10.12 could be a date too, but 31.12.2019 is hardly anything else. */
+  private static final Pattern DOTTED =
+      Pattern.compile("(?!\\d\\d?\\.\\d\\d?\\.(19|20)\\d\\d$)[0-9.]+");
+
   private final boolean zerosCount;
   private final boolean namesVersions;
   private boolean hasText;
   private boolean hasNumbers;
+
+  /** Whether a cell may be a version, which a date or a timestamp is not. */
+  private boolean hasVersion;
 
   /**
    * @param isFolder whether it is in a folder's name, where 3.10 never means 3.1
@@ -23,12 +31,17 @@ final class CsvColumn {
   void add(byte[] json, int from, int to) {
     if (isScalar(json[from])) {
       hasNumbers = true;
+      hasVersion = namesVersions;
       hasText =
           hasText || hasOddExponent(json, from, to) || (zerosCount && endsInZero(json, from, to));
-    } else if (json[from] == '"' && !hasText) {
+    } else if (json[from] == '"' && (!hasText || (namesVersions && !hasVersion))) {
       String cell = new String(json, from + 1, to - from - 2, UTF_8).replace("\\\\", "\\");
       CellKind kind = CellKind.of(cell);
-      hasText = kind != CellKind.MISSING && !kind.isNumber();
+      hasText |= kind != CellKind.MISSING && !kind.isNumber();
+      hasVersion |=
+          namesVersions
+              && kind != CellKind.MISSING
+              && (kind != CellKind.TIME || DOTTED.matcher(cell).matches());
     }
   }
 
@@ -65,6 +78,6 @@ final class CsvColumn {
   }
 
   CsvColumns.Content content() {
-    return new CsvColumns.Content(hasText, hasNumbers, false, false, namesVersions);
+    return new CsvColumns.Content(hasText, hasNumbers, false, false, hasVersion);
   }
 }

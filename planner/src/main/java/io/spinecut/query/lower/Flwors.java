@@ -9,6 +9,7 @@ import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atom.Numeric;
+import io.spinecut.query.lower.value.CodeColumns;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.DistinctValues;
 import io.spinecut.query.lower.value.Equijoin;
@@ -620,7 +621,8 @@ final class Flwors {
         typed.put(
             name, Keys.toGroupBy(tuples, Singles.singleOfEachType(tuples, tuples.variable(name)))));
     List<Atom> keys = new ArrayList<>(owned == null ? List.of() : owned.keys());
-    int first = keys.size();
+    int ofOwners = keys.size();
+    int first = ofOwners;
     typed.values().forEach(keys::addAll);
     if (!bound.containsAll(names)) {
       throw Refusal.unsupported("'group by' takes variables of its own FLWOR: write $key := ...");
@@ -650,7 +652,7 @@ final class Flwors {
                       List.of(),
                       false));
     }
-    order = List.of();
+    order = CodeColumns.orderOf(grouped, groups.keys().subList(ofOwners, keys.size()));
     return grouped;
   }
 

@@ -274,7 +274,7 @@ class CodeColumnsTest {
         .isEqualTo("{\"key\":\"2e3\",\"n\":1.50}\n{\"key\":\"k7\",\"n\":\"N/A\"}\n");
   }
 
-  private static LocalDocument table(int chunkBytes, String... files) throws IOException {
+  static LocalDocument table(int chunkBytes, String... files) throws IOException {
     Inputs.Input[] inputs =
         Stream.of(files)
             .map(file -> new Inputs.Input("", new ByteArrayInputStream(file.getBytes(UTF_8))))
@@ -284,7 +284,7 @@ class CodeColumnsTest {
         .with(text.skipped().columns());
   }
 
-  private static String run(String query, LocalSet read) {
+  static String run(String query, LocalSet read) {
     Answer answer =
         Query.parse(query)
             .run(read.layout(), Page.FIRST, new SerialExecutor(read.chunks()))

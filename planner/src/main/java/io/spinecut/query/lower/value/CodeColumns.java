@@ -23,6 +23,7 @@ import io.spinecut.tree.Slice;
 import io.spinecut.tree.StringForms;
 import io.spinecut.tree.StringKind;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -88,7 +89,17 @@ public final class CodeColumns {
                 forms,
                 allNames(labels, all::anyHas),
                 !numbers.isEmpty(),
-                allNames(labels, profile::isNumbering)));
+                areNumberings(labels, profile)));
+  }
+
+  /** Plain numbers of another name go along, since they may be versions that have no 3.10. */
+  private static boolean areNumberings(Labels labels, Profile profile) {
+    Predicate<String> isNumbering = profile::isNumbering;
+    Predicate<String> hasNoStrings =
+        name -> !profile.mayHaveType(LabelTest.named(NodeKind.ELEMENT, name), STRING);
+    return allNames(labels, _ -> true)
+        && !allNames(labels, isNumbering.negate())
+        && allNames(labels, isNumbering.or(hasNoStrings));
   }
 
   private static Mask cells(Codes codes) {
@@ -125,7 +136,6 @@ public final class CodeColumns {
 
   /** Beside the number 7, the code 07 may be that month or another account. */
   static void refuseOtherSpellings(Context context, Textual code) {
-
     Atoms.refuseValue(
         context,
         code.text(),
@@ -133,6 +143,20 @@ public final class CodeColumns {
         StringChecks.CODE,
         "this code may or may not mean the number that it spells: on both sides write string(x) to"
             + " compare as written, or number(x) to compare as numbers");
+    if (code.types().forms().mayHave(StringKind.AMOUNT)) {
+      Atoms.refuseValue(
+          context,
+          code.text(),
+          having(
+              context,
+              code,
+              "is a written amount",
+              text -> StringKind.of(StringKind.formOf(text)) == StringKind.AMOUNT),
+          "NOT_A_NUMBER",
+          "an amount with a unit, grouped digits or a decimal comma never equals a number: write"
+              + " number(replace(x, '[^0-9.-]', '')), or for a decimal comma"
+              + " number(translate(replace(x, '[^0-9,-]', ''), ',', '.')); or string(x) on both sides to compare as written");
+    }
   }
 
   private static boolean isLongerNumeral(Slice text) {
@@ -225,6 +249,14 @@ public final class CodeColumns {
     return StringFacts.among(atoms).mayBeAmounts()
         ? Sequences.convertUntyped(context, atoms, CodeColumns::withNumbers)
         : atoms;
+  }
+
+  /** The order of groups, which is empty unless a key has codes that sort unlike their text. */
+  public static List<SortKey> orderOf(Context groups, List<Atom> keys) {
+    return keys.stream()
+            .noneMatch(it -> StringFacts.among(it).mayBeAmounts() || Numberings.areAll(it))
+        ? List.of()
+        : keys.stream().map(key -> SortKey.ascending((Atom) asOrdered(groups, key))).toList();
   }
 
   private static Textual withNumbers(Context context, Textual value) {

@@ -123,6 +123,15 @@ public final class Coercions {
     // Among codes, the usual spellings are strings too.
     Stream<String> usual =
         value.types().strings().mayBeAmounts() ? Stream.of("true", "false") : Stream.empty();
+    refuseTruths(context, value, usual);
+  }
+
+  /** The same for codes that are compared as written, where {@code true} does equal a Boolean. */
+  static void refuseCapitalTruths(Context context, Textual value) {
+    refuseTruths(context, value, Stream.empty());
+  }
+
+  private static void refuseTruths(Context context, Textual value, Stream<String> usual) {
     Mask spelled =
         Stream.concat(usual, Stream.of("True", "False", "TRUE", "FALSE"))
             .map(word -> isWord(context.where(value.present()), value.text(), word))

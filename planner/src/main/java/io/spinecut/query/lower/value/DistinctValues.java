@@ -81,7 +81,7 @@ public final class DistinctValues {
               Comparisons.general(
                   rows, Relation.EQUAL, text, Origins.only(detached, atoms, false)));
     }
-    return new Table(rows, List.of(), key);
+    return new Table(rows, CodeColumns.orderOf(rows, groups.keys()), key);
   }
 
   /** The distinct values of each row's own sequence, on rows of their own. */

@@ -19,20 +19,23 @@ import java.util.regex.Pattern;
 
 /** Orders the codes of a CSV column of versions by their parts: 3.10 follows 3.9. */
 public final class Numberings {
-  private static final Pattern PART = Pattern.compile("\\d+");
+  private static final Pattern PART = Pattern.compile("0*(\\d+)");
   private static final Pattern LONG_FRACTION = Pattern.compile("\\d+\\.\\d\\d+");
   private static final Pattern TENTH = Pattern.compile("\\d+\\.[1-9]\\d*0");
   private static final StringFacts WORDS =
       StringFacts.of(StringForms.NONE.with(StringKind.OTHER.form()));
 
-  /** Each part gets its length before it, as a control character, so text order is right. */
+  /**
+   * Each part loses its leading zeros and gets its length before it, as a control character, so
+   * text order is right.
+   */
   private static final TextChange KEY =
       text -> {
         Matcher parts = PART.matcher(text.toString());
         Slice key =
             Slice.of(
                 parts.replaceAll(
-                    part -> Character.toString(Math.min(part.group().length(), ' ')) + "$0"));
+                    part -> Character.toString(Math.min(part.group(1).length(), ' ')) + "$1"));
         text.set(key.bytes(), key.start(), key.end());
       };
 

@@ -42,8 +42,10 @@ record StringFacts(
         (areNumberings || other.areNumberings) && fitNumberings() && other.fitNumberings());
   }
 
-  /** Nothing is known of a string that the query gives, such as a default. */
+  /**
+   * Nothing is known of a string that the query gives, such as a default. Plain numbers fit too.
+   */
   private boolean fitNumberings() {
-    return areNumberings || equals(ANY);
+    return areNumberings || equals(ANY) || equals(NONE);
   }
 }

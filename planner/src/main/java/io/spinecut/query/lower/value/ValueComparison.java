@@ -280,6 +280,8 @@ final class ValueComparison {
     }
     check(left, () -> has(right, NUMBER), CodeColumns::refuseOtherSpellings, STRING);
     check(right, () -> has(left, NUMBER), CodeColumns::refuseOtherSpellings, STRING);
+    check(left, () -> has(right, BOOLEAN), Coercions::refuseCapitalTruths, STRING);
+    check(right, () -> has(left, BOOLEAN), Coercions::refuseCapitalTruths, STRING);
     return byTypes(
         CodeColumns.asStrings(context, left), CodeColumns.asStrings(context, right), backward);
   }
