@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionTest {
   private static final long SECOND = 1_000_000_000;
@@ -278,6 +279,31 @@ class AdmissionTest {
       open.removeIf(job -> job.endsWith(share));
     }
     assertThat(refused).as("of 20").isZero();
+  }
+
+  /** Ten times the peak load, in queries of 2 ms that share one core equally. */
+  @Test
+  @ExpectedToFail(
+      "overload: the places for cheap queries hold a tenth of a second of work, or more")
+  void besideACrowdOfCheapQueriesAQuietUserWaitsAtMostThreeTimesAsLong() {
+    admission = new Admission(64, 1_024, 1_000, () -> nanos);
+    var cheap = new QueryCosts.Kind("tiny", 2);
+    long cost = SECOND / 500;
+    List<Job> open = new ArrayList<>();
+    var beside = new LongSummaryStatistics();
+    for (int step = 0; step < 5_000; step++) {
+      nanos += cost;
+      for (int each = 0; each < 10; each++) {
+        tryToEnter("u" + (10 * step + each) % 250, cheap)
+            .ifPresent(ticket -> open.add(new Job(ticket, cost)));
+      }
+      if (step >= 2_500) {
+        beside.accept(admission.running());
+      }
+      long share = cost / Math.max(1, admission.running());
+      open.removeIf(job -> job.endsWith(share));
+    }
+    assertThat(beside.getAverage()).as("that his query would share the core with").isLessThan(3);
   }
 
   private final class Job {
