@@ -25,7 +25,7 @@ A model that wrote none of those changes read them, and confirmed k/05, k/06, k/
 | k/52 | The checker's records have a further field with numbers, quoted and not. One question counts and sums them, and another must be refused exactly where both kinds meet | They pass. The four older tests keep their letters, since their old queries are now refused, as `strings.jsonl.xq` checks |
 | k/54 | `StoredFormatsTest` again reads logs that show neither build | 889d63f6's passes. d4ca42f7's loses a version, and is expected to fail |
 | k/55 | The test that a finished export gives no way into its removed version is back | It is expected to fail: mixed8/02 |
-| k/57 | The resume allows each file one request, and a late one of the refused run | It passes, with one request for each. That is still weaker: it allows 16 in all, and the first test 8 |
+| k/57 | The resume allows each file one request, and a late one of the refused run | It passes, with one request for each. That allowed 16 in all. [The first test's 8 are back](bugs/k-57-a-refusal-stopped-the-earlier-files.md) |
 | k/58 | The excuse is gone | A bug: [the sort was refused](bugs/k-58-sorting-a-nodes-distinct-timestamps.md) |
 | k/60 | The two false claims about cost are back | They are expected to fail, and are among the slow cases. A look-up's six supersteps stay, as the manual gives them |
 | k/63 | The checker has one more reader of every kind of question, with reuse | `LargeResultTest` and `SmallHeapClusterTest` keep it off. They were written before reuse, and would run less with it |

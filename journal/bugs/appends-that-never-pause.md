@@ -15,4 +15,4 @@ A model testing this fix saw, by reading, that a compaction which outlasted its 
 **Cost.** An append can wait up to 10 s, about twice a minute, while there is waste. No plan of 30,000 chunks was run.
 
 **Tests.** `SharedFilesTest`: `aDocumentIsCompactedThoughItsAppendsNeverPause`, which was expected to fail, and `aWorkerThatDiedBeforeTheUpgradeStopsNoCompaction`. `AppendTest` checks that a bounded plan keeps the document.
-`soIsOneThatTheLastReleaseCompacted` is expected to fail: 0.4.0 didn't mark a compacted version as appended, and the catalog's rules go by that mark. No test shows waste that outruns compaction, which takes over 32 MiB a worker in each turn.
+Waste that outran the turns, and versions that 0.4.0 compacted, were [fixed later](cluster11-lead-compaction-beside-steady-appends.md).

@@ -16,4 +16,5 @@
 
 It first failed again: no compaction was seen in 180 s on three cores. There were two causes, both in the check. The client had made only 13 appends in 400 s, and it looked only at the latest version's size, so it missed those that the logs showed.
 It now looks at every version's size, and allows 100 turns after the last fault, each of which must end in time.
-One such run passed after 4 turns, and the next was broken off after 11, since a starved converter misses a pause of 2.5 s. So after the last fault, until a compaction is seen, each turn ends with one version and the manual's 10 s.
+One such run passed after 4 turns, and the next was broken off after 11. The client was then made to keep one version and idle after the faults, which eased the test, and has been undone.
+Compaction was [made to keep up](cluster11-lead-compaction-beside-steady-appends.md) instead. On three cores the first workload then led to one after 9 turns.

@@ -10,6 +10,6 @@
 
 Any bound has this fault. A client that returns a moment after it sends exactly what one that returns a moment before does, so the bound is also the longest fault that a query survives ([known/4](known-04-long-fault-expires-a-query.md)). `rm` and a cancel free the files sooner.
 
-**Fixed where the client knows.** Python cancels a query that timed out under an ID of its own making (`test_holds.py`). It is the only bundled client with a timeout. Nothing was tried for a storing that keeps failing, or for polling that delays `rm`.
+**Fixed where the client knows.** Python cancels a query that timed out under an ID of its own making (`test_holds.py`). It is the only bundled client with a timeout. A storing that keeps failing holds its version only while its client retries. Polling a committed upload delays `rm` because each reply says that the version is stored, which [must overtake earlier removals](record2-01-late-rm-deletes-a-reacknowledged-version.md). Nothing was tried for either.
 
 **Test.** `ReadersTest.anAbandonedQueryLetsGoOfATrimmedVersionWithinADay`, which is expected to fail.

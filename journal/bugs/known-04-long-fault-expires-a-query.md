@@ -20,6 +20,8 @@ The test is `LedgerTest.anUnansweredIdIsTakenUp…`.
 **What remains is necessary.** An ID has one version, so it can't be answered once that version's files are gone. No server can tell a client that is cut off from one that has left for good. So either an abandoned ID keeps a removed version
 on disk for ever, against the promise that its files go, or some fault is long enough to end the ID. The manual gives the bounds: ten minutes after `rm`, and a week after retention.
 
+A coordinator could answer an unattended ID before its files go. That wasn't built. It would help only where the query can end within those ten minutes, so not in a long outage or after a timeout, and it would run again a query that has crashed a worker.
+
 **The same mistake elsewhere.** An export, a later page and a run that stores a result renew their hold by the version's name, which fails once it is removed. So retention ended a running page at its next renewal,
 and a long export a minute later. A hold that names its files is now renewed for as long as those exist.
 

@@ -35,9 +35,6 @@ public final class Growers {
   private static final int TURNS_PER_PAUSE = 4;
   private static final Duration PAUSE = Duration.ofMillis(2_500);
 
-  /** The manual's longest wait before a compaction. */
-  private static final Duration LONG_PAUSE = Duration.ofSeconds(10);
-
   /** Then it is replaced, and grows again. */
   private static final int MOST_CHARACTERS = 1 << 20;
 
@@ -60,8 +57,6 @@ public final class Growers {
   private final NavigableMap<Long, Long> uncompacted = new TreeMap<>();
 
   private final AtomicInteger compactions = new AtomicInteger();
-
-  private volatile boolean isAwaited;
 
   public Growers(Api api, String document, boolean pauses) {
     this.api = api;
@@ -91,23 +86,6 @@ public final class Growers {
     examine(client, numbers.get(random.nextInt(numbers.size())));
     if (pauses && turns.incrementAndGet() % TURNS_PER_PAUSE == 0) {
       pause(client, random);
-    }
-    if (isAwaited && compactions() == 0) {
-      pauseAlone(client);
-    }
-  }
-
-  /** Until a compaction is seen, each turn ends with one version and a long pause. */
-  void awaitCompaction() {
-    isAwaited = true;
-  }
-
-  private void pauseAlone(Client client) throws InterruptedException {
-    removeAllButLatest(client);
-    long end = System.nanoTime() + LONG_PAUSE.toNanos();
-    while (compactions() == 0 && System.nanoTime() - end < 0) {
-      Thread.sleep(LONG_PAUSE.dividedBy(20));
-      noteCompactions(client);
     }
   }
 

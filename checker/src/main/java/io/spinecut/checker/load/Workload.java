@@ -189,7 +189,6 @@ public final class Workload implements AutoCloseable {
    * whether random appends have led to a compaction too. The clients go on.
    */
   public boolean awaitCompaction() throws IOException, InterruptedException {
-    pausingGrowers.awaitCompaction();
     int before = wasters.compactions();
     return Deadline.await(
             api.history(),
