@@ -98,10 +98,10 @@ Three models tested 6ac7151b for about an hour, and made 19 finds (record11, cli
 Two more tried the next fixes for half an hour each, and made 8 (queries11, cluster11), all in those fixes. Two of the fixes had replaced a known fault by a guess, and the guess answered wrongly: prices were ordered like releases, and an old removal was given a time. Both guesses were undone.
 The mends of those 8 have had no such test. These leads are left:
 
-- *Seen:* with 100 MB of text that doesn't compress under `keep 1` on three cores, compactions failed about once a minute beside steady appends, mostly because no copy of a chunk could be read.
+- Compactions that failed beside steady appends [were a bug](bugs/cluster11-lead-compaction-beside-steady-appends.md), though no file in use was deleted.
 - The version that is kept for an upgrade's backup may stay for good, if the document is ingested anew before the format rises.
 - After a restore, a drain is dropped silently if three other machines register more than 10 s late. A worker with a stale list may order drains that a newer list can't undo.
-- An append's check of its shared segments counts machines, and not racks. `GET ?hold=true` may hold nothing if the version was compacted after an earlier hold lapsed.
+- An append's check of its shared segments [did leave out racks](bugs/cluster11-lead-an-append-shared-files-on-one-rack.md). *No bug:* `GET ?hold=true` holds a version that was compacted after an earlier hold lapsed, whether its old files are gone or not (`RowsHoldTest.aHoldThatHasLapsed…`).
 - *Seen:* `to_parquet(partition_cols=…)` loses a named range index. DuckDB's infinities in nanoseconds become the years 2262 and 1677. A German row of totals, or one with a rounded sum, is stored as data.
 - `[day = tokenize(text)]` was [a bug](bugs/timestamps-02-a-timestamp-in-prose.md).
 - *Seen:* The command line prints a stack trace for a path that isn't ASCII in a Latin-1 locale.
