@@ -58,6 +58,7 @@ class CsvHeadingTest {
           id,k,op/10,a,avg/20,b,max/30,c,sum ~ {'id':10,'k':'a','op':'avg'}{'id':20,'k':'b','op':'max'}{'id':30,'k':'c','op':'sum'}
           word/the/word ~ {'word':'the'}{'word':'word'}
           n,firm,m/10,A,1/20,B,7/30,Total,4 ~ {'n':10,'firm':'A','m':1}{'n':20,'firm':'B','m':7}{'n':30,'firm':'Total','m':4}
+          sep=,/\ufeff"store","0.5"/"North",20 ~ {'store':'North','0.5':20}
           sep=,/land,2020/x,5 ~ {'land':'x','2020':5}
           sep=,/tags/a;b/c;d ~ {'tags':'a;b'}{'tags':'c;d'}
           sep=,/in|out,n/x|y,3 ~ {'in|out':'x|y','n':3}

@@ -24,6 +24,11 @@ record CsvHeading(String separator, long line, List<String> names) {
     // Excel's way to name the separator. It also vouches for the heading.
     boolean isDeclared = first.matches("sep=.");
     long line = isDeclared ? 2 : 1;
+    if (isDeclared) {
+      // That line may have been put before a file that has a mark.
+      lines.seek(line);
+      lines.dropMark();
+    }
     List<CsvSample> samples = new ArrayList<>();
     for (String separator : isDeclared ? List.of(first.substring(4)) : SEPARATORS) {
       CsvSample plain = sample(lines, separator, line);

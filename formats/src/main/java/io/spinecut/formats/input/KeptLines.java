@@ -32,7 +32,14 @@ final class KeptLines extends Reader {
   KeptLines(Reader source, LongConsumer heap) throws IOException {
     this.source = source;
     this.heap = heap;
-    start = fill() && chars[0] == '\ufeff' ? 1 : 0;
+    dropMark();
+  }
+
+  /** Leaves out a byte-order mark at the start of the line that was last sought. */
+  void dropMark() throws IOException {
+    if ((start < limit || fill()) && chars[start] == '\ufeff') {
+      start++;
+    }
     next = start;
   }
 
