@@ -39,6 +39,7 @@ class CodeOrderTest {
           distinct-values(//version)[last()] ~ '3.12'
           string-join(distinct-values(//room), '/') ~ '2/9/10/101/12B'
           for $k in distinct-values(//room) return count(/json/_[room = $k]) ~ 1 1 2 1 1
+          for $v in (//room, //room) group by $k := $v return count($v) ~ 2 2 4 2 2
           count(/json/_[room = distinct-values(//room)]) ~ 6
           """)
   void groupsComeAsTheirKeysSort(String query, String answer) throws IOException {
@@ -46,7 +47,12 @@ class CodeOrderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"//old_version | //new_version", "(//old_version, //new_version)"})
+  @ValueSource(
+      strings = {
+        "//old_version | //new_version",
+        "(//old_version, //new_version)",
+        "(//new_version, //old_version, //new_version)"
+      })
   void versionsShowTheOrderOfThoseThatTheyAreListedWith(String both) throws IOException {
     var read = LocalSet.of(table(16, "old_version,new_version\n3.8,3.10\n3.9,3.11\n"));
     assertThat(run("string(sort(%s)[last()])".formatted(both), read)).isEqualTo("'3.11'");

@@ -52,10 +52,12 @@ public final class Lists {
     }
     PartRows parts =
         PartRows.ofValues(rows, indexes.stream().map(it -> Fields.key(rows, it)).toList());
+    // The way to an owner forgets its name, by which codes are known.
+    boolean hasCodes = !context.compilation().profile().codes(seen.toTest()).isEmpty();
     return new Table(
         rows.enter(parts),
         List.of(SortKey.ascending(parts.value(indexes.getFirst()))),
-        all.along(parts.toOwner()));
+        all.along(hasCodes ? parts.toOwner().keep(Mask.of(seen)) : parts.toOwner()));
   }
 
   /**
