@@ -99,8 +99,7 @@ Two more tried the next fixes for half an hour each, and made 8 (queries11, clus
 The mends of those 8 have had no such test. These leads are left:
 
 - Compactions that failed beside steady appends [were a bug](bugs/cluster11-lead-compaction-beside-steady-appends.md), though no file in use was deleted.
-- The version that is kept for an upgrade's backup may stay for good, if the document is ingested anew before the format rises.
-- After a restore, a drain is dropped silently if three other machines register more than 10 s late. A worker with a stale list may order drains that a newer list can't undo.
+- Three were bugs: [the version kept for an upgrade's backup](bugs/storage9-05-the-backup-from-before-the-upgrade.md), and two on [drains after a restore](bugs/restores-workers-and-drains-after-the-backup.md).
 - An append's check of its shared segments [did leave out racks](bugs/cluster11-lead-an-append-shared-files-on-one-rack.md). *No bug:* `GET ?hold=true` holds a version that was compacted after an earlier hold lapsed, whether its old files are gone or not (`RowsHoldTest.aHoldThatHasLapsed…`).
 - *Seen:* `to_parquet(partition_cols=…)` loses a named range index. DuckDB's infinities in nanoseconds become the years 2262 and 1677. A German row of totals, or one with a rounded sum, is stored as data.
 - `[day = tokenize(text)]` was [a bug](bugs/timestamps-02-a-timestamp-in-prose.md).

@@ -12,6 +12,9 @@ Voters that differ for good are worse. It would take a snapshot forced on all of
 **Fix.** Neither build was released, so `Dialect` is deleted, and format 3 has the rules of 889d63f6, which a5670f57 kept. `UnreleasedRules` stops a voter at a snapshot or a first upload that shows those of d4ca42f7.
 It writes nothing, so it can't make voters differ. A backup has no log, and restores. Releases go from format 2 straight to 4 or later, so none of their logs can be refused.
 
-**Left.** A log of d4ca42f7 that shows no trace is read by the later rules. Only that unreleased build wrote one. Refusing all that show no trace would stop logs of 889d63f6 too, which must replay as they did. `aLogOfTheUnreleasedRulesLosesNoVersion…` is expected to fail.
+**A log with no trace** was still read by the later rules, and could lose a version (catalog4/03). Refusing every such log would stop all those of 889d63f6 that have none.
+But both builds have the same versions until the later rules refuse something as overtaken, or as an upload that is closed. So a log with no trace of either build now stops just there, before that result takes effect.
 
-**Test.** `StoredFormatsTest.aLogOfTheUnreleasedRules…` and `soIsItsSnapshot…`. They replace the tests of the guessing, two of which were expected to fail.
+**Cost.** A log of 889d63f6 stops too if it has such a refusal, no list in pages, and no upload in its snapshot. It can't be told from one of d4ca42f7, and its backup restores.
+
+**Test.** `StoredFormatsTest.aLogOfTheUnreleasedRules…`, `soIsItsSnapshot…` and `withNoTraceOfItsBuild…`. They replace the tests of the guessing, two of which were expected to fail.

@@ -8,8 +8,15 @@
 
 **Rejected.** Never letting the time fall: one commit from a clock a year ahead would make every later one invisible for a year. Refusing everything between the two readings has the same fault.
 
-**Still open.** While a clock is ahead, the true present lies in a gap, and gets the version from before the jump. Until the clock is put right, the log is exactly that of a cluster that was stopped or suspended for that long, whose users may well ask for a time in between.
+**While a clock was ahead,** the true present lay in a gap, and got the version from before the jump. The log looked like that of an outage, whose users may well ask for a time in between.
+But a voter that saw the last entry arrive knows how long ago that was, by its machine's uptime (`ClockWatch`). The leader now logs the difference. Nothing says whether the clock was wrong before or after such a jump, so a time in its gap is looked up under both readings, and refused if the versions differ.
+`System.nanoTime` was rejected, as it stands still while a laptop sleeps.
 
 **Cost.** One small record for each jump, and for each outage of over a minute. A step back of under a second still replaces what it overlaps.
 
-**Tests.** `ReadersTest.aClockThatIsWrongForAWhileChangesNoOtherTimesAnswer` and the three after it, of which `aTrueTimeIsNotAnswered…` is expected to fail.
+A virtual machine that is paused with its uptime passes for a jump, which costs such refusals.
+
+**Tests.** `ReadersTest.aClockThatIsWrongForAWhileChangesNoOtherTimesAnswer` and the four after it, and `ClockWatchTest`. `aTrueTimeIsNotAnswered…` used to ask for the later version, which would be a guess.
+
+**What has no fix.** A jump that no running voter saw, as when the machines boot with clocks that are a day ahead. Their disks, clocks and uptimes are then exactly those of a cluster that was off for a day.
+That one must answer for a time in between from the version before, as the manual says and 0.4.0 did, so this one does too. `norFromBeforeOneThatNoVoterSaw` is expected to fail. Outside Linux no uptime is read, so every jump ahead is like that.

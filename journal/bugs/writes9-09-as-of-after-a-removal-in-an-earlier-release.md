@@ -10,6 +10,10 @@
 
 **What failed.** It was first dated just after the commit before it, which gives every answer that 0.4.0 gave. A model testing the cluster showed that this is the old bug (cluster11/01): a silent answer from version 1 for the time when version 2 was the latest.
 
-**Still open.** The time between the removal and that next commit, or the upgrade. Two catalogs whose removals came at different times in that stretch have the same records an hour later, so no rule is right for both. `--version 1` reads it.
+**The log has the time.** An upgraded voter applies the entries since its last snapshot again, up to 4,000. It notes the removals among them, and the leader puts those into its raise to format 6. They count from their own time.
+The stored reply to a removal was considered too. It lasts only an hour, and its time is on a clock that stands still during the upgrade.
 
-**Test.** `ReadersTest.aRemovalFromBeforeTheUpgradeCountsFromItsOwnTime`, which is expected to fail, and the one after it.
+**Test.** `ReadersTest.aRemovalFromBeforeTheUpgradeCountsFromItsOwnTime` and the two after it, of which `soDoesOneFromBeforeTheLastSnapshot` is expected to fail.
+
+**What has no fix.** A removal from before that snapshot, until the next commit or the upgrade. Take two catalogs that removed version 2 at 10:00 and at 12:00, and committed nothing until 13:00. Once the log has moved on, nothing in them need differ.
+For 11:00, version 1 is right in the first and wrong in the second. So any answer is a guess, and only the refusal is never wrong. `--version 1` reads it.

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Pins what {@link EveryCommand} gave in each format, by the build that published it. If a change
@@ -151,9 +151,6 @@ class StoredFormatsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "catalog4/03: nothing after this snapshot shows the build, and version 3 is lost",
-      withExceptions = AssertionError.class)
   void aLogOfTheUnreleasedRulesLosesNoVersionAfterASnapshotJustBeforeItsFirstUpload()
       throws IOException {
     unpack(UNRELEASED);
@@ -171,6 +168,30 @@ class StoredFormatsTest {
         .satisfiesAnyOf(
             _ -> assertThat(refusal).hasMessageContaining("d4ca42f7"),
             numbers -> assertThat(numbers).isEqualTo(List.of(2L, 3L)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {UNRELEASED, "3-889d63f6"})
+  void withNoTraceOfItsBuildALogIsRefusedBeforeAChangeGetsAnotherResult(String build)
+      throws IOException {
+    unpack(build);
+    List<Entry> log = log("log-1");
+    MemoryStore store = new MemoryStore();
+    int snapshot = (int) log.stream().takeWhile(it -> !it.command.hasBeginUpload()).count();
+    replay(new CatalogState(store), log.subList(0, snapshot));
+    CatalogState state = new CatalogState(store);
+    for (Entry entry : log.subList(snapshot, log.size())) {
+      Result result;
+      try {
+        result = state.apply(entry.command);
+      } catch (IllegalStateException refusal) {
+        assertThat(refusal).hasMessageContainingAll("d4ca42f7", "catalog backup");
+        return;
+      }
+      if (entry.command.hasMandate() || entry.command.hasCommit()) {
+        assertThat(result.getRefusal()).isEqualTo(entry.result.getRefusal());
+      }
+    }
   }
 
   private void unpack(String build) throws IOException {

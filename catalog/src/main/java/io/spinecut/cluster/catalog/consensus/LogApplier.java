@@ -55,6 +55,7 @@ final class LogApplier extends BaseStateMachine {
 
   private final VoterFolder folder;
   private final Snapshots snapshots;
+  private final ClockWatch clockWatch = new ClockWatch(ClockWatch::uptimeMillis);
   private final BiConsumer<ClientInvocationId, Result> results;
   private final Consumer<Throwable> logFailures;
   private volatile @Nullable Open open;
@@ -102,6 +103,7 @@ final class LogApplier extends BaseStateMachine {
     CatalogState state = current.state;
     boolean wasStopped = state.rollback().isPresent();
     Result result = state.apply(command, entry.getIndex());
+    clockWatch.noteEntry(entry.getIndex(), command.getStamp().getWallMillis());
     if (!wasStopped) {
       state
           .rollback()
@@ -167,6 +169,10 @@ final class LogApplier extends BaseStateMachine {
   /** The last voters that this boot has applied, or has been sent with a snapshot. */
   Optional<LogEntryProto> lastVoters() {
     return Optional.ofNullable(voters.get());
+  }
+
+  ClockWatch clockWatch() {
+    return clockWatch;
   }
 
   /** See {@link CatalogState#read}. */

@@ -154,6 +154,7 @@ final class Replica implements AutoCloseable {
       applier.close();
       throw e;
     }
+    applier.clockWatch().beginAt(division.getRaftLog().getNextIndex());
     timeouts.installIn(division);
     forks.started(division);
     endpoint = new RaftEndpoint(division, gate, rpc, timeouts, guard, forks, objection, probe);
@@ -258,11 +259,13 @@ final class Replica implements AutoCloseable {
    * be stale after a pause. Empty means that the caller should ask again, here or elsewhere.
    */
   CompletableFuture<Optional<Result>> submit(Command command) {
+    long wall = System.currentTimeMillis();
     Command.Stamp.Builder stamp =
         Command.Stamp.newBuilder()
             .setClockId(gate.boot())
             .setMonotonicMillis(keepTime())
-            .setWallMillis(System.currentTimeMillis());
+            .setWallMillis(wall)
+            .setJumpMillis(applier.clockWatch().jumpTo(wall));
     byte[] entry = command.toBuilder().setStamp(stamp).build().toByteArray();
     RaftClientRequest request =
         RaftClientRequest.newBuilder()

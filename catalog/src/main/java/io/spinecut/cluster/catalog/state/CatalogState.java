@@ -113,6 +113,7 @@ public final class CatalogState {
     if (history.lost().isEmpty()) {
       fireTimers();
       result = command.getRequestId().isEmpty() ? attempt(command) : attemptOnce(command);
+      unreleased.check(command, result);
     } else if (command.hasAcceptLoss()) {
       result = attemptOnce(command);
     } else {
@@ -229,7 +230,11 @@ public final class CatalogState {
   /** The command that a leader appends once every voter reads this format. */
   public synchronized Command raiseTo(int format) {
     long backup = restoredFrom.get().map(Int64Value::getValue).orElse(0L);
-    return Command.newBuilder().setRaiseFormat(format).setRestoredFrom(backup).build();
+    return Command.newBuilder()
+        .setRaiseFormat(format)
+        .setRestoredFrom(backup)
+        .addAllRemovals(documents.seenRemovals())
+        .build();
   }
 
   public synchronized int format() {
@@ -270,7 +275,7 @@ public final class CatalogState {
     boolean wasFormat6 = timeline.isFormat6();
     timeline.raiseFormat(raise.getRaiseFormat());
     if (timeline.isFormat6() && !wasFormat6) {
-      documents.beginPastVersions(raise.getRestoredFrom());
+      documents.beginPastVersions(raise);
       restoredFrom.delete();
       documents.markCompacted();
       // An upgrade begins with a backup, which earlier formats didn't note.
@@ -386,7 +391,10 @@ public final class CatalogState {
       case BEGIN_UPLOAD -> result.setUpload(uploads.begin(command.getBeginUpload()));
       case SAVE_PROGRESS -> result.setUpload(uploads.saveProgress(command.getSaveProgress()));
       case GET_PROGRESS -> result.addAllParts(uploads.progress(command.getGetProgress()));
-      case COMMIT -> result.addVersions(uploads.commit(command.getCommit()));
+      case COMMIT -> {
+        result.addVersions(uploads.commit(command.getCommit()));
+        workerLists.noteCommit();
+      }
       case ABORT_UPLOAD -> result.setUpload(uploads.abort(command.getAbortUpload()));
       case END_RESULTS -> {
         uploads.endResults(command.getEndResults().getIdsList());

@@ -1,5 +1,7 @@
 package io.spinecut.cluster.catalog.state;
 
+import static io.spinecut.cluster.catalog.state.Conventions.MOST_AHEAD_MILLIS;
+
 import io.spinecut.cluster.catalog.proto.ClockRun;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,9 +14,6 @@ import java.util.List;
 final class ClockRuns {
   /** Clocks that are right may differ by this much. */
   private static final long MOST_BACK_MILLIS = 1_000;
-
-  /** An election, or the lead of a user's clock, is shorter. */
-  private static final long MOST_AHEAD_MILLIS = 60_000;
 
   /** A point in the catalog's history. */
   record Moment(long run, long millis) {
@@ -41,7 +40,8 @@ final class ClockRuns {
     long wall = timeline.wallMillis();
     if (wall < lastMillis - MOST_BACK_MILLIS || wall > lastMillis + elapsed + MOST_AHEAD_MILLIS) {
       ClockRun ended = save(current().toBuilder().setLastAt(lastMillis));
-      var _ = save(ClockRun.newBuilder().setNumber(ended.getNumber() + 1).setFirstAt(wall));
+      var next = ClockRun.newBuilder().setNumber(ended.getNumber() + 1).setFirstAt(wall);
+      var _ = save(next.setJumpMillis(timeline.jumpMillis()));
     }
   }
 
@@ -76,7 +76,15 @@ final class ClockRuns {
             .filter(it -> it.getFirstAt() > millis)
             .min(Comparator.comparingLong(ClockRun::getFirstAt))
             .orElseThrow();
-    return List.of(Moment.endOf(before), Moment.endOf(after.getNumber() - 1));
+    List<Moment> moments =
+        new ArrayList<>(List.of(Moment.endOf(before), Moment.endOf(after.getNumber() - 1)));
+    if (after.getJumpMillis() > 0 && before == after.getNumber() - 1) {
+      // No time passed in this gap, so the clock was wrong either before it or after it.
+      long later = millis + after.getJumpMillis();
+      moments.add(new Moment(before, millis - after.getJumpMillis()));
+      moments.add(later <= after.getLastAt() ? new Moment(after.getNumber(), later) : now());
+    }
+    return List.copyOf(moments);
   }
 
   private ClockRun current() {

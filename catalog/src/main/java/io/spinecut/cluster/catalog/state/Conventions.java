@@ -15,6 +15,11 @@ public final class Conventions {
 
   public static final int RECENT_QUERIES = 50;
 
+  /**
+   * A clock has jumped once it is further ahead. An election, or a user's clock's lead, is less.
+   */
+  public static final long MOST_AHEAD_MILLIS = 60_000;
+
   /** Ends the ID of a conversion. No random ID is as long. */
   public static final String CONVERTED = "c4";
 

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.catalog.state;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
@@ -15,6 +16,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -43,6 +45,9 @@ final class Documents implements QueryVersions.Source {
   /** It stops sooner once their placements have had this many groups. */
   private static final int SWEPT_GROUPS = 4_096;
 
+  /** So many fit into one command. */
+  private static final int MOST_SEEN_REMOVALS = 2_000;
+
   private final Timeline timeline;
   private final Tallies tallies;
   private final Placements placementRules;
@@ -65,6 +70,12 @@ final class Documents implements QueryVersions.Source {
 
   /** When each hold ends, by the ID of an upload or a set, and by holder. */
   private final Table<Int64Value> holds;
+
+  /**
+   * Earlier formats store no time of a removal, but their log has it. Voters differ in how much of
+   * that they have applied, so these count only once a leader has put them into its raise.
+   */
+  private final Queue<Command.Removal> seenRemovals = EvictingQueue.create(MOST_SEEN_REMOVALS);
 
   Documents(
       Store store,
@@ -447,6 +458,15 @@ final class Documents implements QueryVersions.Source {
 
   Version remove(String name, long number) {
     Version version = resolve(name, number);
+    if (!timeline.isFormat6()) {
+      seenRemovals.add(
+          Command.Removal.newBuilder()
+              .setDocument(name)
+              .setNumber(number)
+              .setRevision(timeline.revision())
+              .setWallMillis(timeline.wallMillis())
+              .build());
+    }
     withdraw(version);
     noteRetirement();
     backedUp.release(name, number);
@@ -484,16 +504,25 @@ final class Documents implements QueryVersions.Source {
     tallies.addAll(Tallies.Of.HOLDS, holds.sums(_ -> 1));
   }
 
-  /** {@code backupMillis} is that of the last restore's backup, or 0 if it is unknown. */
-  void beginPastVersions(long backupMillis) {
+  List<Command.Removal> seenRemovals() {
+    return List.copyOf(seenRemovals);
+  }
+
+  void beginPastVersions(Command raise) {
+    seenRemovals.clear();
     var earlier =
-        new EarlierVersions(timeline.wallMillis(), uploads, placements, this::isRemovedAlone);
+        new EarlierVersions(
+            timeline.wallMillis(),
+            uploads,
+            placements,
+            this::isRemovedAlone,
+            raise.getRemovalsList());
     past.begin(earlier);
     for (String name : namesEver("", _ -> true, Integer.MAX_VALUE)) {
       past.note(name, latestNumber(name));
     }
     if (timeline.epoch() != 0) {
-      long known = Math.max(backupMillis, earlier.lastCommitBefore(timeline.epoch()));
+      long known = Math.max(raise.getRestoredFrom(), earlier.lastCommitBefore(timeline.epoch()));
       past.noteLost(known, timeline.epoch());
     }
   }

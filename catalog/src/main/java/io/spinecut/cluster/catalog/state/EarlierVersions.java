@@ -1,9 +1,11 @@
 package io.spinecut.cluster.catalog.state;
 
+import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,8 +16,8 @@ import java.util.function.Predicate;
 
 /**
  * The history of the latest versions, as far as formats before 6 recorded it. They kept no time of
- * a removal, only its place among the commits. So it counts from the first commit after it, of any
- * document, and until then the removed version does.
+ * a removal, only its place among the commits. So unless the leader saw it in the log, it counts
+ * from the first commit after it, of any document, and until then the removed version does.
  */
 final class EarlierVersions {
   /** From this wall time, the version with this number was the document's latest. */
@@ -24,7 +26,7 @@ final class EarlierVersions {
   /** {@code goneAt} is the revision at which its files went, or the greatest if they are there. */
   private record Life(Version version, long goneAt) {}
 
-  private record Event(long revision, Version version, boolean isRemoval) {}
+  private record Event(long revision, Version version, boolean isRemoval, Optional<Long> millis) {}
 
   private final long nowMillis;
   private final Predicate<Version> isRemovedByUser;
@@ -33,11 +35,15 @@ final class EarlierVersions {
   /** The wall time of each commit, by its revision. */
   private final NavigableMap<Long, Long> commits = new TreeMap<>();
 
+  private final Map<String, Command.Removal> seen = new HashMap<>();
+
   EarlierVersions(
       long nowMillis,
       Table<Upload> uploads,
       PlacementRecords placements,
-      Predicate<Version> isRemovedByUser) {
+      Predicate<Version> isRemovedByUser,
+      List<Command.Removal> removals) {
+    removals.forEach(it -> seen.put(it.getNumber() + " " + it.getDocument(), it));
     this.nowMillis = nowMillis;
     this.isRemovedByUser = isRemovedByUser;
     uploads.scanFrom(
@@ -87,20 +93,29 @@ final class EarlierVersions {
           listed.add(number);
           changes.add(new Change(document, event.version.getCommittedAt(), number));
         } else if (listed.remove(number) && !listed.isEmpty() && listed.last() < number) {
-          Optional.ofNullable(commits.higherEntry(event.revision))
-              .ifPresent(next -> changes.add(new Change(document, next.getValue(), listed.last())));
+          event.millis.ifPresent(at -> changes.add(new Change(document, at, listed.last())));
         }
       }
     });
     return changes;
   }
 
+  private Event removal(Life life) {
+    Command.Removal exact = seen.get(life.version.getNumber() + " " + life.version.getDocument());
+    if (exact != null) {
+      return new Event(exact.getRevision(), life.version, true, Optional.of(exact.getWallMillis()));
+    }
+    var nextCommit = Optional.ofNullable(commits.higherEntry(life.goneAt));
+    return new Event(life.goneAt, life.version, true, nextCommit.map(Map.Entry::getValue));
+  }
+
   private List<Event> events(NavigableMap<Long, Life> byNumber) {
     List<Event> events = new ArrayList<>();
     for (Life life : byNumber.values()) {
-      events.add(new Event(life.version.getCommittedRevision(), life.version, false));
+      events.add(
+          new Event(life.version.getCommittedRevision(), life.version, false, Optional.empty()));
       if (isRemovedByUser.test(life.version)) {
-        events.add(new Event(life.goneAt, life.version, true));
+        events.add(removal(life));
       }
     }
     events.sort(Comparator.comparingLong(Event::revision));

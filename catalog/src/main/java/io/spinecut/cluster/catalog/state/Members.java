@@ -139,9 +139,26 @@ final class Members {
 
   /** Those that drain because their disks are lost, and no more than a page. */
   List<Member> lost() {
-    List<String> ids = new ArrayList<>();
-    lostDisks.scanFrom("", (id, _) -> ids.add(id) && ids.size() < Table.PAGE_RECORDS);
-    return ids.stream().flatMap(id -> get(id).stream()).filter(MemberStates::isDraining).toList();
+    List<Member> lost = new ArrayList<>();
+    lostDisks.scanFrom(
+        "",
+        (id, _) -> {
+          get(id)
+              .filter(it -> it.getRole() == Member.Role.WORKER && MemberStates.isDraining(it))
+              .ifPresent(lost::add);
+          return lost.size() < Table.PAGE_RECORDS;
+        });
+    return lost;
+  }
+
+  /** Undoes {@link #noteLost}. */
+  void forgetLost(String id) {
+    lostDisks.delete(id);
+  }
+
+  /** The last change of its drain was no operator's. */
+  void forgetOrder(String id) {
+    orderEpochs.delete(id);
   }
 
   private void noteOrder(String id) {
@@ -173,6 +190,15 @@ final class Members {
   /** If its disk comes back, it is draining. */
   void retire(Member worker) {
     retiredDisks.put(StringValue.of(worker.getId()), Long.toHexString(worker.getDiskId()));
+  }
+
+  boolean isRetired(long diskId) {
+    return retiredDisks.get(Long.toHexString(diskId)).isPresent();
+  }
+
+  /** Undoes {@link #retire}. */
+  void reinstate(long diskId) {
+    retiredDisks.delete(Long.toHexString(diskId));
   }
 
   void remove(String id) {

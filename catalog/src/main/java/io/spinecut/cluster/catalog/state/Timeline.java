@@ -117,6 +117,10 @@ final class Timeline {
     return counters.getLastStamp().getWallMillis();
   }
 
+  long jumpMillis() {
+    return counters.getLastStamp().getJumpMillis();
+  }
+
   long revision() {
     return counters.getRevision();
   }

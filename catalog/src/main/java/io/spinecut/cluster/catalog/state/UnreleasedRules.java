@@ -1,6 +1,7 @@
 package io.spinecut.cluster.catalog.state;
 
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Upload;
 
 /**
@@ -41,6 +42,17 @@ final class UnreleasedRules {
     }
   }
 
+  /**
+   * Call it before a result takes effect. That build may have accepted what these rules refuse as
+   * overtaken or closed, and until such a refusal both builds have the same versions.
+   */
+  void check(Command command, Result result) {
+    if (isFormatThree() && command.getSenderFormat() == 0 && !showsLaterBuild) {
+      String code = result.getRefusal().getCode();
+      refuseIf(code.equals(Refusals.OVERTAKEN) || code.equals("UPLOAD_CLOSED"));
+    }
+  }
+
   private boolean isFormatThree() {
     return timeline.format() == Conventions.GUARDED_FORMAT;
   }
@@ -48,7 +60,7 @@ final class UnreleasedRules {
   private static void refuseIf(boolean shown) {
     if (shown) {
       throw new IllegalStateException(
-          "The catalog's log follows the rules of the unreleased build d4ca42f7. Start the build"
+          "The catalog's log may follow the rules of the unreleased build d4ca42f7. Start the build"
               + " that last ran here, run 'spinecut catalog backup', and restore that with this"
               + " release");
     }

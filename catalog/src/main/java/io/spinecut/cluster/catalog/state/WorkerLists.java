@@ -15,7 +15,9 @@ import java.util.stream.Stream;
  * copies of newer versions, and of the drains that were ordered since.
  */
 final class WorkerLists {
-  /** A running worker registers sooner than this. No drain begins long after the restore. */
+  /**
+   * A running worker registers sooner than this, which is how long a drain waits after a commit.
+   */
   private static final long DRAIN_WAIT_MILLIS = 10_000;
 
   private static final long ANY_DISK = 0;
@@ -29,16 +31,21 @@ final class WorkerLists {
   /** The drains that are yet to be ordered again, by ID. */
   private final Table<AwaitedDrain> awaited;
 
+  /** Those that a list has ordered, by ID and disk. It may be stale, so a newer one undoes them. */
+  private final Table<AwaitedDrain> recalled;
+
   WorkerLists(Store store, Timeline timeline, Members members) {
     this.timeline = timeline;
     this.members = members;
     known = new Table<>(store, "known-workers", WorkerList.parser());
     awaited = new Table<>(store, "awaited-drain", AwaitedDrain.parser());
+    recalled = new Table<>(store, "recalled-drain", AwaitedDrain.parser());
   }
 
   void noteEndOfEpoch() {
     if (timeline.isFormat6()) {
       known.put(position().build());
+      recalled.values().forEach(it -> recalled.delete(key(it)));
     }
   }
 
@@ -48,6 +55,7 @@ final class WorkerLists {
                 earlier, known.get().orElse(WorkerList.getDefaultInstance()))
             > 0) {
       known.put(earlier.toBuilder().clearWorkers().clearRetired().build());
+      undoLastList();
       unordered(earlier.getWorkersList()).forEach(this::recallWorker);
       List<Member> retired = unordered(earlier.getRetiredList()).toList();
       List<Member> draining =
@@ -63,6 +71,38 @@ final class WorkerLists {
       orderDrains();
     }
     return position().addAllRetired(members.retired()).addAllRetired(members.lost()).build();
+  }
+
+  private void undoLastList() {
+    for (AwaitedDrain drain : awaited.values()) {
+      awaited.delete(drain.getId());
+      subject(drain)
+          .filter(it -> !MemberStates.isDraining(it))
+          .ifPresent(it -> members.forgetLost(it.getId()));
+    }
+    for (AwaitedDrain drain : recalled.values()) {
+      recalled.delete(key(drain));
+      if (!members.isOrderedSinceRestore(drain.getId())) {
+        members.reinstate(drain.getDiskId());
+        subject(drain)
+            .filter(it -> MemberStates.isDraining(it) && !members.isOrderedSinceRestore(it.getId()))
+            .ifPresent(it -> set(it, Member.State.ACTIVE));
+      }
+    }
+  }
+
+  private void noteRecalled(AwaitedDrain drain) {
+    recalled.put(drain, key(drain));
+  }
+
+  private static String[] key(AwaitedDrain drain) {
+    return new String[] {drain.getId(), Long.toHexString(drain.getDiskId())};
+  }
+
+  private Optional<Member> subject(AwaitedDrain drain) {
+    return drain.getDiskId() == ANY_DISK
+        ? members.get(drain.getId())
+        : members.holder(drain.getDiskId());
   }
 
   /** What an operator has said since the restore stands. */
@@ -81,7 +121,11 @@ final class WorkerLists {
     boolean isDrainedAgain = draining.stream().anyMatch(it -> it.getId().equals(worker.getId()));
     Optional<Member> holder = members.holder(worker.getDiskId());
     if (holder.isEmpty()) {
-      members.retire(worker);
+      if (!members.isRetired(worker.getDiskId())) {
+        members.retire(worker);
+        noteRecalled(
+            AwaitedDrain.newBuilder().setId(worker.getId()).setDiskId(worker.getDiskId()).build());
+      }
       members
           .get(worker.getId())
           .filter(it -> MemberStates.isDraining(it) && !isDrainedAgain)
@@ -102,12 +146,16 @@ final class WorkerLists {
   }
 
   private void await(String id, long disk) {
-    var drain =
-        AwaitedDrain.newBuilder()
-            .setId(id)
-            .setDiskId(disk)
-            .setAwaitedUntil(timeline.now() + DRAIN_WAIT_MILLIS);
+    var drain = AwaitedDrain.newBuilder().setId(id).setDiskId(disk).setAwaitedUntil(Long.MAX_VALUE);
     awaited.put(drain.build(), id);
+  }
+
+  /** The cluster is in use without the drains that still wait, so none may begin long after. */
+  void noteCommit() {
+    long end = timeline.now() + DRAIN_WAIT_MILLIS;
+    awaited.values().stream()
+        .filter(it -> it.getAwaitedUntil() > end)
+        .forEach(it -> awaited.put(it.toBuilder().setAwaitedUntil(end).build(), it.getId()));
   }
 
   /**
@@ -122,11 +170,7 @@ final class WorkerLists {
     Multiset<String> machines = HashMultiset.create();
     workers().filter(WorkerLists::takesCopies).forEach(it -> machines.add(it.getMachine()));
     for (AwaitedDrain drain : drains) {
-      Member worker =
-          (drain.getDiskId() == ANY_DISK
-                  ? members.get(drain.getId())
-                  : members.holder(drain.getDiskId()))
-              .orElse(null);
+      Member worker = subject(drain).orElse(null);
       if (worker != null
           && timeline.now() <= drain.getAwaitedUntil()
           && !MemberStates.isDraining(worker)
@@ -138,6 +182,7 @@ final class WorkerLists {
           continue;
         }
         set(worker, Member.State.DRAINING);
+        noteRecalled(drain);
       }
       awaited.delete(drain.getId());
     }
@@ -155,6 +200,9 @@ final class WorkerLists {
             .setState(state)
             .setDiskLost(members.isLost(worker))
             .build());
+    if (state != Member.State.DEAD) {
+      members.forgetOrder(worker.getId());
+    }
   }
 
   private WorkerList.Builder position() {
