@@ -63,6 +63,8 @@ class CsvHeadingTest {
           sep=,/tags/a;b/c;d ~ {'tags':'a;b'}{'tags':'c;d'}
           sep=,/in|out,n/x|y,3 ~ {'in|out':'x|y','n':3}
           sex,age/Total,0/Total,5/Total,10/Total,15 ~ {'sex':'Total','age':0}{'sex':'Total','age':5}{'sex':'Total','age':10}{'sex':'Total','age':15}
+          firm,n/BP,0.1/Eni,0.2/Total,0.4 ~ {'firm':'BP','n':0.1}{'firm':'Eni','n':0.2}{'firm':'Total','n':0.4}
+          firm,n/BP,100/Eni,200/Total,301 ~ {'firm':'BP','n':100}{'firm':'Eni','n':200}{'firm':'Total','n':301}
           sex,age/Male,0/Total,0/Male,1/Total,1 ~ {'sex':'Male','age':0}{'sex':'Total','age':0}{'sex':'Male','age':1}{'sex':'Total','age':1}
           firm,n/Shell,1/BP,2/Total,4 ~ {'firm':'Shell','n':1}{'firm':'BP','n':2}{'firm':'Total','n':4}
           """)
@@ -145,6 +147,9 @@ class CsvHeadingTest {
           n,k/7,x/5,y/12,Total ~ totals
           firm,n/Total,7/BP,5/Grand total,12 ~ totals
           k,n/x,7/y,5/Gesamtergebnis,12 ~ totals
+          k;n/x;1.200,50/y;99,25/Summe;1.299,75 ~ totals
+          k,n/x,33.3/y,66.6/Total,100 ~ totals
+          k,n/x,12.345/y,1.111/Total,13.46 ~ totals
           k,n/x,7/y,5/Insgesamt,12 ~ totals
           k,n/x,6.99995/y,5e-05/Total,7 ~ totals
           k,n/x, -2/y, 9/Total, 7 ~ totals

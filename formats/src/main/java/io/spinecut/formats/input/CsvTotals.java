@@ -19,11 +19,19 @@ final class CsvTotals {
   private static final int EARLY_ROWS = 200;
   private static final double TOLERANCE = 1e-9;
 
+  /** Among small numbers, a sum that rounding could explain is too often chance. */
+  private static final double MOST_ROUNDING = 0.002;
+
   /** By column: of all rows, of those since the last totals, and of the row in hand. */
   private final double[] sums;
 
   private final double[] latest;
   private final double[] cells;
+
+  /** By column: how far rounding may have moved the sum of all rows, and the cell in hand. */
+  private final double[] roundings;
+
+  private final double[] cellRoundings;
 
   /** By column: the cell in hand if it is a short text, and its length or else 0. */
   private final char[][] labels;
@@ -44,6 +52,8 @@ final class CsvTotals {
     sums = new double[columns];
     latest = new double[columns];
     cells = new double[columns];
+    roundings = new double[columns];
+    cellRoundings = new double[columns];
     labels = new char[columns][LONGEST_LABEL];
     labelLengths = new int[columns];
   }
@@ -52,8 +62,19 @@ final class CsvTotals {
   void add(int column, char[] chars, int from, int length) {
     double number = length > LONGEST_NUMBER ? Double.NaN : number(chars, from, from + length);
     cells[column] = Double.isNaN(number) ? 0 : number;
+    cellRoundings[column] = cells[column] == 0 ? 0 : rounding(chars, from, from + length);
     labelLengths[column] = Double.isNaN(number) && length <= LONGEST_LABEL ? length : 0;
     System.arraycopy(chars, from, labels[column], 0, labelLengths[column]);
+  }
+
+  /** Half a unit of the last decimal. Whole numbers are taken to be exact. */
+  private static double rounding(char[] chars, int from, int to) {
+    double half = 0.5;
+    int at = to - 1;
+    for (; at > from && chars[at] >= '0' && chars[at] <= '9'; at--) {
+      half *= 0.1;
+    }
+    return chars[at] == '.' && at < to - 1 ? half : 0;
   }
 
   /** Commas are passed over, which suits grouped digits and a fixed count of decimals. */
@@ -72,6 +93,10 @@ final class CsvTotals {
         return digits / unit * Math.pow(10, number(chars, at + 1, to));
       } else if (next == '.') {
         hasPoint = true;
+      } else if (next == ',' && hasPoint) {
+        // In 1.200,50 the point only groups digits.
+        hasPoint = false;
+        unit = Math.signum(unit);
       } else if ((next == '-' || next == '+') && !hasDigit) {
         unit = next == '-' ? -1 : 1;
       } else if (next != ',' && next != ' ' && next != '$' && next != '€' && next != '£') {
@@ -97,6 +122,7 @@ final class CsvTotals {
     for (int at = 0; at < cells.length; at++) {
       sums[at] += cells[at];
       latest[at] += cells[at];
+      roundings[at] += cellRoundings[at];
       if (rows < EARLY_ROWS && hasLabel(at)) {
         ofOrdinaryRows.add(label(at));
       }
@@ -107,10 +133,11 @@ final class CsvTotals {
 
   private boolean hasSum(int column) {
     double cell = cells[column];
+    double rounding = roundings[column] + cellRoundings[column];
     // The rank 3 is the sum of the ranks 1 and 2.
     return rows > 1
         && cell != rows + 1
-        && (isNear(cell, sums[column]) || isNear(cell, latest[column]));
+        && (isNear(cell, sums[column], rounding) || isNear(cell, latest[column], 0));
   }
 
   private boolean hasLabel(int column) {
@@ -123,7 +150,8 @@ final class CsvTotals {
     return new Label(column, new String(labels[column], 0, labelLengths[column]));
   }
 
-  private static boolean isNear(double cell, double sum) {
-    return Math.abs(cell - sum) < TOLERANCE * Math.abs(cell);
+  private static boolean isNear(double cell, double sum, double rounding) {
+    double size = Math.abs(cell);
+    return Math.abs(cell - sum) < TOLERANCE * size + Math.min(rounding, MOST_ROUNDING * size);
   }
 }
