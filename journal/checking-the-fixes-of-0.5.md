@@ -101,6 +101,6 @@ The mends of those 8 have had no such test. These leads are left:
 - Compactions that failed beside steady appends [were a bug](bugs/cluster11-lead-compaction-beside-steady-appends.md), though no file in use was deleted.
 - Three were bugs: [the version kept for an upgrade's backup](bugs/storage9-05-the-backup-from-before-the-upgrade.md), and two on [drains after a restore](bugs/restores-workers-and-drains-after-the-backup.md).
 - An append's check of its shared segments [did leave out racks](bugs/cluster11-lead-an-append-shared-files-on-one-rack.md). *No bug:* `GET ?hold=true` holds a version that was compacted after an earlier hold lapsed, whether its old files are gone or not (`RowsHoldTest.aHoldThatHasLapsed…`).
-- *Seen:* `to_parquet(partition_cols=…)` loses a named range index. DuckDB's infinities in nanoseconds become the years 2262 and 1677. A German row of totals, or one with a rounded sum, is stored as data.
+- *No bug:* `to_parquet(partition_cols=…)` loses a named range index as it writes. Each part has the whole frame's range and nothing on which rows it got, so pandas too reads the ids 10, 11, 12, 13 for rows that had 10, 12, 11, 13.
 - `[day = tokenize(text)]` was [a bug](bugs/timestamps-02-a-timestamp-in-prose.md).
-- *Seen:* The command line prints a stack trace for a path that isn't ASCII in a Latin-1 locale.
+- Those on DuckDB's infinities, on totals and on a Latin-1 locale [were bugs](bugs/leads-tables-infinities-totals-and-a-locale.md).

@@ -14,6 +14,8 @@ A third guess took a recent year above numbers of other sizes for a heading, and
 
 **Why no fix is possible for the rest.** `species,0` above `setosa,50` has the same form as the row `setosa,0` above `virginica,50`, and `Fruit,2023` as `Ida,2023`. Only the meaning of a word tells them apart, so whatever reads one loses the other's row.
 
+The data model decides between the two: a first row of data is never taken for the heading, and where that can't be told, the ingest is refused with a remedy.
+
 **Cost.** Such headings need `sep=,` above them, which 0.4.0 didn't. Two cases of the test, `Fruit,2023` and `Crop,2023`, moved from the read to the refused.
 
 **Tests.** `CsvHeadingTest`, of which `aHeadingThatCouldBeARowIsRead` is expected to fail.

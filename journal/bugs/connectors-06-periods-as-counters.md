@@ -9,7 +9,7 @@ The client turns periods into their names, and refuses objects of several types,
 
 A model testing the fix appended seconds to the nanoseconds that 0.4.0 had stored (answers9/04). The manifest now notes columns of durations, and an append to numbers without that note is refused. Durations inside lists and structs had no note at first. Their column now has it, and the check covers arrays and objects (`TablesTest.secondsInsideAStructAreNotAppendedToCounters`).
 
-Accepting such an append was weighed again. Stored counters and stored seconds are the same JSON numbers, and no manifest says which release or unit they came from, so only the user can tell. The refusal stays.
+Accepting such an append was weighed again. Stored counters and stored seconds are the same JSON numbers, and no manifest says which release or unit they came from, so only the user can tell. The refusal stays, and `TablesTest.secondsAreAppendedToSeconds` is expected to fail.
 
 **Cost.** Two small libraries that the release already had. The client looks at each value of a column of objects, unless pandas knows them all to be strings or numbers.
 

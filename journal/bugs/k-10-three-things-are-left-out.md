@@ -19,13 +19,18 @@ And `--into` wrote `xmlns=""` before a document node's root (queries11/05).
 **New elements.** As in 0.4.0, `<o xmlns="u">{/r/a}</o>` put an `a` that had no namespace into `u`. The copy now gets `xmlns=""` if the nearest `xmlns` of the new elements around it isn't empty, by the writer that stored rows use. Other copies are unchanged.
 Its tests are `SubtreesTest.aCopyStaysOutOfANewDefaultNamespace`, and four queries in `SerializeTest`.
 
+## What a root passes on to its children
+
+Entries below `<feed xml:lang="de">` became English when they were appended or joined to an English feed. XML applies `xml:lang`, `xml:base` and `xml:space` to descendants, as it does namespaces.
+So such a root now gets `DIFFERENT_ROOTS`, unless the target or the document's root has the same value. The tests are in `AppendTest` and `JoinTest`.
+
 ## Still open
 
 The interface prescribes both of these, so no fix can keep it.
 
 | What is left out | Why |
 |---|---|
-| The attributes of an append's root | The root is a wrapper. The target may have other values for the same names, and its children would change if they got them. A refusal would stop daily files such as `<feed day="2">`, which 0.4.0 takes |
+| The other attributes of an append's root | The root is a wrapper. The target may have other values for the same names, and its children would change if they got them. A refusal would stop daily files such as `<feed day="2">`, which 0.4.0 takes, and the interface refuses only roots of another name or kind |
 | A whole record after the damage on a line, which is reported as skipped | `--skip-bad-lines` promises to leave out just the malformed lines, whole, so a program that mends the reported lines would store such a record twice. And in `{"a":{"a":2}` nothing tells a second record from a member of the cut one |
 
 **Tests.** Two in `TablesTest`, which are expected to fail.

@@ -7,6 +7,6 @@
 **Fix.** A table with no rows and the one column `node` gets the six. It costs nothing.
 
 **Left.** So does an empty table whose one column was given that name, as by `[$r/node]`. A page of mixed items still takes its columns from its own rows. Both need the answer to say whether it may list nodes.
-A stored table could say so, but the command line has only a page. To ask for the table would run every empty list of nodes twice, so the page needs a new member, which wasn't built.
+A stored table could say so, but the command line has only a page. To ask for the table would run every empty list of nodes twice, so the page needs a new member, which wasn't built. That fix is left to try.
 
 **Test.** `TablesTest.anEmptyListOfNodesIsHeadedAsAFullOne`. `TableHeadingsTest.evenWithoutRows` is expected to fail.

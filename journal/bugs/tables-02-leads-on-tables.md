@@ -26,6 +26,8 @@ Signs that merge across files mended the second. But the prices `3.5` and `3.10`
 **Open.** Under any other name, `3.1` and `3.10` are one number, and no fix is possible, as that shows. A `version` with neither text nor a last zero, such as `3.9` and `3.11`, is still amounts.
 Sorting a node's or a group's distinct codes had [a bug of its own](versions-01-distinct-codes-sorted-as-text.md).
 
+Both follow the data model, which makes `3.10` a code only "in a CSV column that also holds text". A column of nothing but numbers has amounts.
+
 **Cost.** The new refusals. Nothing was timed.
 
 **Tests.** `CodeColumnsTest`, of which `andUnderAnyOtherName` and `versionsNeedNoTenthToShowIt` are expected to fail, `CsvHeadingTest`, `TablesTest` and `lookalikes.jsonl.xq`.
