@@ -274,7 +274,7 @@ class SchedulerTest {
     for (int worker = 0; worker < 8; worker++) {
       var pausing = cluster.worker(worker);
       cluster.at(
-          (4 + worker) * 1_000 * MILLIS, () -> pausing.pausedUntil = cluster.now + 600 * MILLIS);
+          (4 + worker) * MILLIS * 1_000, () -> pausing.pausedUntil = cluster.now + 600 * MILLIS);
     }
     cluster.heartbeatsUntil(20_000 * MILLIS);
     cluster.runToEnd();
