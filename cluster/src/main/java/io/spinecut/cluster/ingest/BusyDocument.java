@@ -16,6 +16,11 @@ final class BusyDocument {
 
   private final Peers peers;
   private int passes;
+  private boolean wasOvertaken;
+
+  /** The number of the last version whose pause began with a turn. */
+  private long turnedNumber;
+
   private long restsUntilNanos;
   private int mostChunks = Bound.WIDEST.chunks();
 
@@ -30,6 +35,27 @@ final class BusyDocument {
 
   synchronized void hurry() {
     passes = BUSY_PASSES;
+  }
+
+  /** Tells how the last compaction that took no turn has fared. */
+  synchronized void noteCompaction(boolean isOvertaken) {
+    wasOvertaken = isOvertaken;
+    if (isOvertaken) {
+      hurry();
+    }
+  }
+
+  /**
+   * Once a pause has been too short for the whole plan, the next ones are likely to be. So each
+   * begins with a turn, which this makes due.
+   */
+  synchronized boolean prefersTurn(long version) {
+    if (!wasOvertaken || version == turnedNumber) {
+      return false;
+    }
+    turnedNumber = version;
+    hurry();
+    return true;
   }
 
   synchronized boolean isDue() {

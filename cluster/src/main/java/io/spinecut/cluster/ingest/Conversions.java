@@ -296,13 +296,17 @@ public final class Conversions implements AutoCloseable {
               compact.put(upload, aim);
               return false;
             }
-            try {
+            if (plan.isEmpty() || document == null) {
               return plan.filter(chunks -> write(placement, chunks)).isPresent();
+            }
+            if (!isDue && busy(document).prefersTurn(document.getLatest().getNumber())) {
+              isWaiting = true;
+              return false;
+            }
+            try {
+              return write(placement, plan.get());
             } finally {
-              if (plan.isPresent() && document != null && hasNewerVersion(document)) {
-                // The next pause is likely to be too short as well.
-                busy(document).hurry();
-              }
+              busy(document).noteCompaction(hasNewerVersion(document));
             }
           });
     }
@@ -316,6 +320,9 @@ public final class Conversions implements AutoCloseable {
       String upload = document.getLatest().getUploadId();
       if (compact.containsKey(upload) || awaitsOperator(document)) {
         Optional.ofNullable(busy.get(document.getName())).ifPresent(BusyDocument::countAnew);
+        return;
+      }
+      if (upload.endsWith(Conventions.CONVERTED)) {
         return;
       }
       if (!wereLatest.contains(upload)) {
@@ -429,11 +436,12 @@ public final class Conversions implements AutoCloseable {
     return plan.isPresent() && write(placement.orElseThrow(), plan.get(), isOver);
   }
 
+  /** A version gets one turn at most, which leaves its other compactions for the whole plan. */
   private Optional<Placement> compactable(String upload) {
     return peers
         .catalog()
         .placement(upload)
-        .filter(it -> it.getAppended() && !laterUploads(it).isEmpty());
+        .filter(it -> it.getAppended() && isFirstCompaction(it));
   }
 
   private Optional<RepackedChunks> shortPlan(Placement placement, Document document) {

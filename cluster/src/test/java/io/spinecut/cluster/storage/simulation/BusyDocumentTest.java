@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.catalog.proto.Group;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.ingest.Targets;
 import io.spinecut.cluster.storage.VersionInfo;
 import java.time.Duration;
@@ -40,17 +41,47 @@ final class BusyDocumentTest {
     document.catalog.setRetention(NAME, keptVersions);
     document.convert();
     cluster.compactionDelay = Duration.ofSeconds(2);
-    var pass = document.coordinator.process.fork(document.coordinator.conversions()::pass);
-    while (!cluster.counts.containsKey("chunk compacted")) {
-      cluster.sleep(Duration.ofMillis(1));
-    }
 
-    document.append("<x/>");
-    document.heal();
-    pass.join();
+    appendAmidACompaction();
 
     assertThat(shared()).doesNotContain(first.getUploadId());
     document.assertExact(document.latest());
+  }
+
+  @Test
+  void andTheNextPauseBeginsWithOneButALongPauseStillFreesAll() {
+    Version first = document.ingest("", PART.repeat(30));
+    document.catalog.setRetention(NAME, 1);
+    IntStream.range(0, 12).forEach(this::appendTo);
+    document.convert();
+    cluster.compactionDelay = Duration.ofSeconds(4);
+    appendAmidACompaction();
+    document.append("<x/>");
+    document.convert();
+    int switches = cluster.counts.getOrDefault("convert", 0);
+
+    appendAmidACompaction();
+
+    assertThat(cluster.counts).containsEntry("convert", switches + 1);
+    long compacted = document.latest().getNumber() - 1;
+    assertThat(shared())
+        .anyMatch(it ->
+            it.endsWith(Conventions.CONVERTED)
+                && document.catalog.upload(it).orElseThrow().getVersion().getNumber() == compacted);
+
+    IntStream.range(0, 4).forEach(_ -> document.convert());
+    assertThat(shared()).doesNotContain(first.getUploadId());
+  }
+
+  private void appendAmidACompaction() {
+    cluster.counts.remove("chunk compacted");
+    var pass = document.coordinator.process.fork(document.coordinator.conversions()::pass);
+    while (!cluster.counts.containsKey("chunk compacted") && !pass.isDone()) {
+      cluster.sleep(Duration.ofMillis(1));
+    }
+    document.append("<x/>");
+    document.heal();
+    pass.join();
   }
 
   @Test
