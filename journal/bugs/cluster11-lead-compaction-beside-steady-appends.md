@@ -20,6 +20,8 @@ The last was found by the test: with smaller plans alone, an append in each pass
 **Two faults of the first fix.** On the real cluster each pause still began with the whole plan, in vain, so only four turns of four chunks came in 200 s. Now such a pause begins with a turn.
 The test of that showed hurried turns following each other on an idle version, until it had used up its compactions. A version now gets one turn at most.
 
+More turns would also have left more gaps on documents that then go idle, so the coordinator that took the turn closes the rest. That test showed that a plan for gaps alone had never been bounded.
+
 **A version that 0.4.0 compacted** had a placement without the mark `appended`. The catalog now sets it when it rises to format 6, on each compaction that shares a segment.
 
 **Cost.** Appends wait for turns more often while there is such waste. Plans in a turn may be smaller than they need be for a few turns after a fault.

@@ -8,7 +8,7 @@
 
 **Fix.** A version whose chunks a compaction has written is compacted again only to leave a partly dead segment.
 
-**Cost.** Gaps that a compaction in turn had no time for stay until the next append.
+**Cost.** Gaps that a compaction in turn had no time for stay until the next append, if another coordinator takes over.
 
 **Test.** `RandomAppendsTest`, on the checker's kind of workload.
 

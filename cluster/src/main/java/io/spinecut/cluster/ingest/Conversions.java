@@ -81,6 +81,9 @@ public final class Conversions implements AutoCloseable {
   /** By name. */
   private final Map<String, BusyDocument> busy = new ConcurrentHashMap<>();
 
+  /** The uploads of this node's turns that had no room for all gaps, while they are the latest. */
+  private final Set<String> withOmittedGaps = ConcurrentHashMap.newKeySet();
+
   Conversions(String node, Services services, Manifests manifests) {
     this.node = node;
     this.services = services;
@@ -165,6 +168,7 @@ public final class Conversions implements AutoCloseable {
     private boolean isWaiting;
 
     void run() {
+      withOmittedGaps.retainAll(documents.keySet());
       List<Placement> old = mostWantedFirst(backlog.placements().stream());
       List<Placement> appended =
           mostWantedFirst(
@@ -433,6 +437,9 @@ public final class Conversions implements AutoCloseable {
         compactable(latest.getUploadId()).filter(_ -> !Restores.isRestored(peers.view(), latest));
     Optional<RepackedChunks> plan = placement.flatMap(it -> shortPlan(it, document));
     plan.ifPresent(begun);
+    if (plan.filter(RepackedChunks::omitsGaps).isPresent()) {
+      withOmittedGaps.add(Conventions.converted(latest.getUploadId()));
+    }
     return plan.isPresent() && write(placement.orElseThrow(), plan.get(), isOver);
   }
 
@@ -455,7 +462,11 @@ public final class Conversions implements AutoCloseable {
         .filter(_ ->
             isFirstCompaction(placement)
                 || peers.view().members().stream().noneMatch(Backlog::isOlder))
-        .flatMap(old -> successors(old).map(it -> new RepackedChunks(old, it, aim, bound)));
+        .flatMap(old ->
+            successors(old)
+                .map(it ->
+                    new RepackedChunks(
+                        old, it, aim, bound, withOmittedGaps.contains(placement.getUploadId()))));
   }
 
   private static boolean isFirstCompaction(Placement placement) {

@@ -47,7 +47,11 @@ final class RepackedChunks implements NewChunks {
   private final Set<Integer> made = ConcurrentHashMap.newKeySet();
 
   RepackedChunks(
-      StoredChunks old, Map<String, Repacking.Successor> successors, Aim aim, Bound bound) {
+      StoredChunks old,
+      Map<String, Repacking.Successor> successors,
+      Aim aim,
+      Bound bound,
+      boolean hasOmittedGaps) {
     this.old = old;
     this.successors = successors;
     Manifest manifest = old.manifest();
@@ -59,11 +63,11 @@ final class RepackedChunks implements NewChunks {
                 services.peers().settings().maxSliceBytes())
             .merged();
     long most = Math.min(bound.bytes, (long) bound.chunks * chunkBytes);
-    boolean closesGaps = aim != Aim.FORMAT && !isRepacked();
+    boolean closesGaps = aim != Aim.FORMAT && (hasOmittedGaps || !isRepacked());
     repacking =
         aim == Aim.SPEED_AND_SPACE && (closesGaps || !partlyDead(List.of()).isEmpty())
             ? freeingSpace(chunkBytes, most)
-            : new Repacking(manifest, closesGaps ? chunkBytes : 0, _ -> false);
+            : new Repacking(manifest, closesGaps ? chunkBytes : 0, _ -> false, most);
     rewrites = repacking.rewrites();
     leavesMostlyWaste =
         aim == Aim.SPEED_AND_SPACE
@@ -149,6 +153,10 @@ final class RepackedChunks implements NewChunks {
         .boxed()
         .collect(
             Collectors.groupingBy(old.manifest()::segmentOf, TreeMap::new, Collectors.toList()));
+  }
+
+  boolean omitsGaps() {
+    return repacking.omitsGaps();
   }
 
   /** Whether replaced chunks will still take more space than the version itself. */

@@ -49,6 +49,7 @@ public final class Repacking {
   private final double fullCost;
   private final long[] stepsOfChunk;
   private final Assembly assembly;
+  private final boolean omitsGaps;
 
   /**
    * Chooses the chunks that appends have left gaps in, and those that fill the gaps.
@@ -82,10 +83,14 @@ public final class Repacking {
     double mostCost = (double) mostBytes * cost / Math.max(1, base.sourceBytes());
     choose(leaving.stream().map(List::of).toList(), mostCost, chosen);
     List<Gap> gaps = costlyGaps();
-    if (!chosen.isEmpty()
-        || (gaps.size() >= FEW_GAPS && gaps.size() * GAP_COST >= cost / PARTS_OF_DOCUMENT)) {
+    boolean closesGaps =
+        !chosen.isEmpty()
+            || (gaps.size() >= FEW_GAPS && gaps.size() * GAP_COST >= cost / PARTS_OF_DOCUMENT);
+    if (closesGaps) {
       choose(gaps.stream().map(Gap::chunks).toList(), mostCost, chosen);
     }
+    omitsGaps =
+        closesGaps && !gaps.stream().flatMap(it -> it.chunks().stream()).allMatch(chosen::get);
     Map<Long, Integer> destinations = deal(chosen);
     assembly =
         new Assembly(
@@ -175,6 +180,11 @@ public final class Repacking {
   /** The new chunks, whose files are numbered from 0. There are none if nothing is worth it. */
   public List<Rewrite> rewrites() {
     return assembly.rewrites();
+  }
+
+  /** Whether its bound has left out gaps that were worth closing. */
+  public boolean omitsGaps() {
+    return omitsGaps;
   }
 
   /** About how many stored bytes of each of its inputs a new chunk takes. */

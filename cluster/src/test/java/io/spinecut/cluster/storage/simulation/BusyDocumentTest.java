@@ -73,6 +73,25 @@ final class BusyDocumentTest {
     assertThat(shared()).doesNotContain(first.getUploadId());
   }
 
+  @Test
+  void gapsThatATurnHadNoRoomForAreClosedOnceAppendsEnd() {
+    document.ingest("", PART.repeat(30));
+    IntStream.range(0, 30).forEach(this::appendTo);
+    document.convert();
+    cluster.compactionDelay = Duration.ofSeconds(4);
+    appendAmidACompaction();
+    document.append("<x/>");
+    cluster.compactionDelay = Duration.ZERO;
+    document.convert();
+    document.convert();
+    String turned = document.latest().getUploadId();
+    assertThat(turned).endsWith(Conventions.CONVERTED);
+
+    IntStream.range(0, 6).forEach(_ -> document.convert());
+
+    assertThat(document.latest().getUploadId()).isEqualTo(turned + Conventions.CONVERTED);
+  }
+
   private void appendAmidACompaction() {
     cluster.counts.remove("chunk compacted");
     var pass = document.coordinator.process.fork(document.coordinator.conversions()::pass);
