@@ -6,6 +6,8 @@
 
 **Fix.** A restore lets go of all that was kept for earlier backups.
 
+An accepted loss did so too, and thereby spoiled the only backups that there were. That was a lead. It now keeps them. If the lost entries had freed some, by `rm`, `keep` or an ingest, that command has to be run again (`BackedUpVersionsTest.anAcceptedLossSpoilsNoBackup`).
+
 **Cost.** Once a backup has been restored, the one before it may list a version without files. Try the older of two first.
 
 **Tests.** `RestoredCatalogTest.underKeepOneTheLastTwoBackupsStayReadable` had these very steps, but didn't look at the health. It does now, and `SharingSchedule` requires that lost chunks always have a version to name.

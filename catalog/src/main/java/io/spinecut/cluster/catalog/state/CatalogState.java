@@ -102,6 +102,7 @@ public final class CatalogState {
       beginEpoch();
       if (timeline.isFormat6()) {
         documents.past().noteLost(lastMillis, timeline.wallMillis());
+        documents.releaseBackedUp();
         documents.backups().noteRestored();
       }
     }
@@ -262,9 +263,6 @@ public final class CatalogState {
     history.resume();
     uploads.orphanOpenUploads();
     tokens.revokeAll();
-    if (timeline.isFormat6()) {
-      documents.releaseBackedUp();
-    }
     if (timeline.isTallied()) {
       documents.suspendRetentions();
     }

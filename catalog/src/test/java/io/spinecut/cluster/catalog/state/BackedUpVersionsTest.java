@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.InProcessCatalog;
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Testimony;
 import io.spinecut.cluster.catalog.proto.Upload;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,6 +88,16 @@ class BackedUpVersionsTest {
     backUpAfterEachOf(4, restored);
     catalog.setRetention("doc", 1);
     assertThat(catalog.uploadStates(List.of(restored))).containsExactly(Upload.State.SHARED);
+  }
+
+  @Test
+  void anAcceptedLossSpoilsNoBackup() {
+    List<String> all = backUpAfterEachOf(2, beginUnderKeepOne(LARGE));
+    var lost = Testimony.newBuilder().setMark(state.lastMark().toBuilder().setIndex(1_000));
+    state.apply(TICK.toBuilder().setTestimony(lost).build());
+    var accepted = Command.newBuilder().setRequestId("1").setAcceptLoss(TICK.getTick());
+    assertThat(state.apply(accepted.build()).hasRefusal()).isFalse();
+    assertThat(catalog.uploadStates(all)).containsOnly(Upload.State.SHARED);
   }
 
   @Test
