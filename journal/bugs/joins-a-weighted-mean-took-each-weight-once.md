@@ -13,6 +13,10 @@ A divisor that a `let` names is still XPath's sum, as the manual says.
 
 The first fix knew only a bare sum of a plain path. A model testing it still got 48 for a weight with a predicate or a default, and for a divisor that was scaled or cast (queries10/02). Those now count too.
 
+A model testing the clients then got three times the mean with `idiv`, with `sum(…)[. != 0]`, and with a weight that only one of the sums converted (clients12/07).
+A weight is now known by its path, without conversions or a bound at its end, and a sum may have a predicate, a `!` or a rounding.
+The rule still goes by what is written: sums that meet only inside a declared function, or as `sum(…) * (1 div sum(…))`, each keep their own meaning.
+
 **Cost.** A changed answer.
 
 **Tests.** `joins.json.xq`, and `of-group` in `joins.grammar`.

@@ -1,16 +1,22 @@
 package io.spinecut.query.rewrite;
 
+import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
+import io.spinecut.query.logical.NodeTest;
 import io.spinecut.query.logical.PlanWriter;
+import io.spinecut.tree.NodeKind;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +29,9 @@ final class WeightedMeans {
 
   /** Variables can double an expression at each step. */
   private static final int MOST_PARTS = 200;
+
+  private static final Pattern CONVERSIONS =
+      Pattern.compile("data|number|xs:.*|abs|floor|ceiling|round(-half-to-even)?");
 
   /** What each variable that has a sum in it stands for. */
   private final Map<String, Expr> sums;
@@ -57,7 +66,7 @@ final class WeightedMeans {
     if (expr instanceof Expr.Variable(_, String name)) {
       return sums.getOrDefault(name, expr);
     }
-    return !sums.isEmpty() && mayHaveDivisor(expr) ? Exprs.map(expr, this::spelledOut) : expr;
+    return sums.isEmpty() ? expr : mapValues(expr, this::spelledOut);
   }
 
   /**
@@ -65,7 +74,7 @@ final class WeightedMeans {
    */
   Expr ofQuotient(Expr expr) {
     if (!(expr instanceof Expr.Arithmetic(int at, var operator, Expr left, Expr right))
-        || operator != Expr.Operator.DIVIDE) {
+        || (operator != Expr.Operator.DIVIDE && operator != Expr.Operator.INTEGER_DIVIDE)) {
       return expr;
     }
     return new Expr.Arithmetic(
@@ -84,7 +93,7 @@ final class WeightedMeans {
   }
 
   private static Set<String> weights(Expr product) {
-    return factors(product, it -> Set.of(PlanWriter.key(it)));
+    return factors(product, it -> Set.of(PlanWriter.key(plain(it))));
   }
 
   /** The same for the arithmetic of each pair, which may have the divisor inside. */
@@ -117,9 +126,7 @@ final class WeightedMeans {
     if (weights.isEmpty()) {
       return expr;
     }
-    if (argument("sum", expr)
-        .map(it -> argument("data", it).findAny().orElse(it))
-        .anyMatch(it -> weights.contains(PlanWriter.key(it)))) {
+    if (argument("sum", expr).anyMatch(it -> weights.contains(PlanWriter.key(plain(it))))) {
       return Exprs.map(
           expr,
           it ->
@@ -127,15 +134,47 @@ final class WeightedMeans {
                   ? ArithmeticOnPairs.overPairs(it, Exprs.variables(it).subList(0, 1))
                   : it);
     }
-    return mayHaveDivisor(expr) ? Exprs.map(expr, it -> divisor(it, weights)) : expr;
+    return mapValues(expr, it -> divisor(it, weights));
   }
 
-  private static boolean mayHaveDivisor(Expr expr) {
-    return expr instanceof Expr.Arithmetic
-        || expr instanceof Expr.Negation
-        || expr instanceof Expr.Call
-        || expr instanceof Expr.Sequence
-        || expr instanceof Expr.If;
+  /** Changes the operands that an expression's value is made of, and no step or predicate. */
+  private static Expr mapValues(Expr expr, UnaryOperator<Expr> change) {
+    return switch (expr) {
+      case Expr.Arithmetic _, Expr.Negation _, Expr.Call _, Expr.Sequence _, Expr.If _ ->
+          Exprs.map(expr, change);
+      case Expr.Filter(int at, Expr base, Expr test) ->
+          new Expr.Filter(at, change.apply(base), test);
+      case Expr.SimpleMap(int at, Expr left, Expr right) ->
+          new Expr.SimpleMap(at, change.apply(left), right);
+      default -> expr;
+    };
+  }
+
+  /** The path to a weight, without its conversions or the last step's conditions. */
+  private static Expr plain(Expr weight) {
+    return switch (weight) {
+      case Expr.Call(int at, String name, List<Expr> given)
+          when given.size() <= 1 && CONVERSIONS.matcher(name).matches() ->
+          given.isEmpty() ? new Expr.ContextItem(at) : plain(given.getFirst());
+      case Expr.Step(int at, Axis axis, NodeTest test, List<Expr> tests)
+          when tests.stream().allMatch(WeightedMeans::isOfValue) ->
+          axis == Axis.CHILD && test.kind() == NodeKind.TEXT
+              ? new Expr.ContextItem(at)
+              : new Expr.Step(at, axis, test, List.of());
+      case Expr.Path _, Expr.SimpleMap _ -> {
+        List<Expr> parts = Exprs.operands(weight);
+        Expr last = plain(parts.getLast());
+        yield last instanceof Expr.ContextItem
+            ? plain(parts.getFirst())
+            : new Expr.Path(weight.position(), parts.getFirst(), last);
+      }
+      default -> weight;
+    };
+  }
+
+  /** As in {@code [. > 0]}. */
+  private static boolean isOfValue(Expr test) {
+    return test instanceof Expr.Comparison(_, _, _, Expr.ContextItem _, Expr.NumberLiteral _);
   }
 
   /** The factors that all of its terms have, given those of each operand. */
@@ -152,9 +191,10 @@ final class WeightedMeans {
     }
     boolean keeps =
         expr instanceof Expr.Negation
+            || (expr instanceof Expr.Filter filter && isOfValue(filter.predicate()))
             || (expr instanceof Expr.Call call
-                && call.arguments().size() == 1
-                && call.name().matches("data|number|xs:.*"));
+                && !call.arguments().isEmpty()
+                && CONVERSIONS.matcher(call.name()).matches());
     return keeps ? factors(Exprs.operands(expr).getFirst(), ofOperand) : ofOperand.apply(expr);
   }
 

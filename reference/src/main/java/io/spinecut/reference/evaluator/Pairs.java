@@ -1,9 +1,11 @@
 package io.spinecut.reference.evaluator;
 
+import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.PlanWriter;
+import io.spinecut.tree.NodeKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -159,7 +162,8 @@ final class Pairs {
 
   /** The right operand. In a weighted mean it takes a weight for each pair. */
   static Expr rightOperand(Expr.Arithmetic arithmetic, Scope group) {
-    if (arithmetic.operator() != Expr.Operator.DIVIDE || group.gathered().isEmpty()) {
+    if (!Set.of(Expr.Operator.DIVIDE, Expr.Operator.INTEGER_DIVIDE).contains(arithmetic.operator())
+        || group.gathered().isEmpty()) {
       return arithmetic.right();
     }
     Expr dividend = withSums(arithmetic.left(), group);
@@ -188,6 +192,7 @@ final class Pairs {
               .orElse(expr);
       case Expr.Arithmetic _, Expr.Negation _, Expr.Call _, Expr.Sequence _, Expr.If _ ->
           Exprs.map(expr, it -> withSums(it, group));
+      case Expr.Filter _, Expr.SimpleMap _ -> withStart(expr, it -> withSums(it, group));
       default -> expr;
     };
   }
@@ -202,8 +207,45 @@ final class Pairs {
   }
 
   private boolean isWeight(Expr path, Expr arithmetic) {
-    return variableOf(path).isPresent()
-        && scalesWith(arithmetic, it -> PlanWriter.key(it).equals(PlanWriter.key(path)));
+    return variableOf(asPath(path)).isPresent()
+        && scalesWith(arithmetic, it -> steps(it).equals(steps(path)));
+  }
+
+  /** The steps to a weight, less those at the end that only convert or bound it. */
+  private static List<String> steps(Expr weight) {
+    if (converts(weight) && Exprs.operands(weight).size() <= 1) {
+      return Exprs.operands(weight).stream().flatMap(it -> steps(it).stream()).toList();
+    }
+    return switch (weight) {
+      case Expr.ContextItem _ -> List.of();
+      case Expr.Step step when step.predicates().stream().allMatch(Pairs::isBound) ->
+          step.axis() == Axis.CHILD && step.test().kind() == NodeKind.TEXT
+              ? List.of()
+              : List.of(step.axis() + " " + step.test());
+      case Expr.Path _, Expr.SimpleMap _ -> {
+        Expr start = Exprs.operands(weight).getFirst();
+        List<String> last = steps(Exprs.operands(weight).getLast());
+        yield last.isEmpty()
+            ? steps(start)
+            : Stream.concat(Stream.of(PlanWriter.key(start)), last.stream()).toList();
+      }
+      default -> List.of(PlanWriter.key(weight));
+    };
+  }
+
+  private static boolean converts(Expr expr) {
+    return expr instanceof Expr.Call call
+        && call.name().matches("data|number|xs:.*|abs|floor|ceiling|round.*");
+  }
+
+  private static boolean isBound(Expr test) {
+    return test instanceof Expr.Comparison comparison
+        && comparison.left() instanceof Expr.ContextItem
+        && comparison.right() instanceof Expr.NumberLiteral;
+  }
+
+  private static Expr withStart(Expr path, UnaryOperator<Expr> change) {
+    return Exprs.map(path, it -> it == Exprs.operands(path).getFirst() ? change.apply(it) : it);
   }
 
   /** Whether doubling some of its operands would double it, or more. */
@@ -216,10 +258,9 @@ final class Pairs {
             default -> operator == Expr.Operator.DIVIDE && scalesWith(left, some);
           };
       case Expr.Negation(_, Expr operand) -> scalesWith(operand, some);
-      case Expr.Call(_, String name, List<Expr> given)
-          when given.size() == 1
-              && (name.equals("data") || name.equals("number") || name.startsWith("xs:")) ->
-          scalesWith(given.getFirst(), some);
+      case Expr.Call call when converts(call) && !call.arguments().isEmpty() ->
+          scalesWith(call.arguments().getFirst(), some);
+      case Expr.Filter(_, Expr base, Expr test) when isBound(test) -> scalesWith(base, some);
       default -> some.test(expr);
     };
   }
@@ -238,20 +279,23 @@ final class Pairs {
   private static Expr withRepeats(Expr divisor, Predicate<Expr> isWeight) {
     return switch (divisor) {
       case Expr.Call(_, String name, List<Expr> given)
-          when name.equals("sum") && isWeight.test(withoutData(given.getFirst())) ->
-          Exprs.map(divisor, it -> it == given.getFirst() ? mapped(withoutData(it)) : it);
+          when name.equals("sum") && isWeight.test(given.getFirst()) ->
+          Exprs.map(divisor, it -> it == given.getFirst() ? mapped(asPath(it)) : it);
       case Expr.Arithmetic _, Expr.Negation _, Expr.Call _, Expr.Sequence _, Expr.If _ ->
           Exprs.map(divisor, it -> withRepeats(it, isWeight));
+      case Expr.Filter _, Expr.SimpleMap _ -> withStart(divisor, it -> withRepeats(it, isWeight));
       default -> divisor;
     };
   }
 
-  private static Expr withoutData(Expr expr) {
-    return expr instanceof Expr.Call(_, String name, List<Expr> given)
-            && name.equals("data")
-            && !given.isEmpty()
-        ? given.getFirst()
-        : expr;
+  /** With each conversion around a path as its last step. */
+  private static Expr asPath(Expr weight) {
+    return converts(weight) && Exprs.operands(weight).size() == 1
+        ? new Expr.SimpleMap(
+            weight.position(),
+            asPath(Exprs.operands(weight).getFirst()),
+            Exprs.map(weight, it -> new Expr.ContextItem(it.position())))
+        : weight;
   }
 
   private static Expr mapped(Expr path) {
