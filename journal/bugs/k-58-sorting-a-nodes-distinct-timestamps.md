@@ -8,6 +8,8 @@
 
 **Fix.** Where the census shows mixed layouts, a node's set is listed in the order of its clocks, and a group's values are sorted again by them. The excuse is gone.
 
+A long run of the random queries found two more faults. A descending sort turned ties round, and a group's sort was refused for the zone of a spelling that is never shown. `instants.jsonl.xq` has both.
+
 **Cost.** None for timestamps that are written alike. Others no longer take the two sets that looked for the fault. Not timed.
 
 **Tests.** `clocks.jsonl.xq`, and three more forms in `strings.grammar`, which has a tenth more cases for them.

@@ -54,3 +54,6 @@ count(//at[. = max(//all/_/(if (. = 'soon') then '2020' else string()))]), count
 count(//_[all][(../_)[2]/at != min(all/_/(if (. = 'soon') then 'z' else string()))])  (: => 1 :)
 count(//at[. = max(//all/_/(if (. = 'soon') then '2023-06-01T07:00:00Z' else string()))])  (: => 3 :)
 count(//at[. = (for $t in //all/_ order by string($t) return if ($t = 'soon') then 'z' else string($t))[1]])  (: => 1 :)
+(: A group's sort sees only the spellings that are shown, and those that tie keep their order :)
+for $r in /json/_[g = 1] group by $g := $r/g return string-join(sort(distinct-values($r/at)), ' ')  (: => 2023-06-01T07:00:00Z :)
+/json/_[naive]/string-join(for $t in distinct-values((naive, ../_/tied)) order by $t descending return $t, ' ')  (: => 2023-06-01T09:00:00 2023-06-01T09:00:00Z :)

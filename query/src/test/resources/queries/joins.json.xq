@@ -86,3 +86,7 @@ for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in wh
 return [$top div sum($u/pay/number(.)), $top div sum($u/xs:decimal(pay)), $top div sum($u/pay/text()), $top div sum($u/pay ! number()), $top div sum($u/pay[. > 0])]  (: => 25, 25, 25, 25, 25 :)
 for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz' let $all := sum($u/pay)
 return [sum($v/age * $u/pay/number(.)) div $all, sum($v/age * abs($u/pay)) div $all, round(sum($v/age * $u/pay), 2) div $all, sum($v/age * $u/pay)[. > 0] div $all]  (: => 25, 25, 25, 25 :)
+(: It stays one where its sums wait for a loop to use them :)
+for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz'
+let $top := sum($v/age * $u/pay), $all := sum($u/pay), $bad := 1 div (count($u) - count($u))
+return [$c[. = 'nz'] ! ($top div $all), count($c[. != 'nz'][$bad > 0])]  (: => 25, 0 :)

@@ -396,9 +396,9 @@ public final class Query {
 
   /** The {@link Lazier} query, or null unless that is another, and within the limits. */
   private @Nullable Query lazier(Layout layout, Page page, boolean general) {
-    for (boolean copies : List.of(true, false)) {
+    for (Lazier.Reach reach : Lazier.Reach.values()) {
       try {
-        Program lazier = DeepStack.run(isDeep, () -> Lazier.of(written, copies));
+        Program lazier = DeepStack.run(isDeep, () -> Lazier.of(written, reach));
         if (lazier == written) {
           return null;
         }
@@ -406,7 +406,7 @@ public final class Query {
         var _ = other.prepare(layout, page, Scrutiny.NONE, general, false);
         return other;
       } catch (Refusal | SpinecutException _) {
-        // With fewer copies it may fit.
+        // With less reach it may fit.
       }
     }
     return null;

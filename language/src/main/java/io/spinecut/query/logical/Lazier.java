@@ -5,13 +5,21 @@ import java.util.List;
 
 /**
  * The same query with fewer ways to fail. Each {@code let} goes behind the conditions that come
- * before its uses, and {@linkplain UnseenSorts a sort whose order nothing sees} is left out. A
- * query comes to this only once it has failed, since values that wait for conditions can take more
- * passes.
+ * before its uses, or {@linkplain LetGuards waits for the loop} that has them, and {@linkplain
+ * UnseenSorts a sort whose order nothing sees} is left out. A query comes to this only once it has
+ * failed, since values that wait for conditions can take more passes.
  */
 public final class Lazier {
   /** Copies of copies can double a query at each step. */
   private static final int MOST_STEPS = 2_000_000;
+
+  /** How far a query goes to spare its variables. Each takes less of a plan than the one before. */
+  public enum Reach {
+    INTO_LOOPS,
+    /** A {@code let} is bound again for each of several guarded uses. */
+    EACH_USE,
+    ONLY_USE
+  }
 
   private final boolean copies;
   private int steps;
@@ -21,19 +29,18 @@ public final class Lazier {
     this.copies = copies;
   }
 
-  /**
-   * Throws a {@link Refusal} if it grows too large.
-   *
-   * @param copies whether a {@code let} is bound again for each of several guarded uses
-   */
-  public static Program of(Program program, boolean copies) {
+  /** Throws a {@link Refusal} if it grows too large. */
+  public static Program of(Program program, Reach reach) {
     // Where a call of random() stands decides which numbers it gives.
     if (program.contains(it -> it instanceof Expr.Call call && call.name().equals("random"))) {
       return program;
     }
-    Lazier lets = new Lazier(copies);
+    Lazier lets = new Lazier(reach != Reach.ONLY_USE);
     UnseenSorts sorts = new UnseenSorts(lets::spend);
     Program lazier = program.map(sorts::apply).map(lets::withLateLets);
+    if (reach == Reach.INTO_LOOPS) {
+      lazier = lazier.map(lets::withGuards);
+    }
     return lets.hasMoved || sorts.hasChanged() ? lazier : program;
   }
 
@@ -53,6 +60,21 @@ public final class Lazier {
       rest = clause instanceof Clause.Let let ? inClauses(let, rest) : after(clause, rest);
     }
     return rest.clauses().isEmpty() ? rest.result() : rest;
+  }
+
+  private Expr withGuards(Expr expr) {
+    Expr inner = Exprs.map(expr, this::withGuards);
+    if (!(inner instanceof Expr.Flwor flwor)) {
+      return inner;
+    }
+    Expr.Flwor rest = new Expr.Flwor(flwor.position(), List.of(), flwor.result());
+    for (Clause clause : flwor.clauses().reversed()) {
+      Clause guarded =
+          clause instanceof Clause.Let let ? LetGuards.guarded(let, rest, this::mentions) : clause;
+      hasMoved |= !guarded.equals(clause);
+      rest = after(guarded, rest);
+    }
+    return rest;
   }
 
   /** The rest of a FLWOR expression, with a binding wherever it is first sure to be read. */

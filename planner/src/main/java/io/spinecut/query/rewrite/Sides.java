@@ -3,6 +3,7 @@ package io.spinecut.query.rewrite;
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
+import io.spinecut.query.logical.LetGuards;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,7 +38,7 @@ record Sides(Map<String, Origin> variables) {
     Set<Loop> loops =
         switch (clause) {
           case Clause.For each -> Set.of(loop(each.position(), of(each.source())));
-          case Clause.Let let -> of(let.value());
+          case Clause.Let let -> of(LetGuards.valueOf(let));
           default -> Set.of(loop(clause.position(), Set.of()));
         };
     if (clause instanceof Clause.GroupBy group) {

@@ -4,6 +4,7 @@ import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
+import io.spinecut.query.logical.LetGuards;
 import io.spinecut.query.logical.NodeTest;
 import io.spinecut.query.logical.PlanWriter;
 import io.spinecut.tree.NodeKind;
@@ -48,7 +49,7 @@ final class WeightedMeans {
     Map<String, Expr> next = new HashMap<>(sums);
     next.keySet().removeAll(changed);
     if (clause instanceof Clause.Let let
-        && spelledOut(let.value()) instanceof Expr value
+        && spelledOut(LetGuards.valueOf(let)) instanceof Expr value
         && Exprs.contains(value, it -> argument("sum", it).findAny().isPresent())
         && !Exprs.usesContextItem(value)
         && parts(value) <= MOST_PARTS) {

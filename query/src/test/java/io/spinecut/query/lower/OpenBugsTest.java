@@ -59,6 +59,18 @@ class OpenBugsTest {
           where $n = 0 or $r > 2 return if ($n = 0) then 0 else $r => 3; 0
           return if ($n = 2) then $r else if ($n = 3) then $r else 0 => 3; 0; 2
           let $m := $n, $n := 1 where $m * $n != 0 return $r => 3; 2
+          return count($n[$n != 0 and . >= $r]) => 0; 0; 1
+          return count($n/self::_[. != 0][. >= $r]) => 0; 0; 1
+          return sum($n[. != 0]/($r + 1)) => 4; 0; 3
+          return sum($n[. != 0] ! $r) => 3; 0; 2
+          return some $m in $n[. != 0] satisfies $r > 2 => true; false; false
+          return every $m in $n satisfies $m = 0 or $r > 2 => true; true; false
+          for $m in $n[. != 0] return $r => 3; 2
+          order by $n where $n != 0 return $r => 3; 2
+          let $s := $r + 1 return sum($n[. != 0] ! $s) => 4; 0; 3
+          return count($n[. != 0 and $r > 2][$r < 9]) => 1; 0; 0
+          return count($n[. != 2][$r > 2]) => error DIVISION_BY_ZERO
+          return count($n[. != 0 and $r > 2]) + $r => error DIVISION_BY_ZERO
           where $n != 2 return $r => error DIVISION_BY_ZERO
           where $r > 2 and $n != 0 return 1 => error DIVISION_BY_ZERO
           """)

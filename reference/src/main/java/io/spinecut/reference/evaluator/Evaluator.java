@@ -1,6 +1,5 @@
 package io.spinecut.reference.evaluator;
 
-import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.FunctionDeclaration;
@@ -151,7 +150,9 @@ public final class Evaluator {
 
   List<Object> value(Expr expr, Scope scope, Order order) {
     spend(1);
-    if (isLoop(expr) && !scope.variables().isEmpty()) {
+    if (expr instanceof Expr.Flwor flwor
+        && Tuples.haveGrouping(flwor.clauses())
+        && !scope.variables().isEmpty()) {
       scope.read(mentions.of(expr, order));
     }
     List<Object> value = dispatch(expr, scope, isStrict ? Order.SEEN : order);
@@ -160,14 +161,6 @@ public final class Evaluator {
       peaks.noteValue(value);
     }
     return value;
-  }
-
-  private static boolean isLoop(Expr expr) {
-    return switch (expr) {
-      case Expr.Step _, Expr.Path _, Expr.SimpleMap _, Expr.Filter _, Expr.Quantified _ -> true;
-      case Expr.Flwor flwor -> flwor.clauses().stream().anyMatch(Clause.GroupBy.class::isInstance);
-      default -> false;
-    };
   }
 
   private List<Object> dispatch(Expr expr, Scope scope, Order order) {

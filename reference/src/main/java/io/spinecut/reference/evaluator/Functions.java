@@ -57,6 +57,7 @@ final class Functions {
       case "tokenize" -> tokenize();
       case "variance", "variance-pop", "stddev", "stddev-pop" -> Statistics.spread(name, first());
       case "path" -> node().<Object>map(NodePath::of).stream().toList();
+      case "zero-or-one", "one-or-more", "exactly-one" -> counted(name);
       case "head" -> first().stream().limit(1).toList();
       case "tail" -> first().stream().skip(1).toList();
       case "reverse" -> first().reversed();
@@ -362,6 +363,16 @@ final class Functions {
     return Values.inDocumentOrder(first()).stream()
         .filter(item -> Collections.disjoint(all, Values.node(item).along(Axis.ANCESTOR)))
         .toList();
+  }
+
+  private List<Object> counted(String name) {
+    if (first().isEmpty() && !name.equals("zero-or-one")) {
+      throw SpinecutException.invalid("NO_ITEM", "expected an item");
+    }
+    if (!name.equals("one-or-more")) {
+      Values.atMostOne(first());
+    }
+    return first();
   }
 
   private List<Object> tokenize() {

@@ -42,7 +42,7 @@ final class Tuples {
       if (clause instanceof Clause.OrderBy && ofTuples == Order.UNSEEN) {
         continue;
       }
-      if (!(clause instanceof Clause.Let || clause instanceof Clause.Where)) {
+      if (haveGrouping(rest) && !(clause instanceof Clause.Let || clause instanceof Clause.Where)) {
         Map<String, Order> needed = evaluator.mentions.of(rest, flwor.result(), order);
         tuples.forEach(tuple -> tuple.read(needed));
       }
@@ -63,6 +63,10 @@ final class Tuples {
     return tuples.stream()
         .flatMap(tuple -> evaluator.value(flwor.result(), tuple, order).stream())
         .toList();
+  }
+
+  static boolean haveGrouping(List<Clause> clauses) {
+    return clauses.stream().anyMatch(Clause.GroupBy.class::isInstance);
   }
 
   private Scope bind(Scope tuple, Clause.Let let) {

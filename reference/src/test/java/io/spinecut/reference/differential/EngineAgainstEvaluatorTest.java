@@ -43,17 +43,17 @@ class EngineAgainstEvaluatorTest {
 
   @Test
   void stringsThatMeanSomethingElseAgree() {
-    check("strings", 1_220, 0.06, Cases::ofStrings);
+    check("strings", 2_040, 0.06, Cases::ofStrings);
   }
 
   @Test
   void joinsAgree() {
-    check("joins", 600, 0.03, Cases::ofJoins);
+    check("joins", 850, 0.03, Cases::ofJoins);
   }
 
   @Test
   void innerLoopsAgree() {
-    check("inner loops", 360, 0.03, Cases::ofInnerLoops);
+    check("inner loops", 380, 0.03, Cases::ofInnerLoops);
   }
 
   @Test

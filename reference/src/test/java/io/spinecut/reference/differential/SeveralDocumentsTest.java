@@ -57,7 +57,7 @@ class SeveralDocumentsTest {
 
   @Test
   void joinsAgree() {
-    check("joins", 100, 0.15, Cases::ofJoins);
+    check("joins", 140, 0.15, Cases::ofJoins);
   }
 
   @Test
@@ -109,7 +109,7 @@ class SeveralDocumentsTest {
 
   @Test
   void stringsThatMeanSomethingElseAgree() {
-    check("strings", 245, 0.15, Cases::ofStrings);
+    check("strings", 410, 0.15, Cases::ofStrings);
   }
 
   @Test

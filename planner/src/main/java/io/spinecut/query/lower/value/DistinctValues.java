@@ -113,24 +113,34 @@ public final class DistinctValues {
       return descending ? Tables.reverse(distinct) : distinct;
     }
     Value atoms = distinct.items();
-    StringChecks.ofSortKey(
-        context, CodeColumns.asOrdered(context, InstantKeys.shownAmong(context, atoms)));
-    if (!(atoms instanceof Members members)) {
+    Value shown =
+        atoms instanceof Members members
+            ? GroupMembers.distinct(context, members)
+            : InstantKeys.shownAmong(context, atoms);
+    StringChecks.ofSortKey(context, CodeColumns.asOrdered(context, shown));
+    if (!(atoms instanceof Members)) {
       var union = new ItemSet.Union(Ordering.ASCENDING, 2, 0);
-      ItemSets sets = ItemSets.ofPairs(context, union, atoms, DistinctValues::sortKey);
+      ItemSets sets =
+          ItemSets.ofPairs(context, union, atoms, (rows, value) -> sortKey(rows, value, atoms));
       return valuesOn(
           checked(context, sets, atoms).partsByLastValues(context, descending), context, atoms);
     }
     return OwnOrder.sort(
         context,
-        GroupMembers.distinct(context, members),
+        shown,
         (rows, item, _, keys) -> {
-          keys.add(new SortKey(sortKey(rows, (Atom) item), descending, false));
+          keys.add(new SortKey(sortKey(rows, (Atom) item, atoms), descending, false));
           return item;
         });
   }
 
-  private static Atom sortKey(Context rows, Atom value) {
+  /** Its form follows from all the values, which in a list may come from several names. */
+  private static Atom sortKey(Context rows, Atom one, Value all) {
+    Atom value =
+        one.here()
+                instanceof Atom.Textual(Text text, Mask present, boolean untyped, JsonTypes types)
+            ? new Atom.Textual(text, present, untyped, types.having(StringFacts.among(all)))
+            : one;
     return ClockOrder.key(rows, (Atom) CodeColumns.asOrdered(rows, value));
   }
 
