@@ -8,6 +8,8 @@
 
 **Fix.** Codes are excepted too. A node's set keeps each value with its sort key, and a group's values are sorted again. Timestamps now go the same way.
 
+A model testing the queries then found that without a `sort` they still came as text, where 0.4.0 had numbers in order (queries12/01). Each place that lists or joins them now orders them by the same key.
+
 **Cost.** Such a sort makes a key for each value. Not timed.
 
 **Tests.** `CodeColumnsTest.distinctCodesSortLikeTheirCells`, and four rows of `releasesAreOrderedByTheirParts`.

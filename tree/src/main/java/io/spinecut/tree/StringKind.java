@@ -1,7 +1,9 @@
 package io.spinecut.tree;
 
 import io.spinecut.tree.bits.Characters;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -61,6 +63,17 @@ public enum StringKind {
           .toArray();
   private static final String[] INFINITIES = {"inf", "Inf", "INF", "Infinity"};
   private static final String[] FALSES = {"false", "False", "FALSE"};
+  private static final Pattern REGION =
+      Pattern.compile(
+          "(?:Africa|America|Antarctica|Arctic|Asia|Atlantic|Australia|Brazil|Canada|Chile|Etc|Europe|Indian|Mexico|Pacific|US)/[A-Z][\\w/+-]*|(?:UTC|GMT)[+-]\\d\\d?(?::?\\d\\d)?");
+  private static final int LONGEST_REGION = 32;
+
+  /** Under this modulus, no two of the JDK's zones have one hash. */
+  private static final int REGIONS = 500_029;
+
+  /** Their numbers go down from here, past every offset. */
+  private static final int FIRST_REGION = -10_000;
+
   private static final int IRREGULAR = -1;
   private static final int MONTH_END = 7;
   private static final int DAY_END = 10;
@@ -354,12 +367,18 @@ public enum StringKind {
 
   /**
    * An offset, perhaps with a name after it as Java and Go write one. A name alone, such as {@code
-   * EST}, gives a number that no offset does.
+   * EST}, {@code Asia/Tokyo} or {@code GMT+9}, gives a number that no offset does.
    */
   private static int zone(byte[] bytes, int start, int end) {
     int offset = offset(bytes, start, end);
     if (offset != NO_ZONE || start == end) {
       return offset;
+    }
+    if (end - start <= LONGEST_REGION) {
+      String text = new String(bytes, start, end - start, StandardCharsets.ISO_8859_1);
+      if (REGION.matcher(text).matches()) {
+        return FIRST_REGION - Math.floorMod(text.hashCode(), REGIONS);
+      }
     }
     int capitals = end;
     int name = 0;

@@ -207,6 +207,11 @@ class CodeColumnsTest {
         List.of(
             "string-join(sort(distinct-values(//%s)), ' ')",
             "/json/string-join(sort(distinct-values(_/%s)), ' ')",
+            "/json/string-join(distinct-values(_/%s), ' ')",
+            "/json/string-join(distinct-values(_/%s) ! string(), ' ')",
+            "/json/_[1]/string-join(distinct-values(../_/%s), ' ')",
+            "for $r in /json/_ group by $k := name($r) return string-join(distinct-values($r/%s), ' ')",
+            "for $r in /json/_ group by $k := name($r) return string-join(distinct-values($r/%s) ! string(), ' ')",
             "for $r in /json/_ group by $k := name($r) return string-join(sort(distinct-values($r/%s)), ' ')")) {
       assertThat(run(query.formatted(name), read)).as(query).isEqualTo("'" + sorted + "'");
     }

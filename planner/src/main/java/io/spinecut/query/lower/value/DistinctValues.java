@@ -19,6 +19,7 @@ import io.spinecut.query.operator.sink.Grouping;
 import io.spinecut.query.physical.Field;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** {@code distinct-values}: groups for a document-wide sequence, and a set for each row's own. */
@@ -102,6 +103,9 @@ public final class DistinctValues {
 
   /** The same along any path, for as many as a set holds. */
   static Value asParts(Context context, Value atoms) {
+    if (haveCodes(atoms)) {
+      return inOrderOf(context, atoms, (rows, value) -> codeKey(rows, value, atoms), false);
+    }
     ItemSets sets = ItemSets.of(context, ItemSets.DISTINCT, atoms);
     return valuesOn(checked(context, sets, atoms).parts(context), context, atoms);
   }
@@ -119,11 +123,7 @@ public final class DistinctValues {
             : InstantKeys.shownAmong(context, atoms);
     StringChecks.ofSortKey(context, CodeColumns.asOrdered(context, shown));
     if (!(atoms instanceof Members)) {
-      var union = new ItemSet.Union(Ordering.ASCENDING, 2, 0);
-      ItemSets sets =
-          ItemSets.ofPairs(context, union, atoms, (rows, value) -> sortKey(rows, value, atoms));
-      return valuesOn(
-          checked(context, sets, atoms).partsByLastValues(context, descending), context, atoms);
+      return inOrderOf(context, atoms, (rows, value) -> sortKey(rows, value, atoms), descending);
     }
     return OwnOrder.sort(
         context,
@@ -134,14 +134,40 @@ public final class DistinctValues {
         });
   }
 
-  /** Its form follows from all the values, which in a list may come from several names. */
+  private static Value inOrderOf(
+      Context context, Value atoms, BiFunction<Context, Atom, Atom> key, boolean descending) {
+    ItemSets sets =
+        ItemSets.ofPairs(context, new ItemSet.Union(Ordering.ASCENDING, 2, 0), atoms, key);
+    return valuesOn(
+        checked(context, sets, atoms).partsByLastValues(context, descending), context, atoms);
+  }
+
   private static Atom sortKey(Context rows, Atom one, Value all) {
-    Atom value =
-        one.here()
-                instanceof Atom.Textual(Text text, Mask present, boolean untyped, JsonTypes types)
-            ? new Atom.Textual(text, present, untyped, types.having(StringFacts.among(all)))
-            : one;
-    return ClockOrder.key(rows, (Atom) CodeColumns.asOrdered(rows, value));
+    Atom value = codeKey(rows, one, all);
+    return InstantKeys.areNeeded(all) && value instanceof Atom.Textual text
+        ? ClockOrder.shortened(text)
+        : value;
+  }
+
+  /** Its form follows from all the values, which in a list may come from several names. */
+  private static Atom codeKey(Context rows, Atom one, Value all) {
+    return (Atom)
+        (Numberings.areAll(all)
+            ? Numberings.keys(rows, one.here())
+            : CodeColumns.asOrdered(rows, one.here()));
+  }
+
+  /** Whether some atoms may be codes, which aren't in the order of their text. */
+  public static boolean haveCodes(Value atoms) {
+    return Numberings.areAll(atoms) || StringFacts.among(atoms).mayBeAmounts();
+  }
+
+  /** The order of distinct values, on the rows of one of them. It has one key more for codes. */
+  public static List<SortKey> orderAmong(Context rows, Atom one, Value all) {
+    return haveCodes(all)
+        ? List.of(
+            SortKey.ascending(codeKey(rows.where(one.present()), one, all)), SortKey.ascending(one))
+        : List.of(SortKey.ascending(one));
   }
 
   private static ItemSets checked(Context context, ItemSets all, Value atoms) {

@@ -261,13 +261,17 @@ public final class StringChecks {
         : StringKind.isSpaced(values.only(kind)) != StringKind.isSpaced(form);
   }
 
-  /** A timestamp without a zone suits values of any one zone, so all of those have to be found. */
+  /**
+   * A timestamp without a zone suits values of any one zone, so all of those have to be found. No
+   * value is like one with a loose hour.
+   */
   private static Constant<Integer> usualForm(Constant<String> literal) {
     return literal.map(
         "usual form",
         it -> {
           int form = formOf(it);
-          return StringKind.of(form) == StringKind.TIMESTAMP && !StringKind.hasZone(it)
+          return StringKind.isIrregular(form)
+                  || (StringKind.of(form) == StringKind.TIMESTAMP && !StringKind.hasZone(it))
               ? StringKind.BLANK.form()
               : form;
         });

@@ -399,7 +399,7 @@ final class StringVerdicts {
   }
 
   private static boolean hasOnlyZoneName(Sighting timestamp) {
-    return timestamp.text().matches(".{11}[0-9:.]+ ?[A-Z]+T");
+    return timestamp.text().matches(".{11}[0-9:.]+ ?([A-Z]+T|[A-Z]\\w*/.*|(UTC|GMT)[+-].*)");
   }
 
   private static String noDate(Sighting value, String literal) {
