@@ -24,7 +24,7 @@ One run each, on three cores of a host whose other cores were busy:
 | with the first four fixes | 0 | 6.0 s | 16 and 9 s | 0.22 | passes |
 | with all | 0 | 6.4 s | 3 and 3 s | 0.10 | passes |
 
-Both passes had just one answer within a second in the first phase, so the check may still fail there.
+Both passes had just one answer within a second in the first phase, so the check may still fail there. On five cores it passed with three such answers, and the slowest reply took 4.5 s.
 
 **Cost.** Under overload, a text that takes seconds to plan needs a longer `wait`. A worker that pauses under a long line costs its queries up to 0.8 s, where it was 0.1 s.
 
