@@ -19,4 +19,7 @@ Offsetting every document by its name would be simpler to state, but would chang
 
 **Cost.** One look-up in an array for each number. It wasn't timed.
 
-**Tests.** `loops.xml.xq`, an example in `SeveralDocumentsTest`, and `loops.grammar`.
+**Tests.** `loops.xml.xq`, an example in `SeveralDocumentsTest`, and `loops.grammar`. Two more there are expected to fail.
+
+**Still open** (clients11/01). The second fix narrowed the manual, and the promise is back. For two versions that 0.4.0 stored, both halves can't hold: each must keep its numbers, and those are the same.
+For new documents they can, and that fix is left to try: an ingest stores a seed from the name, which appends, compactions and conversions pass on, and which is 0 where it is missing. It changes the manifest.

@@ -90,3 +90,8 @@ return [sum($v/age * $u/pay/number(.)) div $all, sum($v/age * abs($u/pay)) div $
 for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz'
 let $top := sum($v/age * $u/pay), $all := sum($u/pay), $bad := 1 div (count($u) - count($u))
 return [$c[. = 'nz'] ! ($top div $all), count($c[. != 'nz'][$bad > 0])]  (: => 25, 0 :)
+(: Any step or condition that needs only the weight leaves it one :)
+for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz' let $top := sum($v/age * $u/pay)
+return [$top div sum($u/pay/round(., 2)), $top div sum($u/pay/number(string(.))), $top div sum($u/pay[. != 'N/A']), $top div sum($u/pay[0 < . and . >= -1])]  (: => 25, 25, 25, 25 :)
+for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz' let $top := sum($v/age * $u/pay)
+return [$top div sum($u[pay > 0]/pay), $top div sum(for $w in $u/pay return number($w)), ($top, 0)[1] div sum($u/pay)]  (: => 25, 25, 25 :)

@@ -8,6 +8,7 @@ import io.spinecut.query.logical.LetGuards;
 import io.spinecut.query.logical.NodeTest;
 import io.spinecut.query.logical.PlanWriter;
 import io.spinecut.tree.NodeKind;
+import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -165,17 +166,42 @@ final class WeightedMeans {
       case Expr.Path _, Expr.SimpleMap _ -> {
         List<Expr> parts = Exprs.operands(weight);
         Expr last = plain(parts.getLast());
-        yield last instanceof Expr.ContextItem
+        yield needsOnlyItsItem(last) && Exprs.usesContextItem(last)
             ? plain(parts.getFirst())
-            : new Expr.Path(weight.position(), parts.getFirst(), last);
+            : new Expr.Path(weight.position(), unfiltered(parts.getFirst()), last);
       }
+      case Expr.Filter(_, Expr base, Expr test) when isOfValue(test) -> plain(base);
+      case Expr.Flwor(_, List<Clause> clauses, Expr result)
+          when clauses.size() == 1
+              && clauses.getFirst() instanceof Clause.For each
+              && plain(result) instanceof Expr.Variable(_, String name)
+              && name.equals(each.variable()) ->
+          plain(each.source());
       default -> weight;
     };
   }
 
+  /** A variable without the conditions that it puts on each of its items. */
+  private static Expr unfiltered(Expr start) {
+    return start instanceof Expr.Filter(_, Expr base, Expr test)
+            && Exprs.isCondition(test)
+            && !Exprs.usesPosition(test)
+            && Exprs.variables(test).isEmpty()
+        ? unfiltered(base)
+        : start;
+  }
+
   /** As in {@code [. > 0]}. */
   private static boolean isOfValue(Expr test) {
-    return test instanceof Expr.Comparison(_, _, _, Expr.ContextItem _, Expr.NumberLiteral _);
+    return Exprs.isCondition(test) && needsOnlyItsItem(test);
+  }
+
+  private static boolean needsOnlyItsItem(Expr expr) {
+    return !Exprs.usesPosition(expr)
+        && !Exprs.contains(
+            expr,
+            it ->
+                it instanceof Expr.Step || it instanceof Expr.Variable || it instanceof Expr.Root);
   }
 
   /** The factors that all of its terms have, given those of each operand. */
@@ -189,6 +215,12 @@ final class WeightedMeans {
         default -> factors.clear();
       }
       return factors;
+    }
+    if (expr instanceof Expr.Filter(_, Expr.Sequence(_, List<Expr> items), Expr.NumberLiteral place)
+        && place.value().compareTo(BigDecimal.ONE) == 0
+        && items.size() == 2
+        && items.getLast() instanceof Expr.NumberLiteral) {
+      return factors(items.getFirst(), ofOperand);
     }
     boolean keeps =
         expr instanceof Expr.Negation

@@ -224,10 +224,20 @@ final class Pairs {
               : List.of(step.axis() + " " + step.test());
       case Expr.Path _, Expr.SimpleMap _ -> {
         Expr start = Exprs.operands(weight).getFirst();
-        List<String> last = steps(Exprs.operands(weight).getLast());
+        Expr end = Exprs.operands(weight).getLast();
+        List<String> last =
+            isOfItemAlone(end) && Exprs.usesContextItem(end) ? List.of() : steps(end);
         yield last.isEmpty()
             ? steps(start)
-            : Stream.concat(Stream.of(PlanWriter.key(start)), last.stream()).toList();
+            : Stream.concat(
+                    Stream.of(
+                        PlanWriter.key(
+                            start instanceof Expr.Filter filter
+                                    && Exprs.isCondition(filter.predicate())
+                                ? filter.base()
+                                : start)),
+                    last.stream())
+                .toList();
       }
       default -> List.of(PlanWriter.key(weight));
     };
@@ -239,9 +249,13 @@ final class Pairs {
   }
 
   private static boolean isBound(Expr test) {
-    return test instanceof Expr.Comparison comparison
-        && comparison.left() instanceof Expr.ContextItem
-        && comparison.right() instanceof Expr.NumberLiteral;
+    return Exprs.isCondition(test) && isOfItemAlone(test);
+  }
+
+  private static boolean isOfItemAlone(Expr expr) {
+    return !Exprs.usesPosition(expr)
+        && Exprs.variables(expr).isEmpty()
+        && !Exprs.contains(expr, Expr.Step.class::isInstance);
   }
 
   private static Expr withStart(Expr path, UnaryOperator<Expr> change) {

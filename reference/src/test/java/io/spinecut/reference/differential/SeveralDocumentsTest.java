@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Random queries whose paths start in any of four versions, of which two share their chunks. */
 class SeveralDocumentsTest {
@@ -198,6 +199,31 @@ class SeveralDocumentsTest {
     assertThat(together(documents, 3, at -> at, 1).cuts().getFirst().run(query))
         .isInstanceOf(Outcome.Rows.class)
         .isEqualTo(together(documents, 0, at -> at, 1).cuts().getFirst().run(query));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "clients11/01: only a collection offsets them",
+      withExceptions = AssertionError.class)
+  void documentsOfOtherNamesGetOtherRandomNumbers() {
+    assertThat(draw("doc('a')")).isNotEqualTo(draw("doc('b-2')"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "clients11/01: a collection offsets them",
+      withExceptions = AssertionError.class)
+  void aVersionKeepsItsRandomNumbersInACollection() {
+    assertThat(draw("collection('a')")).isEqualTo(draw("doc('a')"));
+  }
+
+  private static Outcome draw(String start) {
+    List<Trial> documents =
+        VERSIONS.stream().map(_ -> Trial.of("[1, 2, 3]", Notation.JSON, IntStream.of(3))).toList();
+    return together(documents, 0, at -> at, 1)
+        .cuts()
+        .getFirst()
+        .run(Query.parse(start + "/json/_/random()"));
   }
 
   private static Trial together(List<Trial> documents, int own, IntUnaryOperator cutOf, int cuts) {
