@@ -437,6 +437,16 @@ class ReadersTest {
   }
 
   @Test
+  @ExpectedToFail("record11/04: to a clock that is behind, the true present is the future")
+  void norFromAfterItWhileTheClockIsBehind() {
+    millis = 2 * DAY;
+    raiseTo(CatalogState.FORMAT);
+    long first = ingestUnderASkewOf(-DAY);
+    ingestUnderASkewOf(-DAY);
+    assertRefused("NO_SUCH_VERSION", () -> asOf(first, query("", "a")));
+  }
+
+  @Test
   void aTimeThatTheClockShowedTwiceIsRefusedOnlyIfTheVersionsDiffer() {
     millis = DAY;
     raiseTo(CatalogState.FORMAT);

@@ -8,17 +8,23 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /**
- * Tells a wall clock that has jumped ahead from an outage. A voter that saw the last entry arrive
- * knows how much time has really passed since, whichever voter stamped that entry.
+ * Tells a wall clock that has jumped ahead from an outage. A voter that has seen entries arrive
+ * knows by its machine's uptime what the log's clock should show now, whoever stamped them.
  */
 final class ClockWatch {
   /** Wall times that are this close aren't told apart, so the machine's clock is seldom read. */
   private static final long GRAIN_MILLIS = 1_000;
 
+  /** Old entries, as after a start or an outage, don't come at their own pace for so long. */
+  private static final long STEADY_MILLIS = 3_000;
+
   private final Supplier<OptionalLong> uptime;
-  private long firstNewIndex = Long.MAX_VALUE;
   private long lastWallMillis;
-  private OptionalLong lastUptime = OptionalLong.empty();
+  private long steadyOffset;
+  private long steadySince;
+
+  /** The log's wall clock less this machine's uptime, once entries have shown it steadily. */
+  private OptionalLong offset = OptionalLong.empty();
 
   ClockWatch(Supplier<OptionalLong> uptime) {
     this.uptime = uptime;
@@ -34,25 +40,37 @@ final class ClockWatch {
     }
   }
 
-  /** The entries before this one were on disk at the start, and may be of any age. */
-  synchronized void beginAt(long index) {
-    firstNewIndex = index;
-  }
-
-  synchronized void noteEntry(long index, long wallMillis) {
-    if (index >= firstNewIndex && Math.abs(wallMillis - lastWallMillis) > GRAIN_MILLIS) {
-      lastWallMillis = wallMillis;
-      lastUptime = uptime.get();
+  /** Call it when an entry is applied, which may be long after it was stamped. */
+  synchronized void noteEntry(long wallMillis) {
+    if (Math.abs(wallMillis - lastWallMillis) <= GRAIN_MILLIS) {
+      return;
     }
+    boolean wentBack = wallMillis < lastWallMillis;
+    lastWallMillis = wallMillis;
+    uptime
+        .get()
+        .ifPresent(now -> {
+          long seen = wallMillis - now;
+          // A smaller offset may only be that of an entry which came late.
+          if (wentBack || seen > offset.orElse(seen) + GRAIN_MILLIS) {
+            offset = OptionalLong.empty();
+          }
+          if (Math.abs(seen - steadyOffset) > GRAIN_MILLIS) {
+            steadyOffset = seen;
+            steadySince = now;
+          } else if (now - steadySince >= STEADY_MILLIS) {
+            offset = OptionalLong.of(seen);
+          }
+        });
   }
 
   /** How far a wall time is ahead of the log's clock, or 0 if that is little or unknown. */
   synchronized long jumpTo(long wallMillis) {
-    long shown = wallMillis - lastWallMillis;
-    if (lastUptime.isEmpty() || shown <= Conventions.MOST_AHEAD_MILLIS) {
+    if (offset.isEmpty() || wallMillis - lastWallMillis <= Conventions.MOST_AHEAD_MILLIS) {
       return 0;
     }
-    long jump = shown - (uptime.get().orElse(Long.MAX_VALUE) - lastUptime.getAsLong());
+    OptionalLong now = uptime.get();
+    long jump = now.isEmpty() ? 0 : wallMillis - now.getAsLong() - offset.getAsLong();
     return jump > Conventions.MOST_AHEAD_MILLIS ? jump : 0;
   }
 }

@@ -103,7 +103,7 @@ final class LogApplier extends BaseStateMachine {
     CatalogState state = current.state;
     boolean wasStopped = state.rollback().isPresent();
     Result result = state.apply(command, entry.getIndex());
-    clockWatch.noteEntry(entry.getIndex(), command.getStamp().getWallMillis());
+    clockWatch.noteEntry(command.getStamp().getWallMillis());
     if (!wasStopped) {
       state
           .rollback()

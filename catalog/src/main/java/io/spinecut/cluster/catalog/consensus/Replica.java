@@ -154,7 +154,6 @@ final class Replica implements AutoCloseable {
       applier.close();
       throw e;
     }
-    applier.clockWatch().beginAt(division.getRaftLog().getNextIndex());
     timeouts.installIn(division);
     forks.started(division);
     endpoint = new RaftEndpoint(division, gate, rpc, timeouts, guard, forks, objection, probe);
