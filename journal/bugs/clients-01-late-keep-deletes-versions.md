@@ -21,6 +21,10 @@ A stale revision in a ticket only causes a refusal, so taking one needs no log e
 But a client that gives up closes its connection. So the coordinator takes the catalog's position, *then* looks at the connection, and refuses if it is closed. We had rejected that for the time between the look and the command,
 which the position covers. A client that shuts down its sending side while it waits for the reply now needs a ticket. The test is `ClusterAccessTest.aChangeWithoutATicket…`.
 
+**Cost.** One more round trip for each such command. Under steady ingest, `rm` and `keep` begin again if a commit falls in the milliseconds between ticket and command. The remembered result works in any format. The condition needs format 3.
+
+**Test.** `MandatesTest.aLateCopyOfARetention…` and `aLateUndo…`, `TicketedCallTest`, `ClusterAccessTest.aChangeUnderATicket…`. The checker had counted a request without a reply as free to act at any later time, so it saw nothing. `check races` now sends late copies, and compares the versions with a model.
+
 **Still open:** a proxy that holds such a request back and keeps its own connection open. `aRemovalThatAProxyHeldBack…` is expected to fail.
 
 **No server can fix that.** Take two runs. In one, a client sends `DELETE`, gives up, ingests, and the proxy then passes the `DELETE` on. In the other, the client ingests and then sends `DELETE` through the same proxy.
@@ -31,7 +35,5 @@ The coordinator sees the same connections, bytes and times in both. The released
 | Dating a request from its connection's start or last reply | It would pass the test, whose proxy connects early, but not a proxy that connects late. It refuses an honest removal on a pooled connection after an ingest on another, and the released client doesn't repeat a removal |
 | The `Date` header | Neither `curl` nor the released clients send one, and it rests on clocks |
 | Requiring a ticket, or redirecting to a URL with one | It breaks every script that follows the released manual, and a proxy may follow the redirect itself |
-
-**Cost.** One more round trip for each such command. Under steady ingest, `rm` and `keep` begin again if a commit falls in the milliseconds between ticket and command. The remembered result works in any format. The condition needs format 3.
-
-**Test.** `MandatesTest.aLateCopyOfARetention…` and `aLateUndo…`, `TicketedCallTest`, `ClusterAccessTest.aChangeUnderATicket…`. The checker had counted a request without a reply as free to act at any later time, so it saw nothing. `check races` now sends late copies, and compares the versions with a model.
+| Sending a 1xx reply first, to see that the client is there | The proxy takes it, in both runs |
+| Keeping a removed version's files for a while | The removal still acts, and "Removed files are freed" breaks |

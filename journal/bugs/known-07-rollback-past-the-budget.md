@@ -24,3 +24,8 @@ those of a cluster that lost machine 5 and its power before the commit, and that
 
 **Test.** `RollbackTest.fourThatLackWhatAWorkerHasSeen…` and `whatOnlyTheFifthKnew…`; `fourThatNobodyContradicts…` is expected to fail. `check rollback` required the catalog to stay stopped when voter 5 returned.
 It now requires the lost version's answer, and `--give-up` takes the old way out before that voter returns.
+
+**Why the rest has no fix.** Take two runs, in both of which machines 1 and 2 are down, and then the power fails. In the first, 3, 4 and 5 had committed a version, and 3 and 4 are then put back whole from images taken just before it.
+In the second the power failed at the moment of those images, and machine 5 is destroyed. In both, 1 to 4 start, with the same bytes on their disks, and hear from nobody else.
+The second run is within the budget, so they must serve after some finite wait. They then do so in the first too, where 5 starts a moment later.
+Committing on four voters would leave a copy, but stops all writes while two machines are out, which the budget rules out as well. The first run has three faulty machines.

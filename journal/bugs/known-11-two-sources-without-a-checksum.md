@@ -40,3 +40,6 @@ The version is exactly the bytes that were sent. To refuse it is to refuse every
 
 **Tests.** `RivalRequestsTest.rangesOfTwoClientsCommitOnlyWithTheChecksumOfWhatTheyMake` and `aSourceWithTheSameChecksumIsStillAnother`, `SourceDigestTest`,
 `UploadTest.aSourceWithTheSameLengthAndChecksumIsAnother` and `aDtdWithTheSameChecksumIsAnother`, and `Twins` in the fault checker. `RivalRequestsTest.rangesOfTwoFilesAfterOneBeginning…` is expected to fail.
+
+**Why no rule is left to try.** Let C be the first half of file A and the second half of B. A client that mixes A and B, and one that sends C, make the same requests if A and B agree where the ranges overlap. So the cluster stores both or neither.
+0.4.0's manual says that C is stored: "A commit that names neither sum stores the bytes that were sent, whichever files they came from." Only a sum from the client can tell them apart, and the command and the Java client send one.

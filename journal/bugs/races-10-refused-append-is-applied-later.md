@@ -22,3 +22,8 @@ The first version did that in format 5 even to beginnings, which store nothing.
 A proxy that holds back such a write and keeps its connection open sends exactly what a new run would, so only the header helps there.
 
 **Tests.** `LateWritesTest`, whose `soItDoesIfAProxyHeldItsCopyBack` is expected to fail, and `ArrivalsTest.aWriteIsLateAfterAShortStallToo`.
+
+**Tried for a proxy's copy.** Every write that names no upload was refused if its key's last upload had ended. `LateDeletionsTest.aCopyThatNamesNoUploadEndsWithItToo` then passed, but `workThatOutlastsItsRequestEndsWithItsToken` failed: its honest rerun got `UPLOAD_CLOSED`.
+So would every rerun by `curl` or by 0.4.0's Python client, after a malformed file has been mended or a missing document made. It was undone.
+
+**No rule can serve both.** The late copy and the rerun are the same bytes, on a new and open connection, after the same refusal. A proxy may hold its copy back for just as long as the user takes. The rerun must be stored, as in 0.4.0, so the copy is too.
