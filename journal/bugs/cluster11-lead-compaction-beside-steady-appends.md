@@ -24,6 +24,9 @@ More turns would also have left more gaps on documents that then go idle, so the
 
 **A version that 0.4.0 compacted** had a placement without the mark `appended`. The catalog now sets it when it rises to format 6, on each compaction that shares a segment.
 
+**The first case again.** Five turns ended in 200 s, of four chunks each, and all 191 queries were answered. But the files still grew, to 168 MB, since the first segment goes only once all of it is left.
+That run ended before waste reached the size of the version, so only the simulation has shown the growth to stop.
+
 **Cost.** Appends wait for turns more often while there is such waste. Plans in a turn may be smaller than they need be for a few turns after a fault.
 
 **Tests.** `BusyDocumentTest`. Without the fix, its busiest document took 5.3 times its size, and with it 2.1 times. No test shows the order of segments by itself.

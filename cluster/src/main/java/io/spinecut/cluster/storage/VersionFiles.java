@@ -126,7 +126,7 @@ public record VersionFiles(Peers peers, Version version, List<String> segments) 
       for (Assignment before : assignments.values()) {
         Placement after =
             repairs.carryOut(before.placement(), planner.plan(before, isLacking), survey);
-        recruited.note(before.placement(), after);
+        recruited.note(before.placement(), after, survey);
         changed |= !after.equals(before.placement());
       }
       repairs.start();
@@ -145,18 +145,24 @@ public record VersionFiles(Peers peers, Version version, List<String> segments) 
   /**
    * The groups that one repair has changed. A healer that reaches more workers may undo each such
    * change. But it lets a disk leave only if it saw three complete copies after it read the group,
-   * which is all that the repair is there to know.
+   * which is all that the repair is there to know, unless another copy has gone missing since.
    */
   private static final class Recruited {
     private final Map<Holding, Set<Long>> disks = new HashMap<>();
 
-    void note(Placement before, Placement after) {
+    /** Those whose copies were not seen when the group was last changed. */
+    private final Map<Holding, List<Long>> unseen = new HashMap<>();
+
+    void note(Placement before, Placement after, Survey survey) {
       for (int index = 0; index < after.getGroupsCount(); index++) {
         Group group = after.getGroups(index);
         if (!group.equals(before.getGroups(index))) {
-          disks
-              .computeIfAbsent(Holdings.of(after.getUploadId(), index, 0), _ -> new HashSet<>())
-              .addAll(group.getJoinedMap().keySet());
+          Holding key = Holdings.of(after.getUploadId(), index, 0);
+          var state = new GroupState(before, index, survey);
+          if (!unseenOf(state).equals(unseen.put(key, unseenOf(state)))) {
+            disks.remove(key);
+          }
+          disks.computeIfAbsent(key, _ -> new HashSet<>()).addAll(group.getJoinedMap().keySet());
         }
       }
     }
@@ -164,7 +170,15 @@ public record VersionFiles(Peers peers, Version version, List<String> segments) 
     boolean provedSpare(GroupState state) {
       Holding group = Holdings.of(state.placement().getUploadId(), state.index(), 0);
       return state.group().getDamagedCount() == 0
-          && !state.assigned().containsAll(disks.getOrDefault(group, Set.of()));
+          && !state.assigned().containsAll(disks.getOrDefault(group, Set.of()))
+          && unseen.getOrDefault(group, List.of()).containsAll(unseenOf(state));
+    }
+
+    private static List<Long> unseenOf(GroupState state) {
+      return state.group().getDisksList().stream()
+          .filter(it -> !state.isComplete(it))
+          .sorted()
+          .toList();
     }
   }
 

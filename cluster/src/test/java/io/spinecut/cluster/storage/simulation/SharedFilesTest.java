@@ -5,7 +5,10 @@ import static io.spinecut.cluster.storage.simulation.GrowingDocument.RECORDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Group;
+import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
@@ -18,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +97,53 @@ final class SharedFilesTest {
     assertThat(document.invariants.fewestCopies(appended)).isGreaterThanOrEqualTo(3);
     document.cluster.workers.subList(1, 3).forEach(document::destroy);
     document.assertExact(appended);
+  }
+
+  @Test
+  void norFromMendingALossThatCameAfterItLooked() {
+    String shared = document.ingest(RECORDS, RECORDS.repeat(30)).getUploadId();
+    document.heal();
+    Placement before = document.catalog.placement(shared).orElseThrow();
+    List<Worker> holders =
+        document.cluster.workers.stream()
+            .filter(it -> before.getGroups(0).containsJoined(it.store().diskId()))
+            .toList();
+    document.coordinator.outOfReach.add(holders.getFirst());
+    Worker lost = holders.getLast();
+    long lostDisk = lost.store().diskId();
+    document.cluster.afterCatalogCall =
+        call -> {
+          if (call.equals("changePlacement") && lost.process.isAlive()) {
+            undoChanges(before);
+            document.destroy(lost);
+          }
+        };
+
+    Version appended = document.append("<late/>");
+
+    assertThat(lost.process.isAlive()).isFalse();
+    assertThat(document.catalog.sharedBy(appended.getUploadId())).contains(shared);
+    assertThat(document.catalog.placement(shared).orElseThrow().getGroupsList())
+        .allMatch(it -> it.getDisksList().stream().filter(disk -> disk != lostDisk).count() >= 3);
+    assertThat(document.invariants.fewestCopies(appended)).isGreaterThanOrEqualTo(3);
+  }
+
+  /** As a healer does that sees all of the former copies. */
+  private void undoChanges(Placement before) {
+    List<Group> now =
+        document.catalog.placement(before.getUploadId()).orElseThrow().getGroupsList();
+    List<GroupChange> changes =
+        IntStream.range(0, now.size())
+            .mapToObj(index ->
+                GroupChange.newBuilder()
+                    .setGroup(index)
+                    .setExpected(now.get(index))
+                    .setReplacement(
+                        before.getGroups(index).toBuilder()
+                            .setGeneration(now.get(index).getGeneration() + 1))
+                    .build())
+            .toList();
+    var _ = document.catalog.changePlacement(before.getUploadId(), changes);
   }
 
   @Test
