@@ -67,7 +67,6 @@ ends = {
     "day": pa.array([2**31 - 1, 1 - 2**31], pa.date32()),
     "local": pa.array([2**63 - 1, 1 - 2**63], pa.timestamp("ms")),
     "utc": pa.array([2**63 - 1, 1 - 2**63], pa.timestamp("us", "UTC")),
-    "nanos": pa.array([2**63 - 1, 1 - 2**63], pa.timestamp("ns")),
 }
 pq.write_table(pa.table(ends), "ends.parquet", store_schema=False)
 

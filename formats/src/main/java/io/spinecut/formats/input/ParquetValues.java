@@ -37,8 +37,6 @@ final class ParquetValues {
   private static final int TYPED_DIGITS = 6;
   private static final Instant FIRST_TIME = Instant.parse("0001-01-01T00:00:00Z");
   private static final Instant LAST_TIME = Instant.parse("9999-12-31T23:59:59.999999Z");
-  private static final Instant LAST_NANOSECOND = Instant.EPOCH.plusNanos(Long.MAX_VALUE);
-  private static final Instant FIRST_NANOSECOND = Instant.EPOCH.minusNanos(Long.MAX_VALUE);
 
   interface Writer {
     void write(Object value, ValueBuffer text);
@@ -257,9 +255,6 @@ final class ParquetValues {
   }
 
   private static Instant finite(Instant time) {
-    if (time.equals(LAST_NANOSECOND) || time.equals(FIRST_NANOSECOND)) {
-      return end(time.getEpochSecond());
-    }
     long seconds = time.getEpochSecond();
     return Math.abs(seconds) < Long.MAX_VALUE / 1_000_000 ? time : end(seconds);
   }
