@@ -65,7 +65,7 @@ class CsvHeadingTest {
           sex,age/Total,0/Total,5/Total,10/Total,15 ~ {'sex':'Total','age':0}{'sex':'Total','age':5}{'sex':'Total','age':10}{'sex':'Total','age':15}
           firm,n/BP,0.1/Eni,0.2/Total,0.4 ~ {'firm':'BP','n':0.1}{'firm':'Eni','n':0.2}{'firm':'Total','n':0.4}
           firm,n/BP,100/Eni,200/Total,301 ~ {'firm':'BP','n':100}{'firm':'Eni','n':200}{'firm':'Total','n':301}
-          sex,age/Male,0/Total,0/Male,1/Total,1 ~ {'sex':'Male','age':0}{'sex':'Total','age':0}{'sex':'Male','age':1}{'sex':'Total','age':1}
+          k,age,n/x,0,5/Total,0,9/x,1,4/Total,1,7 ~ {'k':'x','age':0,'n':5}{'k':'Total','age':0,'n':9}{'k':'x','age':1,'n':4}{'k':'Total','age':1,'n':7}
           firm,n/Shell,1/BP,2/Total,4 ~ {'firm':'Shell','n':1}{'firm':'BP','n':2}{'firm':'Total','n':4}
           """)
   void isReadAsMeant(String source, String rows) {
@@ -132,6 +132,13 @@ class CsvHeadingTest {
   }
 
   @Test
+  void aTotalOfZerosHidesNoLaterOne() {
+    String months = "m,k,n/1,a,0/1,b,0/1,Total,0/2,a,0/2,b,0/2,Total,0/3,a,50/3,b,70/3,Total,120";
+    assertThat(Converted.of(CSV, false, months.replace('/', '\n')).outcome())
+        .contains("Line 10", "totals");
+  }
+
+  @Test
   @ExpectedToFail("answers9/05: this heading looks just like the row setosa,0")
   void aHeadingThatCouldBeARowIsRead() {
     assertThat(Converted.of(CSV, false, "species,0\nsetosa,50\n").outcome()).doesNotStartWith("!");
@@ -145,6 +152,7 @@ class CsvHeadingTest {
           day,k,n/2024-01-05,x,7/2024-01-09,y,5/2024-01-31,Total,12 ~ totals
           area,k,n/East,x,7/East,y,5/East,Subtotal,12 ~ totals
           n,k/7,x/5,y/12,Total ~ totals
+          firm,n/Total,7/BP,5/Total,12 ~ totals
           firm,n/Total,7/BP,5/Grand total,12 ~ totals
           k,n/x,7/y,5/Gesamtergebnis,12 ~ totals
           k;n/x;1.200,50/y;99,25/Summe;1.299,75 ~ totals

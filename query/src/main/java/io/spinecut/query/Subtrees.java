@@ -84,6 +84,19 @@ public final class Subtrees implements PrimitiveIterator.OfLong {
         it -> new Expr.Path(it.position(), it, new Expr.ContextItem(it.position())));
   }
 
+  /** The value of the nearest attribute of a name on or above the query's node, or else "". */
+  public static Query inherited(Query query, String name) {
+    return query.within(it -> {
+      int at = it.position();
+      var above =
+          new Expr.Step(at, Axis.ANCESTOR_OR_SELF, new NodeTest(NodeKind.ELEMENT, null), List.of());
+      var named =
+          new Expr.Step(at, Axis.ATTRIBUTE, new NodeTest(NodeKind.ATTRIBUTE, name), List.of());
+      Expr all = new Expr.Path(at, new Expr.Path(at, it, above), named);
+      return call("string", new Expr.Filter(at, all, new Expr.Call(at, "last", List.of())));
+    });
+  }
+
   /** A function of each of the query's items, in the query's own order. */
   public static Query mapped(Query query, String function) {
     return query.within(it ->

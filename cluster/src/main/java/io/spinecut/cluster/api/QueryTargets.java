@@ -44,6 +44,14 @@ public record QueryTargets(Supplier<QueryService> queries) implements Targets {
     return new Element(node.position(), node.depth());
   }
 
+  @Override
+  public String inherited(String user, Version version, String query, String name) {
+    Query nearest = Subtrees.inherited(parse(query), name);
+    Answer answer =
+        queries.get().answerUnrecorded(user, version, nearest, Page.FIRST, () -> false).answer();
+    return ((Answer.Scalar) answer).value().text();
+  }
+
   private static SpinecutException bad(String found) {
     return SpinecutException.invalid(
         "BAD_TARGET", "an append goes under one element or array, and its query " + found);

@@ -57,7 +57,7 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
             requireUpgraded();
             keepForBackup(base);
             return new Splicing(services, finisher, upload, base, manifests.load(base))
-                .run(target(upload, base), skipped);
+                .run(target(upload, base), name -> inherited(upload, base, name), skipped);
           });
     }
   }
@@ -113,6 +113,11 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
     return query.isEmpty()
         ? new Targets.Element(Splice.ROOT, 1)
         : targets.select(upload.user(), base, query);
+  }
+
+  private String inherited(OpenUpload upload, Version base, String name) {
+    String query = upload.under().orElseThrow();
+    return targets.inherited(upload.user(), base, query.isEmpty() ? "/*" : query, name);
   }
 
   private Version latest(String document) {

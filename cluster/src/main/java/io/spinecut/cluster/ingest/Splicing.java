@@ -11,6 +11,7 @@ import io.spinecut.cluster.storage.VersionFiles;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.formats.input.SkippedLines;
+import io.spinecut.tree.InheritedAttributes;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.splice.Probe;
 import io.spinecut.tree.splice.Rewrite;
@@ -20,11 +21,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** One try at an append: has the workers carry out a {@link Splice} on one base, and commits. */
 record Splicing(
     Services services, Finisher finisher, OpenUpload upload, Version base, Manifest before) {
-  Version run(Targets.Element target, SkippedLines skipped) {
+  /** {@code inherited} gives the value that the target inherits for an attribute. */
+  Version run(Targets.Element target, UnaryOperator<String> inherited, SkippedLines skipped) {
     Manifest source = finisher.sealBelow(target.depth()).with(skipped.columns());
     int chunkBytes =
         SliceSizes.of(
@@ -34,6 +37,7 @@ record Splicing(
             .merged();
     var surveys = new Surveys(services, upload, this::file, this::folders, finisher::heartbeat);
     var splice = new Splice(before, source, target.position(), chunkBytes, this::probe, surveys);
+    InheritedAttributes.requireKept(splice.passedOn(), inherited);
     Product wrapper =
         near(
             before.chunkCount() + source.chunkOf(0),

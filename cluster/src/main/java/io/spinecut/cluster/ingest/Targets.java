@@ -9,4 +9,7 @@ public interface Targets {
 
   /** Throws unless the query selects just one element. */
   Element select(String user, Version version, String query);
+
+  /** The value of an attribute that the element has, or else its nearest ancestor; or "". */
+  String inherited(String user, Version version, String query, String name);
 }

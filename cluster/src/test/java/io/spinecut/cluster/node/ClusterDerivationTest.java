@@ -227,6 +227,20 @@ class ClusterDerivationTest {
   }
 
   @Test
+  void anAppendKeepsTheLanguageThatItsRootPassesOn() {
+    admin.ingest("texts", "<db xml:lang='en'><sec xml:lang='de'><list/></sec></db>");
+    String atRoot = "/v1/documents/texts/append?format=xml";
+    String inList = atRoot + "&under=//list";
+    admin.send("POST", inList, "<w xml:lang='de'><i/></w>").expect(201);
+    admin.send("POST", atRoot, "<w xml:lang='en' xml:space='default'><i/></w>").expect(201);
+    admin.send("POST", atRoot, "<w xml:lang='fr'/>").expect(201);
+    assertThat(admin.send("POST", inList, "<w xml:lang='en'><i/></w>").expect(400).toString())
+        .contains("DIFFERENT_ROOTS");
+    admin.send("POST", atRoot, "<w xml:lang='de'><i/></w>").expect(400);
+    admin.send("POST", atRoot, "<w xml:base='b/'><i/></w>").expect(400);
+  }
+
+  @Test
   void theStringsOfJsonDoNotBecomeCodes() {
     csv("zips", "zip\n02134\n10001\n");
     lines("hashes", "{\"h\":\"72\"}{\"h\":\"0a\"}");

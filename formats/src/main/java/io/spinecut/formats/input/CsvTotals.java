@@ -2,8 +2,8 @@ package io.spinecut.formats.input;
 
 import java.nio.CharBuffer;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -33,16 +33,19 @@ final class CsvTotals {
 
   private final double[] cellRoundings;
 
+  /** By column: whether the cell in hand spells 0. */
+  private final boolean[] isZero;
+
   /** By column: the cell in hand if it is a short text, and its length or else 0. */
   private final char[][] labels;
 
   private final int[] labelLengths;
 
   /**
-   * The labels that early rows have without being totals, as a sex or a firm may. Only so early
+   * How many early rows have a label without being totals, as a sex or a firm may. Only so early
    * does a series such as 0, 1, 2, 3 meet its own sum.
    */
-  private final Set<Label> ofOrdinaryRows = new HashSet<>();
+  private final Map<Label, Integer> ordinaryRows = new HashMap<>();
 
   private long rows;
 
@@ -53,6 +56,7 @@ final class CsvTotals {
     latest = new double[columns];
     cells = new double[columns];
     roundings = new double[columns];
+    isZero = new boolean[columns];
     cellRoundings = new double[columns];
     labels = new char[columns][LONGEST_LABEL];
     labelLengths = new int[columns];
@@ -62,6 +66,7 @@ final class CsvTotals {
   void add(int column, char[] chars, int from, int length) {
     double number = length > LONGEST_NUMBER ? Double.NaN : number(chars, from, from + length);
     cells[column] = Double.isNaN(number) ? 0 : number;
+    isZero[column] = number == 0 && length > 0 && chars[from] == '0';
     cellRoundings[column] = cells[column] == 0 ? 0 : rounding(chars, from, from + length);
     labelLengths[column] = Double.isNaN(number) && length <= LONGEST_LABEL ? length : 0;
     System.arraycopy(chars, from, labels[column], 0, labelLengths[column]);
@@ -114,18 +119,20 @@ final class CsvTotals {
     }
     // Before its label, a sum may be a rank or an id, unless the two end the row.
     if (lastSum >= 0
-        && (IntStream.range(0, lastSum).anyMatch(this::hasLabel)
-            || (lastSum == cells.length - 2 && hasLabel(lastSum + 1)))) {
+        && (IntStream.range(0, lastSum).anyMatch(this::namesTotals)
+            || (lastSum == cells.length - 2 && namesTotals(lastSum + 1)))) {
       Arrays.fill(latest, 0);
       return true;
+    }
+    if (rows < EARLY_ROWS && IntStream.range(0, cells.length).noneMatch(this::hasSumOfZeros)) {
+      IntStream.range(0, cells.length)
+          .filter(this::hasLabel)
+          .forEach(at -> ordinaryRows.merge(label(at), 1, Integer::sum));
     }
     for (int at = 0; at < cells.length; at++) {
       sums[at] += cells[at];
       latest[at] += cells[at];
       roundings[at] += cellRoundings[at];
-      if (rows < EARLY_ROWS && hasLabel(at)) {
-        ofOrdinaryRows.add(label(at));
-      }
     }
     rows++;
     return false;
@@ -142,8 +149,23 @@ final class CsvTotals {
 
   private boolean hasLabel(int column) {
     return labelLengths[column] > 0
-        && LABEL.matcher(CharBuffer.wrap(labels[column], 0, labelLengths[column])).matches()
-        && !ofOrdinaryRows.contains(label(column));
+        && LABEL.matcher(CharBuffer.wrap(labels[column], 0, labelLengths[column])).matches();
+  }
+
+  /** One ordinary row may be a firm of that name, which a row of nothing but sums outweighs. */
+  private boolean namesTotals(int column) {
+    if (!hasLabel(column)) {
+      return false;
+    }
+    int ordinary = ordinaryRows.getOrDefault(label(column), 0);
+    return ordinary == 0
+        || (ordinary == 1
+            && IntStream.range(0, cells.length).allMatch(at -> cells[at] == 0 || hasSum(at)));
+  }
+
+  /** Such a row may hold totals or not, and so shows nothing. */
+  private boolean hasSumOfZeros(int column) {
+    return rows > 1 && isZero[column] && latest[column] == 0;
   }
 
   private Label label(int column) {

@@ -179,7 +179,8 @@ final class Joiner {
       } else if (!Arrays.equals(first.dtd, other.dtd)) {
         difference = "its DTD declares other entities or attributes than the first source's";
       } else {
-        InheritedAttributes.requireKept(other.root.inherited(), first.root.inherited());
+        InheritedAttributes.requireKept(
+            other.root.inherited(), name -> first.root.inherited().getOrDefault(name, ""));
         return;
       }
       throw SpinecutException.invalid("DIFFERENT_ROOTS", difference);

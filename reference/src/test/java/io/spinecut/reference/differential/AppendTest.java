@@ -267,21 +267,11 @@ class AppendTest {
           json | [1] | {"a":1} | DIFFERENT_ROOTS
           json | 5 | 6 | BAD_TARGET
           xml | <r xmlns:p="u"/> | <r xmlns:p="v"><p:a/></r> | DIFFERENT_ROOTS
-          xml | <r xml:lang="en"/> | <r xml:lang="de"><a/></r> | DIFFERENT_ROOTS
-          xml | <r/> | <r xml:base="http://b/"><a href="c"/></r> | DIFFERENT_ROOTS
           """)
   void aSourceThatDoesNotFitIsRefused(String format, String base, String source, String code) {
     IngestOptions options = IngestOptions.of(Format.parse(format));
     assertThatThrownBy(() -> Grown.of(base, options).append(source, options, Splice.ROOT, 1, 1))
         .isInstanceOfSatisfying(SpinecutException.class, e -> assertThat(e.code()).isEqualTo(code));
-  }
-
-  @Test
-  void aLanguageThatTheTargetInheritsToo() {
-    IngestOptions options = IngestOptions.of(Format.XML);
-    Grown grown = Grown.of("<r xml:lang='de'><a/></r>", options);
-    assertThat(grown.append("<w xml:lang='de'><b xml:lang='fr'/></w>", options, 3, 2, 1).export())
-        .contains("<a><b xml:lang=\"fr\"/></a>");
   }
 
   private static List<EditedText.Element> targets(EditedText base, EditedText source) {

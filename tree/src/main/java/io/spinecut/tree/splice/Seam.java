@@ -1,6 +1,5 @@
 package io.spinecut.tree.splice;
 
-import io.spinecut.tree.InheritedAttributes;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.Numeral;
@@ -37,14 +36,6 @@ record Seam(Site target, Site root, @Nullable Site lastText, @Nullable Site firs
           "DIFFERENT_ROOTS",
           "the source's root is %s, whose content can't be appended to %s: put it in %s"
               .formatted(noun(given), noun(wanted), noun(wanted)));
-    }
-    if (root.inherited() instanceof Map<String, String> wanting
-        && !wanting.isEmpty()
-        && target.inherited() instanceof Map<String, String> ofTarget
-        && rootOfBase.get().inherited() instanceof Map<String, String> ofBase) {
-      Map<String, String> inScope = new HashMap<>(ofBase);
-      inScope.putAll(ofTarget);
-      InheritedAttributes.requireKept(wanting, inScope);
     }
     if (root.namespaces().isEmpty()) {
       return;

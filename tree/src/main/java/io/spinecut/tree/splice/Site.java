@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param close the step that closes it
  * @param value a text's, unless that is stored in fragments
  * @param namespaces those that an element declares
- * @param inherited its own {@link InheritedAttributes}; null from a worker of 0.4.0
+ * @param inherited its own {@link InheritedAttributes}, of which a worker of 0.4.0 tells none
  */
 public record Site(
     Label label,
@@ -24,7 +24,7 @@ public record Site(
     long close,
     @Nullable String value,
     Map<String, String> namespaces,
-    @Nullable Map<String, String> inherited) {
+    Map<String, String> inherited) {
   /** Whether it has one child, which is a leaf in the same piece. */
   boolean hasOneLeaf() {
     return close - start == 2;
@@ -37,9 +37,7 @@ public record Site(
     out.writeVarint(close);
     out.writeString(Objects.requireNonNullElse(value, ""));
     write(namespaces, out);
-    if (inherited != null) {
-      write(inherited, out);
-    }
+    write(inherited, out);
     return out.toArray();
   }
 
@@ -58,7 +56,7 @@ public record Site(
     long close = in.readVarint();
     String value = in.readString();
     Map<String, String> namespaces = readMap(in);
-    Map<String, String> inherited = in.position() < bytes.length ? readMap(in) : null;
+    Map<String, String> inherited = in.position() < bytes.length ? readMap(in) : Map.of();
     return new Site(label, start, close, value.isEmpty() ? null : value, namespaces, inherited);
   }
 

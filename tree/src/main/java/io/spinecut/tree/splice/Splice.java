@@ -162,6 +162,11 @@ public final class Splice {
     return stretch.chunk() < base.chunkCount() ? ofBase : ofSource;
   }
 
+  /** The attributes of the source's root that apply to its children too. */
+  public Map<String, String> passedOn() {
+    return seam.root().start() < seam.root().close() ? seam.root().inherited() : Map.of();
+  }
+
   /** What is left out of the source. It is run only to be counted. */
   public Rewrite wrapper() {
     return wrapper;

@@ -4,6 +4,7 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.InProcessCatalog;
 import io.spinecut.cluster.catalog.proto.Member;
+import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.Conversions;
 import io.spinecut.cluster.ingest.IngestService;
 import io.spinecut.cluster.ingest.IngestWorker;
@@ -328,7 +329,17 @@ public final class SimulatedCluster implements AutoCloseable {
               peers,
               address -> remote(IngestService.class, address),
               manifests,
-              (_, _, _) -> target,
+              new Targets() {
+                @Override
+                public Element select(String user, Version version, String query) {
+                  return target;
+                }
+
+                @Override
+                public String inherited(String user, Version version, String query, String name) {
+                  return "";
+                }
+              },
               new Random(scheduler.random.nextLong()),
               new MemoryPool(160 << 20));
       this.peers = peers;
