@@ -7,6 +7,8 @@
 | `t >= '2024-06-01 09:00 AM'` left out `01:00 PM` | Only values of another form than the literal's were sought | Beside a literal with a loose hour, all are |
 | Times in `Asia/Tokyo` and `Europe/Paris`, or in `GMT+9`, sorted as text | Such a suffix was no zone, so the value passed for a date | It is a zone with only a name, like `EST`. One such zone sorts, and several are refused |
 
+A model testing that found the same with `MSK`, `WIB` and Go's `-0300 -03` (queries12/11). The names that don't end in T are now listed, and Go's form is its offset. Any capitals won't do, since a log line may end in `INFO`.
+
 `GMT+9` gets no offset, since POSIX and Java give it opposite signs. A region's offset would depend on the JDK's tables.
 
 **Cost.** Ingest tries a pattern on a timestamp's suffix of up to 32 bytes that is no offset. Not timed. `=` on a column of several regions is now refused, as with `EST`.

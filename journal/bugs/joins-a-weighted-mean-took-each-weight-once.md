@@ -15,11 +15,11 @@ The first fix knew only a bare sum of a plain path. A model testing it still got
 
 A model testing the clients then got three times the mean with `idiv`, with `sum(…)[. != 0]`, and with a weight that only one of the sums converted (clients12/07).
 A weight is now known by its path, without conversions or a bound at its end, and a sum may have a predicate, a `!` or a rounding.
-That was a longer list of spellings, and a model testing it found nine more (queries12/10). Now any last step or condition that needs only the weight is passed over, and so are a filter on its variable, a loop that converts it and a default for the dividend. The evaluator lacks the last two.
+That was a longer list of spellings, and a model testing it found nine more (queries12/10). Now any last step or condition that needs only the weight is passed over, and so are a filter on its variable, a loop that converts it and a default for the dividend. So are `[1]` and a default on the weight's step. The evaluator lacks the last four.
 
 **Cost.** A changed answer.
 
 **Tests.** `joins.json.xq`, and `of-group` in `joins.grammar`.
 
-**Still open** (queries12/10). Three fixes that read the query's text leave sums that meet only inside a declared function, or as `sum(…) * (1 div sum(…))`. `OpenBugsTest` has the first, expected to fail.
+**Still open** (queries12/10). Three fixes that read the query's text leave sums that meet only inside a declared function, or as `sum(…) * (1 div sum(…))`, and a divisor that reaches the weights by another path, such as `$u//weight` or a `let` after the `group by`. `OpenBugsTest` has the first, expected to fail.
 One fix is left to try: mark a sum over pairs and a sum over a join's nodes as values, and refuse a quotient of the two where the join repeats a node.

@@ -95,3 +95,5 @@ for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in wh
 return [$top div sum($u/pay/round(., 2)), $top div sum($u/pay/number(string(.))), $top div sum($u/pay[. != 'N/A']), $top div sum($u/pay[0 < . and . >= -1])]  (: => 25, 25, 25, 25 :)
 for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz' let $top := sum($v/age * $u/pay)
 return [$top div sum($u[pay > 0]/pay), $top div sum(for $w in $u/pay return number($w)), ($top, 0)[1] div sum($u/pay)]  (: => 25, 25, 25 :)
+for $u in //users/_, $v in //users/_ where $u/in = $v/in group by $c := $u/in where $c = 'nz' let $top := sum($v/age * $u/pay)
+return [$top div sum($u/pay[1]), $top div sum($u/(pay, 0)[1])]  (: => 25, 25 :)

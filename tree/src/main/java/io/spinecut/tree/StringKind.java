@@ -65,7 +65,7 @@ public enum StringKind {
   private static final String[] FALSES = {"false", "False", "FALSE"};
   private static final Pattern REGION =
       Pattern.compile(
-          "(?:Africa|America|Antarctica|Arctic|Asia|Atlantic|Australia|Brazil|Canada|Chile|Etc|Europe|Indian|Mexico|Pacific|US)/[A-Z][\\w/+-]*|(?:UTC|GMT)[+-]\\d\\d?(?::?\\d\\d)?");
+          "(?:Africa|America|Antarctica|Arctic|Asia|Atlantic|Australia|Brazil|Canada|Chile|Etc|Europe|Indian|Mexico|Pacific|US)/[A-Z][\\w/+-]*|MS[KD]|WIB|WITA|ChST|MES?Z|(?:UTC|GMT)[+-]\\d\\d?(?::?\\d\\d)?");
   private static final int LONGEST_REGION = 32;
 
   /** Under this modulus, no two of the JDK's zones have one hash. */
@@ -373,6 +373,11 @@ public enum StringKind {
     int offset = offset(bytes, start, end);
     if (offset != NO_ZONE || start == end) {
       return offset;
+    }
+    // Go writes an offset again where a zone has no name.
+    if (fits(bytes, start, end, "?dddd ?dd")
+        && offset(bytes, start + "+0000 ".length(), end) != NO_ZONE) {
+      return offset(bytes, start, start + "+0000".length());
     }
     if (end - start <= LONGEST_REGION) {
       String text = new String(bytes, start, end - start, StandardCharsets.ISO_8859_1);

@@ -20,6 +20,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * In {@code sum($o/price * $u/weight) div sum($u/weight)} the first sum goes {@linkplain
@@ -159,13 +160,14 @@ final class WeightedMeans {
           when given.size() <= 1 && CONVERSIONS.matcher(name).matches() ->
           given.isEmpty() ? new Expr.ContextItem(at) : plain(given.getFirst());
       case Expr.Step(int at, Axis axis, NodeTest test, List<Expr> tests)
-          when tests.stream().allMatch(WeightedMeans::isOfValue) ->
+          when tests.stream().allMatch(it -> isOfValue(it) || isOne(it)) ->
           axis == Axis.CHILD && test.kind() == NodeKind.TEXT
               ? new Expr.ContextItem(at)
               : new Expr.Step(at, axis, test, List.of());
       case Expr.Path _, Expr.SimpleMap _ -> {
         List<Expr> parts = Exprs.operands(weight);
-        Expr last = plain(parts.getLast());
+        Expr last =
+            plain(withoutDefault(parts.getLast()) instanceof Expr value ? value : parts.getLast());
         yield needsOnlyItsItem(last) && Exprs.usesContextItem(last)
             ? plain(parts.getFirst())
             : new Expr.Path(weight.position(), unfiltered(parts.getFirst()), last);
@@ -179,6 +181,21 @@ final class WeightedMeans {
           plain(each.source());
       default -> weight;
     };
+  }
+
+  /** The {@code x} of {@code (x, 0)[1]}, or null for anything else. */
+  private static @Nullable Expr withoutDefault(Expr expr) {
+    return expr instanceof Expr.Filter(_, Expr.Sequence(_, List<Expr> items), Expr place)
+            && isOne(place)
+            && items.size() == 2
+            && items.getLast() instanceof Expr.NumberLiteral
+        ? items.getFirst()
+        : null;
+  }
+
+  private static boolean isOne(Expr expr) {
+    return expr instanceof Expr.NumberLiteral(_, BigDecimal value)
+        && value.compareTo(BigDecimal.ONE) == 0;
   }
 
   /** A variable without the conditions that it puts on each of its items. */
@@ -216,11 +233,8 @@ final class WeightedMeans {
       }
       return factors;
     }
-    if (expr instanceof Expr.Filter(_, Expr.Sequence(_, List<Expr> items), Expr.NumberLiteral place)
-        && place.value().compareTo(BigDecimal.ONE) == 0
-        && items.size() == 2
-        && items.getLast() instanceof Expr.NumberLiteral) {
-      return factors(items.getFirst(), ofOperand);
+    if (withoutDefault(expr) instanceof Expr value) {
+      return factors(value, ofOperand);
     }
     boolean keeps =
         expr instanceof Expr.Negation

@@ -34,8 +34,8 @@ final class StringRule {
   private static final Pattern TIMESTAMP =
       Pattern.compile(
           "\\d{4}-\\d\\d-\\d\\d([T ])\\d\\d:\\d\\d[0-9:.]*"
-              + "( ?(?:(?:Z|UTC|([+-])(\\d\\d)(?::?(\\d\\d))?)(?:\\[.*]| [A-Z]+)?|GMT|([A-Z]{2,3}T|"
-              + "(?:Africa|America|Antarctica|Arctic|Asia|Atlantic|Australia|Brazil|Canada|Chile|Etc|Europe|Indian|Mexico|Pacific|US)/[A-Z][\\w/+-]*|(?:UTC|GMT)[+-]\\d\\d?(?::?\\d\\d)?)))?");
+              + "( ?(?:(?:Z|UTC|([+-])(\\d\\d)(?::?(\\d\\d))?)(?:\\[.*]| [A-Z]+|(?<=\\d{4}) [+-]\\d\\d(?:\\d\\d)?)?|GMT|([A-Z]{2,3}T|"
+              + "(?:Africa|America|Antarctica|Arctic|Asia|Atlantic|Australia|Brazil|Canada|Chile|Etc|Europe|Indian|Mexico|Pacific|US)/[A-Z][\\w/+-]*|MS[KD]|WIB|WITA|ChST|MES?Z|(?:UTC|GMT)[+-]\\d\\d?(?::?\\d\\d)?)))?");
   private static final Pattern SIGNED_DATE = Pattern.compile("(?s)[+-]\\d{4,}-\\d\\d-\\d\\d.*");
 
   private static final Pattern LOCAL_DATE =

@@ -393,13 +393,19 @@ final class StringVerdicts {
     if (pair.stream().anyMatch(StringVerdicts::hasOnlyZoneName)) {
       return "replace(" + name + ", ' ?EST', '-05:00')";
     }
+    if (pair.stream().anyMatch(it -> it.text().matches(".*[+-]\\d{4} [+-]\\d+"))) {
+      return "replace(" + name + ", '\\[.*| [A-Z]+$|( \\S+) [+-]\\d+$', '$1')";
+    }
     return pair.stream().anyMatch(it -> it.text().matches(".*(]|[+-][0-9:]+ [A-Z]+)"))
         ? "replace(" + name + ", '\\[.*| [A-Z]+$', '')"
         : name;
   }
 
   private static boolean hasOnlyZoneName(Sighting timestamp) {
-    return timestamp.text().matches(".{11}[0-9:.]+ ?([A-Z]+T|[A-Z]\\w*/.*|(UTC|GMT)[+-].*)");
+    return timestamp
+        .text()
+        .matches(
+            ".{11}[0-9:.]+ ?([A-Z]+T|MS[KD]|WIB|WITA|ChST|MES?Z|[A-Z]\\w*/.*|(UTC|GMT)[+-].*)");
   }
 
   private static String noDate(Sighting value, String literal) {
