@@ -80,9 +80,10 @@ final class BackedUpVersions {
     }
   }
 
-  /** The backup that a catalog is restored from was saved. */
-  void noteRestored() {
-    lastBegun.get().ifPresent(at -> noteSaved(at.getValue()));
+  /** The present state may be that of a saved backup of which the catalog has no note. */
+  void assumeSaved() {
+    noteBegun();
+    noteSaved(timeline.revision());
   }
 
   /** Call it when an append commits. */

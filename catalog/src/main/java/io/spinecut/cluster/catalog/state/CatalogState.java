@@ -103,7 +103,6 @@ public final class CatalogState {
       if (timeline.isFormat6()) {
         documents.past().noteLost(lastMillis, timeline.wallMillis());
         documents.releaseBackedUp();
-        documents.backups().noteRestored();
       }
     }
     if (lacks(command.getTestimony().getMark())) {
@@ -263,6 +262,7 @@ public final class CatalogState {
     history.resume();
     uploads.orphanOpenUploads();
     tokens.revokeAll();
+    documents.backups().assumeSaved();
     if (timeline.isTallied()) {
       documents.suspendRetentions();
     }
@@ -277,8 +277,7 @@ public final class CatalogState {
       restoredFrom.delete();
       documents.markCompacted();
       // An upgrade begins with a backup, which earlier formats didn't note.
-      documents.backups().noteBegun();
-      documents.backups().noteSaved(timeline.revision());
+      documents.backups().assumeSaved();
       ledger.beginQuotas();
       ledger.handOverToBackup();
       tokens.beginTimers();

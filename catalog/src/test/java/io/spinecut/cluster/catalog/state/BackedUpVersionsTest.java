@@ -93,11 +93,29 @@ class BackedUpVersionsTest {
   @Test
   void anAcceptedLossSpoilsNoBackup() {
     List<String> all = backUpAfterEachOf(2, beginUnderKeepOne(LARGE));
+    acceptLoss();
+    assertThat(catalog.uploadStates(all)).containsOnly(Upload.State.SHARED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOneThatWasNotedInTheLostEntriesOrNeverNoted(boolean isRestored) {
+    String latest = replace(beginUnderKeepOne(LARGE));
+    if (isRestored) {
+      state.markRestored();
+    } else {
+      acceptLoss();
+    }
+    catalog.setRetention("doc", 1);
+    replace(latest);
+    assertThat(catalog.uploadStates(List.of(latest))).containsOnly(Upload.State.SHARED);
+  }
+
+  private void acceptLoss() {
     var lost = Testimony.newBuilder().setMark(state.lastMark().toBuilder().setIndex(1_000));
     state.apply(TICK.toBuilder().setTestimony(lost).build());
     var accepted = Command.newBuilder().setRequestId("1").setAcceptLoss(TICK.getTick());
     assertThat(state.apply(accepted.build()).hasRefusal()).isFalse();
-    assertThat(catalog.uploadStates(all)).containsOnly(Upload.State.SHARED);
   }
 
   @Test
