@@ -4,9 +4,12 @@
 
 | ID | How it showed | Cause | Fix |
 |---|---|---|---|
-| 04 | `Total,3` after the ages 0, 1 and 2 was a bad line | One column that meets its sum was enough | A label that an ordinary row has in that column is a category |
+| 04 | `Total,3` after the ages 0, 1 and 2 was a bad line | One column that meets its sum was enough | A label that ordinary rows have in that column is a category |
 | 09 | Below the advised `sep=,`, the first name kept its quotes | The file's byte-order mark was now on line 2 | It is dropped there too |
 
-**Cost.** The short texts of the first 200 rows are matched against the labels. Later on, a series is far below its sum.
+A model testing the queries found two wrong guesses in that. One ordinary row was too little, since a month of zeros or the firm Total then let all later totals in (queries12/02). So a total of zeros doesn't count, and one row is outweighed by a row of nothing but sums.
+And labels were learned only in the first 200 rows, though signed rates meet their sum anywhere (queries12/08).
 
-**Tests.** Cases of `CsvHeadingTest.isReadAsMeant`.
+**Cost.** Short texts that start as a label does are matched against the labels.
+
+**Tests.** Cases of `CsvHeadingTest.isReadAsMeant`, `aTotalOfZerosHidesNoLaterOne` and `aCategoryMayComeLate`.

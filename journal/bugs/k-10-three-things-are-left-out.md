@@ -22,7 +22,8 @@ Its tests are `SubtreesTest.aCopyStaysOutOfANewDefaultNamespace`, and four queri
 ## What a root passes on to its children
 
 Entries below `<feed xml:lang="de">` became English when they were appended or joined to an English feed. XML applies `xml:lang`, `xml:base` and `xml:space` to descendants, as it does namespaces.
-So such a root now gets `DIFFERENT_ROOTS`, unless the target or the document's root has the same value. The tests are in `AppendTest` and `JoinTest`.
+So such a root now gets `DIFFERENT_ROOTS`, unless the target has or inherits the same value. The first check passed over the ancestors between the root and the target (queries12/03), so a query now finds the nearest. That costs such an append one more query.
+The tests are `ClusterDerivationTest.anAppendKeepsTheLanguageThatItsRootPassesOn` and `JoinTest`.
 
 ## Still open
 

@@ -132,6 +132,20 @@ class CsvHeadingTest {
   }
 
   @Test
+  void aCategoryMayComeLate() {
+    String rates =
+        "sex,change\n" + "Male,0.5\nMale,-0.5\n".repeat(200) + "Total,1.5\nTotal,-0.5\nTotal,1.0\n";
+    assertThat(Converted.of(CSV, false, rates).outcome()).doesNotStartWith("!");
+  }
+
+  @Test
+  @ExpectedToFail("queries12/07: a comma is taken to group digits")
+  void totalsAreFoundAmongDecimalCommas() {
+    assertThat(Converted.of(CSV, false, "k;n\nx;1200,5\ny;300,25\nTotal;1500,75\n").outcome())
+        .contains("totals");
+  }
+
+  @Test
   void aTotalOfZerosHidesNoLaterOne() {
     String months = "m,k,n/1,a,0/1,b,0/1,Total,0/2,a,0/2,b,0/2,Total,0/3,a,50/3,b,70/3,Total,120";
     assertThat(Converted.of(CSV, false, months.replace('/', '\n')).outcome())

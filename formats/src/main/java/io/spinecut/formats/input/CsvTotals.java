@@ -15,8 +15,12 @@ final class CsvTotals {
       Pattern.compile(
           "(?i)\\s*((grand|sub)[ -]?)?(total[es]?|totaal|sum|summe|somme|suma|(ins)?gesamt|gesamt(summe|ergebnis)|zwischensumme|合计|总计|合計)\\s*:?\\s*");
   private static final int LONGEST_LABEL = 16;
+  private static final int MOST_LABELS = 1024;
   private static final int LONGEST_NUMBER = 24;
-  private static final int EARLY_ROWS = 200;
+
+  /** How a label can start, which spares most cells the pattern. */
+  private static final String INITIALS = "tsgizTSGIZ合总 \t";
+
   private static final double TOLERANCE = 1e-9;
 
   /** Among small numbers, a sum that rounding could explain is too often chance. */
@@ -41,10 +45,7 @@ final class CsvTotals {
 
   private final int[] labelLengths;
 
-  /**
-   * How many early rows have a label without being totals, as a sex or a firm may. Only so early
-   * does a series such as 0, 1, 2, 3 meet its own sum.
-   */
+  /** How many rows, up to two, have a label without being totals, as a sex or a firm may. */
   private final Map<Label, Integer> ordinaryRows = new HashMap<>();
 
   private long rows;
@@ -124,10 +125,12 @@ final class CsvTotals {
       Arrays.fill(latest, 0);
       return true;
     }
-    if (rows < EARLY_ROWS && IntStream.range(0, cells.length).noneMatch(this::hasSumOfZeros)) {
-      IntStream.range(0, cells.length)
-          .filter(this::hasLabel)
-          .forEach(at -> ordinaryRows.merge(label(at), 1, Integer::sum));
+    for (int at = 0; at < cells.length; at++) {
+      if (hasLabel(at)
+          && ordinaryRows.size() < MOST_LABELS
+          && IntStream.range(0, cells.length).noneMatch(this::hasSumOfZeros)) {
+        ordinaryRows.put(label(at), Math.min(2, ordinaryRows.getOrDefault(label(at), 0) + 1));
+      }
     }
     for (int at = 0; at < cells.length; at++) {
       sums[at] += cells[at];
@@ -149,6 +152,7 @@ final class CsvTotals {
 
   private boolean hasLabel(int column) {
     return labelLengths[column] > 0
+        && INITIALS.indexOf(labels[column][0]) >= 0
         && LABEL.matcher(CharBuffer.wrap(labels[column], 0, labelLengths[column])).matches();
   }
 

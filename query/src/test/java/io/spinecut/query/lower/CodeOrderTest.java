@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.formats.LocalSet;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the codes of CSV are ordered, and what they equal. */
 class CodeOrderTest {
@@ -58,6 +60,34 @@ class CodeOrderTest {
     assertThat(run("string(sort(%s)[last()])".formatted(both), read)).isEqualTo("'3.11'");
     assertThatThrownBy(() -> run("max(%s)".formatted(both), read))
         .hasMessageContaining("3.10 follows 3.9");
+  }
+
+  @Test
+  void versionsAreNotOrderedAsAmountsThroughAWildcard() throws IOException {
+    var read = LocalSet.of(table(16, "app,n,version\na,1.25,3.9\nb,1.5,3.10\n"));
+    for (String query : List.of("sort(/json/_/*[3])", "max(/json/_/*[3])")) {
+      assertThatThrownBy(() -> run(query, read)).hasMessageContaining("name the column");
+    }
+    assertThat(run("max(/json/_/*[2]), data(sort(/json/_/*[1])[1])", read)).isEqualTo("1.5 'a'");
+    assertThat(run("count(distinct-values(/json/_/*[3])), max(/json/_/*[3]/number(.))", read))
+        .isEqualTo("2 3.9");
+  }
+
+  @Test
+  @ExpectedToFail("queries12/05: one cell that is no time makes a numbering")
+  void timesStayTimesBesideADraft() throws IOException {
+    var read =
+        LocalSet.of(
+            table(16, "row_version\n2024-01-05T10:00:00.5Z\n2024-01-05T10:00:00Z\ndraft\n"));
+    assertThat(run("data(sort(//row_version)[1])", read)).isEqualTo("'2024-01-05T10:00:00Z'");
+  }
+
+  @Test
+  @ExpectedToFail("queries12/09: a written amount is another key than its number")
+  void norIsItAKeyOfItsOwn() throws IOException {
+    var read = LocalSet.of(table(16, "billed,paid\n\"1,000\",1000\n"));
+    assertThatThrownBy(() -> run("distinct-values(//billed | //paid)", read))
+        .hasMessageContaining("'1,000'");
   }
 
   @Test

@@ -89,7 +89,10 @@ public final class CodeColumns {
                 forms,
                 allNames(labels, all::anyHas),
                 !numbers.isEmpty(),
-                areNumberings(labels, profile)));
+                areNumberings(labels, profile),
+                all.groups().stream()
+                    .flatMap(it -> it.names().stream())
+                    .anyMatch(profile::isNumbering)));
   }
 
   /** Plain numbers of another name go along, since they may be versions that have no 3.10. */
@@ -243,6 +246,11 @@ public final class CodeColumns {
 
   /** For a sort or an ordering, with codes as the numbers or the numbering that they spell. */
   static Value asOrdered(Context context, Value atoms) {
+    Numberings.refuseAmongOthers(context, atoms);
+    return asSorted(context, atoms);
+  }
+
+  private static Value asSorted(Context context, Value atoms) {
     if (Numberings.areAll(atoms)) {
       return Numberings.keys(context, atoms);
     }
@@ -256,7 +264,7 @@ public final class CodeColumns {
     return keys.stream()
             .noneMatch(it -> StringFacts.among(it).mayBeAmounts() || Numberings.areAll(it))
         ? List.of()
-        : keys.stream().map(key -> SortKey.ascending((Atom) asOrdered(groups, key))).toList();
+        : keys.stream().map(key -> SortKey.ascending((Atom) asSorted(groups, key))).toList();
   }
 
   private static Textual withNumbers(Context context, Textual value) {

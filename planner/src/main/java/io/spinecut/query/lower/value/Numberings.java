@@ -119,6 +119,14 @@ public final class Numberings {
     if (areAll(atoms)) {
       refuse(context, atoms, "write sort(x)[last()] for the latest, and sort(x)[1] for the first");
     }
+    refuseAmongOthers(context, atoms);
+  }
+
+  /** For an order of values that may come from other columns too, which have no parts. */
+  static void refuseAmongOthers(Context context, Value atoms) {
+    if (StringFacts.among(atoms).mayBeNumberings() && !areAll(atoms)) {
+      refuse(context, atoms, "name the column of versions alone, without * or text()");
+    }
   }
 
   private static void refuse(Context context, Value nodes, String rewrite) {

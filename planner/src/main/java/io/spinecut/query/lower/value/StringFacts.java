@@ -10,14 +10,19 @@ import java.util.List;
  * @param areCodes whether all are from {@link CodeColumns}
  * @param mayBeAmounts whether some are from such a column that has plain numbers
  * @param areNumberings whether all are from {@link Numberings}
+ * @param mayBeNumberings whether some may be, as by a wildcard
  */
 record StringFacts(
-    StringForms forms, boolean areCodes, boolean mayBeAmounts, boolean areNumberings) {
+    StringForms forms,
+    boolean areCodes,
+    boolean mayBeAmounts,
+    boolean areNumberings,
+    boolean mayBeNumberings) {
   static final StringFacts NONE = of(StringForms.NONE);
   static final StringFacts ANY = of(StringForms.ANY);
 
   static StringFacts of(StringForms forms) {
-    return new StringFacts(forms, false, false, false);
+    return new StringFacts(forms, false, false, false, false);
   }
 
   /** Of the strings among some atoms. */
@@ -39,7 +44,8 @@ record StringFacts(
         forms.or(other.forms),
         areCodes && other.areCodes,
         mayBeAmounts || other.mayBeAmounts,
-        (areNumberings || other.areNumberings) && fitNumberings() && other.fitNumberings());
+        (areNumberings || other.areNumberings) && fitNumberings() && other.fitNumberings(),
+        mayBeNumberings || other.mayBeNumberings);
   }
 
   /**
