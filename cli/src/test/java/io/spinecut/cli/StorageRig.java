@@ -14,6 +14,8 @@ import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.InProcessCatalog;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Token;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.Targets;
 import io.spinecut.cluster.node.CoordinatorStorage;
 import io.spinecut.cluster.node.WorkerStorage;
 import io.spinecut.cluster.remote.RemoteSettings;
@@ -107,15 +109,7 @@ final class StorageRig implements AutoCloseable {
       CatalogView view = new CatalogView(catalog);
       view.refresh();
       CoordinatorStorage storage =
-          CoordinatorStorage.start(
-              "c" + i,
-              catalog,
-              view,
-              channels,
-              (_, _, _) -> {
-                throw new UnsupportedOperationException("this rig runs no queries");
-              },
-              SETTINGS);
+          CoordinatorStorage.start("c" + i, catalog, view, channels, new NoQueries(), SETTINGS);
       Routes routes = new Routes();
       storage.addRoutes(routes, new Tickets(catalog, view, arrivals(i, view)));
       AuditLog audit = new AuditLog(dir.resolve("audit" + i), InstantSource.system());
@@ -183,5 +177,17 @@ final class StorageRig implements AutoCloseable {
   @Override
   public void close() {
     closers.reversed().forEach(Runnable::run);
+  }
+
+  private static final class NoQueries implements Targets {
+    @Override
+    public Element select(String user, Version version, String query) {
+      throw new UnsupportedOperationException("this rig runs no queries");
+    }
+
+    @Override
+    public String inherited(String user, Version version, String query, String name) {
+      throw new UnsupportedOperationException("this rig runs no queries");
+    }
   }
 }
