@@ -24,7 +24,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** Every row of a query's table: describing, downloading and deleting them. */
 public final class ResultRoutes {
@@ -89,7 +89,7 @@ public final class ResultRoutes {
 
   /** It waits for as long as it takes, so that no progress report is saved as a file of rows. */
   private void download(Context context, Caller caller) throws IOException {
-    Function<StoredTable, TableFormat> formatting = format(context);
+    BiFunction<StoredTable, Boolean, TableFormat> formatting = format(context);
     long offset = Requests.number(context, "offset", Long.MAX_VALUE).orElse(0);
     long limit = Requests.number(context, "limit", Long.MAX_VALUE).orElse(Long.MAX_VALUE);
     boolean heading = Requests.flag(context, "heading", true);
@@ -101,7 +101,7 @@ public final class ResultRoutes {
     QueryEntry entry = rows.state().entry();
     long left = Math.max(0, result.table().rows() - offset);
     QueryRoutes.audit(context, entry);
-    TableFormat format = formatting.apply(result.table());
+    TableFormat format = formatting.apply(result.table(), rows.areOfAnotherEngine());
     context
         .header("Content-Disposition", "attachment")
         .header("Spinecut-Version", Long.toString(entry.getVersion().getNumber()))
@@ -121,13 +121,14 @@ public final class ResultRoutes {
     }
   }
 
-  private static Function<StoredTable, TableFormat> format(Context context) {
+  private static BiFunction<StoredTable, Boolean, TableFormat> format(Context context) {
     return switch (Requests.parameter(context, "format").orElse("csv")) {
-      case "csv" -> table -> new CsvFormat(Column.forHeading(table.columns(), table.rows() > 0));
-      case "jsonl" -> table -> new JsonLinesFormat(table.columns());
-      case "arrow", "parquet" -> table -> new ArrowFormat(table.columns());
-      case CellsFormat.NAME -> _ -> new CellsFormat();
-      case "pages" -> PagesFormat::new;
+      case "csv" ->
+          (table, _) -> new CsvFormat(Column.forHeading(table.columns(), table.rows() > 0));
+      case "jsonl" -> (table, _) -> new JsonLinesFormat(table.columns());
+      case "arrow", "parquet" -> (table, isEarlier) -> new ArrowFormat(table.columns(), isEarlier);
+      case CellsFormat.NAME -> (_, _) -> new CellsFormat();
+      case "pages" -> (table, _) -> new PagesFormat(table);
       default ->
           throw SpinecutException.invalid(
               "BAD_REQUEST", "'format' is csv, jsonl, arrow, parquet or pages");

@@ -38,7 +38,11 @@ public final class ResultService {
   private static final long LOOKUP_BYTES = 2 << 20;
 
   /** A query's state, and its rows if that is done. */
-  public record Rows(QueryState state, @Nullable StoredResult result) {}
+  public record Rows(QueryState state, @Nullable StoredResult result) {
+    public boolean areOfAnotherEngine() {
+      return state instanceof QueryState.Done done && isOfAnotherEngine(done);
+    }
+  }
 
   /** The later pages that a query has been asked for here. */
   private static final class Paging {

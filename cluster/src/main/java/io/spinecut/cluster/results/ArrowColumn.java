@@ -63,6 +63,12 @@ record ArrowColumn(Field field, boolean isJson, boolean isValues) {
         column.type() != Column.Type.NODE);
   }
 
+  /** As release 0.4.0 wrote it, with whole nodes in a column of mixed items. */
+  static ArrowColumn ofEarlierEngine(Column column) {
+    ArrowColumn now = of(column);
+    return new ArrowColumn(now.field, now.isJson, column.type() == Column.Type.JSON);
+  }
+
   private static @Nullable ArrowType typeOf(Column column) {
     int digits = column.digits() + column.places();
     return switch (column.type()) {

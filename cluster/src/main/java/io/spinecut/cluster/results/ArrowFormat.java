@@ -36,7 +36,15 @@ public final class ArrowFormat implements TableFormat {
   }
 
   public ArrowFormat(List<Column> columns) {
-    this.columns = columns.stream().map(ArrowColumn::of).toList();
+    this(columns, false);
+  }
+
+  /** An earlier engine's rows keep its form, since a download may have begun before the upgrade. */
+  public ArrowFormat(List<Column> columns, boolean isOfEarlierEngine) {
+    this.columns =
+        columns.stream()
+            .map(isOfEarlierEngine ? ArrowColumn::ofEarlierEngine : ArrowColumn::of)
+            .toList();
     this.schema = new Schema(this.columns.stream().map(ArrowColumn::field).toList());
   }
 

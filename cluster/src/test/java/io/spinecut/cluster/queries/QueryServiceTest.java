@@ -235,6 +235,7 @@ class QueryServiceTest {
     var results = new ResultService(queries, storedResults());
 
     assertPage(results, new Page(2, 2), numbers(2, 4, 5));
+    assertThat(results.rows(USER, "q", true, WAIT).areOfAnotherEngine()).isTrue();
     StoredResult file = Objects.requireNonNull(results.rows(USER, "q", true, WAIT).result());
     assertThat(file.page(0, 10, AnswerJson::encode)).isEqualTo(AnswerJson.encode(numbers(0, 5, 5)));
   }
