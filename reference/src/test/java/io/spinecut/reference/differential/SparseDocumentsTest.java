@@ -66,6 +66,22 @@ class SparseDocumentsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ascending", "descending"})
+  void aGroupsSortedDistinctValuesAreSortedAgainThoughNoneIsACode(String direction) {
+    String text = "<r><a><k>b</k><k>ccc</k></a><a><k>a</k><k>b</k></a><c><k>dd</k></c></r>";
+    Verdict verdict =
+        uncut(text, Notation.XML)
+            .judge(
+                """
+                for $n in /r/* group by $g := name($n)
+                let $sorted := for $o in distinct-values($n/k) order by $o %s return $o
+                return string-join(for $o in $sorted order by string-length($o) return $o, ' ')
+                """
+                    .formatted(direction));
+    assertThat(verdict.name()).as(verdict.detail()).startsWith(Trial.EQUAL);
+  }
+
   @Test
   void randomQueriesAgree() {
     Tally tally = new Tally();

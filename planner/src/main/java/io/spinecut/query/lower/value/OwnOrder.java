@@ -14,6 +14,7 @@ import io.spinecut.query.operator.order.ItemSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code order by} over each node's or group's own sequence. Nothing is sorted: the keys stay with
@@ -31,6 +32,9 @@ public final class OwnOrder {
     if (source instanceof Members members) {
       return sort(members.enter(context), members, rest);
     }
+    if (distinctMembers(context, source) instanceof Value listed) {
+      return sort(context, listed, rest);
+    }
     Arranged before =
         source instanceof Arranged arranged && arranged.kind() == Arranged.Kind.SORTED
             ? arranged
@@ -47,6 +51,28 @@ public final class OwnOrder {
     }
     Each sorted = onNodes(context, before.items(), rest, keys);
     return new Arranged(sorted, Arranged.Kind.SORTED, SortKey.then(keys, before.keys()));
+  }
+
+  /** A group's distinct values in their order or the opposite one; null for anything else. */
+  private static @Nullable Value distinctMembers(Context context, Value source) {
+    if (!(source instanceof Arranged(Value items, Arranged.Kind kind, _))) {
+      return null;
+    }
+    if (kind == Arranged.Kind.DISTINCT && items instanceof Members members) {
+      return GroupMembers.distinct(context, members);
+    }
+    if (kind == Arranged.Kind.REVERSED
+        && items instanceof Arranged(Members members, Arranged.Kind inner, _)
+        && inner == Arranged.Kind.DISTINCT) {
+      return sort(
+          context,
+          GroupMembers.distinct(context, members),
+          (rows, item, _, keys) -> {
+            keys.addAll(SortKey.reversed(DistinctValues.orderAmong(rows, (Atom) item, members)));
+            return item;
+          });
+    }
+    return null;
   }
 
   private static Value sort(Context all, Members members, Rest rest) {
