@@ -126,3 +126,17 @@ The random queries had missed a dozen wrong answers, because each rule of the gr
 Its first runs found two gaps in the judge. The evaluator didn't give both nodes and values from one step, which the manual lists as a departure.
 And `Trial` had taken five error codes on trust; `Limits` now asks the evaluator, or the document, whether the limit was passed. Those checks are necessary
 conditions and no more: a long string anywhere in the document excuses `STRING_TOO_LONG`, and any long sequence of the query `TOO_MANY_ITEMS`.
+
+## A long run for 0.5.0
+
+From seed 700000, on a busy host. The first two ran on cc76145c, and the others on a1e2ad92.
+
+| Cases | Failed |
+|---|---|
+| 10,000 on strings | 3 wrong orders of one node's distinct timestamps, and 1 needless refusal. They have a fix and tests, but these seeds weren't run again |
+| 10,000 joins | 5, all about errors: [errors/02](bugs/errors-02-joins-in-the-long-run.md). They took about five hours of CPU, and 321 were too slow for the evaluator |
+| 10,000 on trees, and 6,000 on records | none |
+| 8,000 composed | 1: `errors/01` |
+| 20,000 of the evaluator against Saxon, and 917 spellings | none |
+
+Inner loops, appends, several documents and large documents had no long run.

@@ -44,7 +44,17 @@ That table is a CSV file of two million rows, half of which share one key. The c
 | `serialize` of each row | 808, 1,286, 1,246 | 1,222, 1,157, 1,030 |
 
 Two costs are beyond the noise: a small append takes 55 to 90 ms more, and the join on a hot key nearly twice as long. Neither was traced to one fix.
-Not timed: the extra pass for grouping timestamps, `math:pow` and `path()`.
+Commit 72160def, with its changes to hedging and admission, ran `bench busy-hour --size 100MB --seconds 30 --seed 7 --fault pause-worker` on 20 cores, beside `bench overload --size 200MB --seconds 15 --warm 20 --seed 7` on 12.
+
+| Figure | 0.4.0 | 0.5.0 |
+|---|---|---|
+| busy hour, median wait in ms | 35.4, 40.3, 41.1 | 39.4, 46.9, 41.4 |
+| busy hour, p99 | 176, 134, 122 | 126, 119, 99 |
+| worst extra wait from the pause | 149, 115, 66 | 116, 133, 82 |
+| answers a second under overload | 231, 205, 212 | 233, 216, 226 |
+| a quiet user's median beside the crowd, ms | 31.6, 30.5, 37.7 | 30.2, 33.4, 39.9 |
+
+Not timed: compaction's more frequent turns among appends, the sort of groups of codes, the extra pass for grouping timestamps, `math:pow` and `path()`.
 
 ## What testing found
 
@@ -104,3 +114,16 @@ The mends of those 8 have had no such test. These leads are left:
 - *No bug:* `to_parquet(partition_cols=…)` loses a named range index as it writes. Each part has the whole frame's range and nothing on which rows it got, so pandas too reads the ids 10, 11, 12, 13 for rows that had 10, 12, 11, 13.
 - `[day = tokenize(text)]` was [a bug](bugs/timestamps-02-a-timestamp-in-prose.md).
 - Those on DuckDB's infinities, on totals and on a Latin-1 locale [were bugs](bugs/leads-tables-infinities-totals-and-a-locale.md).
+
+## The last tests
+
+Three models tested cc76145c for 45 to 55 minutes, and made 12 finds (record12, clients12, operator12). Two lost data after a restore. Two more models tried the next fixes for half an hour each, and made 13 (queries12, cluster12).
+Rules that read a meaning into a name or a label, as for `version` and `Total`, caused the most: each mend made a neighbouring file wrong. No tester has tried the mends of those 13.
+
+record12 changed its inherited judges for 16 alarms. Fourteen were documented behaviour; for some of them it took mixed spellings of timestamps out of its data. Two were the first lead below.
+
+- *Seen:* an append's `BAD_TARGET` went to a copy whose client had timed out, and the live copies got `UPLOAD_CLOSED`.
+- *Seen:* after a restore under load, `status` had six chunks out of reach and named no version, for at least 65 s.
+- *Seen:* amounts under a name such as `revenue_new_version` sort by their parts. A string that `--into` renames can pass for an amount. A later file with the first one's heading can be refused as a row.
+- *Seen:* `distinct-values` keeps one instant from XML and from JSON as two. `2024/01/05 10:00:00+02` sorts as text across zones.
+- A healer that regains its lease trusts its old memory of silent disks. An accepted loss can bring back the records of backups whose files were freed. A jump of the clock just after a start may pass for an outage.

@@ -13,3 +13,5 @@ And labels were learned only in the first 200 rows, though signed rates meet the
 **Cost.** Short texts that start as a label does are matched against the labels.
 
 **Tests.** Cases of `CsvHeadingTest.isReadAsMeant`, `aTotalOfZerosHidesNoLaterOne` and `aCategoryMayComeLate`.
+
+**Still open.** That mend refuses `Male,0`, `Total,0`, `Male,1`, `Total,1` again, and its test had been given another input. A reviewing model noticed. The first input is back as `CsvHeadingTest.aCategoryMayHappenToHaveTheSums`, which is expected to fail.

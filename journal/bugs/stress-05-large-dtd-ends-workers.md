@@ -20,4 +20,4 @@ A cache of prologs on each worker would save sending them, but needs eviction an
 On fresh workers of that size, with slices of 16 MiB, all three are stored, under G1 and the serial collector. So they are by 65baa26b under G1, so the heap may have been [held by something else](files-05-failed-query-keeps-the-heap.md).
 Sent all at once to four such workers, they were stored too. A heap that runs out in a worker's call is now a retryable error in any case.
 
-**k/72, tried again for 0.5.0.** Three workers of 256 MiB stored and counted each of the three documents, and then two copies of each at once. No log had an error. So it has left the known issues, with its cause unproven.
+**k/72, tried again for 0.5.0.** Three workers of 256 MiB stored and counted each of the three documents, and then two copies of each at once. No log had an error. Its cause is unproven, so it stays in the known issues.

@@ -146,6 +146,13 @@ class CsvHeadingTest {
   }
 
   @Test
+  @ExpectedToFail("clients12/04: each of these rows has the sum of those above it")
+  void aCategoryMayHappenToHaveTheSums() {
+    String ages = "sex,age\nMale,0\nTotal,0\nMale,1\nTotal,1\n";
+    assertThat(Converted.of(CSV, false, ages).outcome()).doesNotStartWith("!");
+  }
+
+  @Test
   void aTotalOfZerosHidesNoLaterOne() {
     String months = "m,k,n/1,a,0/1,b,0/1,Total,0/2,a,0/2,b,0/2,Total,0/3,a,50/3,b,70/3,Total,120";
     assertThat(Converted.of(CSV, false, months.replace('/', '\n')).outcome())

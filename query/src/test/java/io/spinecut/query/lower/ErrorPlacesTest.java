@@ -1,5 +1,6 @@
 package io.spinecut.query.lower;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.spinecut.formats.Format;
@@ -8,7 +9,7 @@ import io.spinecut.formats.LocalIngest;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Which node an error names. */
+/** Whether an error is raised, and which node it names. */
 class ErrorPlacesTest {
   @Test
   @ExpectedToFail(
@@ -19,5 +20,34 @@ class ErrorPlacesTest {
     String query =
         "for $n in /*/* return data(($n/*, $n/..)/(if (w = 1) then * else if (.) then . else 'x'))";
     assertThatThrownBy(() -> Answers.run(query, record)).hasMessageContaining("position 1 ");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "errors/02: a later where drops the pair first",
+      withExceptions = AssertionError.class)
+  void aJoinsEarlierWhereFailsFirst() {
+    String tables =
+        """
+        {"a":[{"k":"","v":"x","n":1,"s":"y"}],"b":[{"k":"","n":1,"s":"y"}]}
+        """;
+    var document = LocalIngest.inMemory(tables, IngestOptions.of(Format.JSON));
+    String query =
+        """
+        sum(for $a in /json/a/_, $b in /json/b/_ where $a/k = $b/k and ($a/v > 2 or $b/s = 'x')
+            let $y := $b/v + 0 where $a/n = $y return $b/v + 0)
+        """;
+    assertThatThrownBy(() -> Answers.run(query, document)).hasMessageContaining("'x'");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "errors/02: it is refused once the matches have several parents",
+      withExceptions = AssertionError.class)
+  void aPositionAfterALookUpCountsWithinEachParent() {
+    String tables = "{\"a\":[{\"s\":\"x\"}],\"b\":[{\"s\":\"x\"}]}";
+    var document = LocalIngest.inMemory(tables, IngestOptions.of(Format.JSON));
+    String query = "for $a in /json/a/_ let $b := //_[s][k = $a/k][1] return [$a/s, $b/s]";
+    assertThatCode(() -> Answers.run(query, document)).doesNotThrowAnyException();
   }
 }
