@@ -127,3 +127,5 @@ record12 changed its inherited judges for 16 alarms. Fourteen were documented be
 - *Seen:* amounts under a name such as `revenue_new_version` sort by their parts. A string that `--into` renames can pass for an amount. A later file with the first one's heading can be refused as a row.
 - *Seen:* `distinct-values` keeps one instant from XML and from JSON as two. `2024/01/05 10:00:00+02` sorts as text across zones.
 - A healer that regains its lease trusts its old memory of silent disks. An accepted loss can bring back the records of backups whose files were freed. A jump of the clock just after a start may pass for an outage.
+
+The last runs, on bf1caa56, are in [the promises](../docs/reference/promises.md#the-latest-check). They were short. The longest of this release is still that on 5bd58ead, with `--minutes 32 --seed 90127`: it passed with 56 faults, 21,694 answers, 626 exports and 752 ingests.

@@ -9,3 +9,6 @@
 **Cost.** The refusal takes 10 s, the time for a worker to restart.
 
 **Test.** `RestoredCatalogTest.anAppendToAVersionWhoseFilesAreGoneIsRefused`.
+
+**The finder's script can no longer tell.** It waits for the deletion of a segment that a backup now keeps. A first replacement removed the whole document, and a reviewing model found that too easy.
+The form that it proposed removes the old versions by number, and demands that the restored version's own segment survives. That holds on bf1caa56, but wasn't run on 0.4.0.
