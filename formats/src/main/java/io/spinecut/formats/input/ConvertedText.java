@@ -3,11 +3,13 @@ package io.spinecut.formats.input;
 import io.spinecut.formats.source.BulkInputStream;
 import io.spinecut.formats.source.Compression;
 import io.spinecut.formats.source.ValueBuffer;
+import io.spinecut.tree.ColumnType;
 import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,11 @@ public final class ConvertedText extends BulkInputStream {
   /** So far. It is complete once the text has been read to its end. */
   public SkippedLines skipped() {
     return badLines.report().with(columns);
+  }
+
+  /** Those of a table, in the order of its columns, once any of the text has been read. */
+  public Map<String, ColumnType> columnTypes() {
+    return reading.types();
   }
 
   /** Gives an error in the text its source's name and line. Any other comes back as it is. */
