@@ -81,7 +81,7 @@ A worker was killed during each of four of these joins, and all gave the same an
 
 - **Semi-joins by key.** We expected `count(X[k = /Y/k])` to gain from counting both sides by key, with no answers sent back and no second run of the tasks. In CPU ms, by key against today's asking: 324 and 310 on the events, 102 and 122 with all ids of
   a forum, and 56 and 18 with a small set. So semi-joins still use `Grouping.contains`, and `Asking` stays, since outer joins need it too. That was in one process; with a network, by key may yet win on large sets.
-- `median($c/t - $p/t)` after `group by`, as a user wrote it, is an error in XQuery. The parser now reads it for each pair (`ArithmeticOnPairs`), only after a join, where no earlier query could have meant otherwise.
+- `median($c/t - $p/t)` after `group by`, as a user wrote it, is an error in XQuery. We read it for each pair after a join, thinking that it could mean nothing else. That was [withdrawn](bugs/joins-a-weighted-mean-took-each-weight-once.md): a sum beside it still took each node once.
 - The sample of hot keys asked for a tile where a side was known to be empty. The random joins found that at once.
 - A path from the matches, such as `$b//c`, was refused as ambiguous, because a look-up didn't say that its targets lie apart. `SetsTest` found it, and the random joins now have it.
 

@@ -15,3 +15,5 @@
 Taking each distinct combination of the operands' nodes once was considered, since it would agree with the standard wherever that answers. In a join of three it drops the orders that share a user and a product, so the pairs are the tuples that `count($a)` counts.
 
 The first fix left all arithmetic on one side to the standard. A model testing it found that `sum($price * $qty)` by country then failed, though each order has one user (answers9/09). Such a group now goes over its pairs.
+
+All of this was later [deleted](joins-a-weighted-mean-took-each-weight-once.md#the-last-fix-delete-the-guess).

@@ -21,5 +21,23 @@ That was a longer list of spellings, and a model testing it found nine more (que
 
 **Tests.** `joins.json.xq`, and `of-group` in `joins.grammar`.
 
-**Still open** (queries12/10). Three fixes that read the query's text leave sums that meet only inside a declared function, or as `sum(…) * (1 div sum(…))`, and a divisor that reaches the weights by another path, such as `$u//weight` or a `let` after the `group by`. `OpenBugsTest` has the first, expected to fail.
-One fix is left to try: mark a sum over pairs and a sum over a join's nodes as values, and refuse a quotient of the two where the join repeats a node.
+## The last fix: delete the guess
+
+Three fixes that read the query's text left sums that meet only inside a declared function, or as `sum(…) * (1 div sum(…))`, and a divisor that reaches the weights by another path (queries12/10).
+Worse, `[sum(p*w), sum(w), sum(p*w) div sum(w)]` gave 40, 2 and 10: one expression had two values in one row.
+
+| Option | Verdict |
+|---|---|
+| A longer list of spellings | Tried three times. Each tester found more |
+| Mark sums over pairs and over nodes as values, and refuse their quotient | Not tried. It follows values through functions, but a client can still divide two columns |
+| Delete `WeightedMeans` alone | The usual spelling would be silently wrong again |
+| Delete `ArithmeticOnPairs` too | **Taken.** The product fails as in the standard, and the message binds both the product and the weight by `let` |
+
+So the wrong guess was the first one: that giving a meaning to what the standard refuses can do no harm. It made the half of a formula work whose error would have warned of the other half.
+
+With them went `Sides`, `EachPair` and the evaluator's `Pairs`, about 1,000 lines. The spellings that Saxon couldn't answer are now ones that it can.
+
+**Cost.** Such queries get `MORE_THAN_ONE`. A `let` before the `group by` is evaluated for groups that a later `where` drops, so a guard has to move before it.
+Where a group's pairs all have the same two nodes, as in some joins of three, the standard has an answer, and takes the product once.
+
+**Tests.** `PlansTest.arithmeticOnAGroupIsToldToBindEachPairsValues` runs the message's own rewrite. Also `joins.json.xq`, `joins.grammar` and `spellings.txt`.

@@ -21,4 +21,4 @@ Rewriting every query was considered, but a value that waits for a condition can
 A model testing this found that guards inside a `where`, another `let` or a call were missed (language10/01); they now count.
 A `let` doesn't move into a loop, which could be quadratic, nor in a query with `random()`. The manual states the rule.
 
-**Tests.** `composed.xml.xq` in `ExamplesTest`, and the rule `with-nan` in `composed.grammar`. `OpenBugsTest` has the `let` and the sort.
+**Tests.** `composed.xml.xq` in `ExamplesTest`, and the rule `with-nan` in `composed.grammar`. `UnneededErrorsTest` has the `let` and the sort.

@@ -15,4 +15,4 @@ A weighted mean had to look through that condition, or the second run would have
 
 **Cost.** Only a query that has failed is rewritten. One with a `let` in a loop now takes that second run to fail too. If the conditions or the copies put it past the limits, it is rewritten without them.
 
-**Tests.** `OpenBugsTest`, and `guarded` and `of-sorted` in `loops.grammar`. More cases of those showed that the evaluator lacked `exactly-one`.
+**Tests.** `UnneededErrorsTest`, and `guarded` and `of-sorted` in `loops.grammar`. More cases of those showed that the evaluator lacked `exactly-one`.

@@ -45,15 +45,6 @@ public final class LetGuards {
     return new Clause.Let(at, let.variable(), new Expr.If(at, condition, let.value(), nothing));
   }
 
-  /** What a variable stands for wherever it is read. */
-  public static Expr valueOf(Clause.Let let) {
-    return let.value() instanceof Expr.If(_, Expr.Flwor condition, Expr value, _)
-            && let.variable().contains(" ")
-            && condition.clauses().getFirst().binds().equals(let.binds())
-        ? value
-        : let.value();
-  }
-
   private static boolean mayFail(Expr part) {
     return switch (part) {
       case Expr.NumberLiteral _, Expr.StringLiteral _, Expr.LongList _, Expr.Parameter _ -> false;

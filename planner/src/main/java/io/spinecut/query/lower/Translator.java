@@ -34,7 +34,6 @@ import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Items;
 import io.spinecut.query.lower.value.Words;
 import io.spinecut.query.physical.Constant;
-import io.spinecut.query.rewrite.ArithmeticOnPairs;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -377,9 +376,6 @@ final class Translator implements Translation {
         return indexing.noteCopy(once, context.adopt(once, owner.focus()));
       }
       var _ = context.compilation().withdrawChecks(checks);
-    }
-    if (call.name().equals(ArithmeticOnPairs.FUNCTION)) {
-      return EachPair.of(this, context, call);
     }
     if (call.name().equals(TextChildren.FUNCTION)) {
       return TextChildren.of(context, translate(context, call.arguments().getFirst()));

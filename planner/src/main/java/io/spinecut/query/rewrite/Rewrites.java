@@ -29,7 +29,7 @@ public final class Rewrites {
   public static Program apply(Program plan, Arguments.Pointer pointer) {
     Program paired = plan.map(body -> Correlations.apply(body, pointer));
     Program drawn = new RandomCalls(plan, pointer).bind(RandomCallers.apply(plan, paired));
-    return RootsOfItems.apply(drawn).map(ArithmeticOnPairs::apply).map(Rewrites::rewrite);
+    return RootsOfItems.apply(drawn).map(Rewrites::rewrite);
   }
 
   private static Expr rewrite(Expr expr) {

@@ -102,7 +102,7 @@ class JoinsTest {
     assertThat(
             Answers.of(
                 join
-                    + "group by $k := $b/id return [$k, count($a), sum($b/id), max($a/id - $b/id)]",
+                    + "let $gap := $a/id - $b/id group by $k := $b/id return [$k, count($a), sum($b/id), max($gap)]",
                 POSTS))
         .isEqualTo("0, 50000, 0, 99998; 1, 1, 1, 0; 2, 50000, 2, 99996");
     assertThat(Answers.of("(" + join + "return [$a/id, $b/id])[50001]", POSTS))

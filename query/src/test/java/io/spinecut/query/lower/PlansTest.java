@@ -224,6 +224,28 @@ class PlansTest {
             """);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum($a/price * $b/weight) div sum($b/weight)",
+        "sum($a/price * $b/weight) * (1 div sum($b/weight))",
+        "median(abs($a/price) - number($b/weight))",
+        "sum(-$a/price)",
+        "sum(($a/price, 0)[. > 0] * 2)"
+      })
+  void arithmeticOnAGroupIsToldToBindEachPairsValues(String result) {
+    var shop =
+        xml(
+            "<r><o u='a'><price>10</price></o><o u='a'><price>30</price></o><o u='b'><price>4</price></o>"
+                + "<u id='a'><weight>2</weight></u><u id='b'><weight>1</weight></u></r>");
+    String join = "for $a in //o, $b in //u where $a/@u = $b/@id ";
+    String rewrite =
+        "let $x := $a/price * $b/weight, $w := $b/weight group by ... return sum($x) div sum($w)";
+    assertThatThrownBy(() -> Answers.run(join + "group by $all := 1 return " + result, shop))
+        .hasMessageContaining(rewrite);
+    assertThat(Answers.of(join + rewrite.replace("...", "$all := 1"), shop)).isEqualTo("16.8");
+  }
+
   @Test
   void aRefusalSaysWhyAndWhatToWrite() {
     assertThatThrownBy(() -> Query.parse("//a[.//@id = ancestor::a/@id]"))

@@ -185,10 +185,7 @@ public final class Evaluator {
       case Expr.Range range -> range(range, scope);
       case Expr.Call call -> call(call, scope);
       case Expr.Arithmetic sum ->
-          arithmetic(
-              sum.operator(),
-              value(sum.left(), scope),
-              value(Pairs.rightOperand(sum, scope), scope));
+          arithmetic(sum.operator(), value(sum.left(), scope), value(sum.right(), scope));
       case Expr.Negation minus ->
           arithmetic(
               Expr.Operator.SUBTRACT, List.of(BigDecimal.ZERO), value(minus.operand(), scope));
@@ -331,8 +328,7 @@ public final class Evaluator {
           List.of(new Functions(values(written, scope), scope).analyze(() -> analyzedNodes++));
       default -> {
         List<List<Object>> arguments = new ArrayList<>();
-        Pairs.argument(this, call, scope).ifPresent(arguments::add);
-        for (int at = arguments.size(); at < written.size(); at++) {
+        for (int at = 0; at < written.size(); at++) {
           arguments.add(value(written.get(at), scope, Order.SEEN.ofOperand(call, at)));
         }
         yield builtIn(call, arguments, scope);

@@ -1,7 +1,5 @@
 package io.spinecut.reference.evaluator;
 
-import io.spinecut.query.logical.Expr;
-import io.spinecut.query.logical.Exprs;
 import io.spinecut.reference.evaluator.Mentions.Order;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.EnumMap;
@@ -9,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +19,8 @@ record Scope(
     int position,
     int size,
     Map<String, Binding> variables,
-    Map<String, Pairs.Gathered> gathered,
     List<Object> inHand) {
-  static final Scope EMPTY = new Scope(null, 0, 0, Map.of(), Map.of(), List.of());
+  static final Scope EMPTY = new Scope(null, 0, 0, Map.of(), List.of());
 
   /** A variable's value, which may be computed only when it is read. */
   interface Binding {
@@ -41,24 +37,6 @@ record Scope(
     }
   }
 
-  /** That of a {@code let}. */
-  record Defined(Expr expr, Scope scope, Binding value) implements Binding {
-    @Override
-    public List<Object> read(Order order) {
-      return value.read(order);
-    }
-  }
-
-  /** What a variable was bound to, if that means the same here. */
-  Optional<Expr> definition(String name) {
-    return variables.get(name) instanceof Defined(Expr expr, Scope there, _)
-            && !Exprs.usesContextItem(expr)
-            && Exprs.variables(expr).stream()
-                .allMatch(it -> variables.get(it) == there.variables.get(it))
-        ? Optional.of(expr)
-        : Optional.empty();
-  }
-
   Object item() {
     if (focus == null) {
       throw SpinecutException.invalid("NO_CONTEXT", "there is no context item here");
@@ -68,7 +46,7 @@ record Scope(
 
   Scope at(List<?> items, int index) {
     return new Scope(
-        items.get(index), index + 1, items.size(), variables, gathered, List.of(items.get(index)));
+        items.get(index), index + 1, items.size(), variables, List.of(items.get(index)));
   }
 
   Scope with(String name, List<Object> value) {
@@ -78,17 +56,7 @@ record Scope(
   Scope with(String name, Binding value) {
     Map<String, Binding> extended = new HashMap<>(variables);
     extended.put(name, value);
-    Scope bound = new Scope(focus, position, size, extended, gathered, inHand);
-    return gathered.containsKey(name) ? bound.gathering(name, null) : bound;
-  }
-
-  /**
-   * The same, knowing the tuples from which {@code group by} has gathered a variable, if it has.
-   */
-  Scope gathering(String name, Pairs.@Nullable Gathered tuples) {
-    Map<String, Pairs.Gathered> all = new HashMap<>(gathered);
-    all.compute(name, (_, _) -> tuples);
-    return new Scope(focus, position, size, variables, all, inHand);
+    return new Scope(focus, position, size, extended, inHand);
   }
 
   List<Object> variable(String name) {
@@ -113,6 +81,6 @@ record Scope(
   }
 
   Scope holding(List<Object> items) {
-    return new Scope(focus, position, size, variables, gathered, items);
+    return new Scope(focus, position, size, variables, items);
   }
 }

@@ -22,7 +22,6 @@ import java.util.stream.Stream;
 final class Tuples {
   private final Evaluator evaluator;
   private final Set<String> bound = new HashSet<>();
-  private final Pairs.Lineages lineages = new Pairs.Lineages();
   private List<Scope> tuples;
   private boolean hasLooped;
 
@@ -57,7 +56,6 @@ final class Tuples {
             case Clause.GroupBy group -> group(group.variables());
             case Clause.OrderBy sort -> sorted(sort.keys());
           };
-      lineages.note(clause);
       hasLooped |= clause instanceof Clause.For;
     }
     return tuples.stream()
@@ -75,7 +73,7 @@ final class Tuples {
     if (evaluator.isStrict) {
       var _ = value.read(Order.SEEN);
     }
-    return tuple.with(let.variable(), new Scope.Defined(let.value(), tuple, value));
+    return tuple.with(let.variable(), value);
   }
 
   private Stream<Scope> expand(Clause.For each, Scope tuple, Order order) {
@@ -124,7 +122,7 @@ final class Tuples {
                     name,
                     Values.distinct(
                         evaluator.strings.toBeMerged(Values.atomize(all.read(Order.SEEN)))))
-                : tuple.with(name, all).gathering(name, lineages.gather(name, members));
+                : tuple.with(name, all);
       }
       merged.add(tuple);
     }

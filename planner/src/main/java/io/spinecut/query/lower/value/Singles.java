@@ -26,6 +26,12 @@ import java.util.stream.Stream;
 
 /** Takes the only item of a sequence, and fails the query where there are more. */
 public final class Singles {
+  /** It binds the weight too, since a path from a group has each node once, not once a pair. */
+  private static final String AFTER_GROUPING =
+      "after 'group by', a variable has the items of its whole group. Aggregate them, take one with [1], or bind"
+          + " each member's values before it, a weight too: let $x := $a/price * $b/weight, $w := $b/weight"
+          + " group by ... return sum($x) div sum($w)";
+
   private Singles() {}
 
   /** For an operator that gives nothing if either operand is empty, however many the other has. */
@@ -70,7 +76,17 @@ public final class Singles {
     context.check(
         several(context, value),
         "MORE_THAN_ONE",
-        "expected at most one item but found more: take one with [1], or aggregate them");
+        "expected at most one item but found more: "
+            + (isOfGroup(value) ? AFTER_GROUPING : "take one with [1], or aggregate them"));
+  }
+
+  private static boolean isOfGroup(Value value) {
+    return switch (value) {
+      case Members members -> !members.single();
+      case Items items -> items.items().stream().anyMatch(Singles::isOfGroup);
+      case Arranged arranged -> isOfGroup(arranged.items());
+      default -> false;
+    };
   }
 
   /** The atomized value of the only item, failing the query where there are more. */

@@ -8,26 +8,9 @@ import io.spinecut.formats.LocalIngest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Errors in values that nothing needs, and what is still wrong in the language. */
-class OpenBugsTest {
-  @Test
-  @ExpectedToFail("queries12/10: sums that meet only in a function aren't known as a weighted mean")
-  void aWeightedMeanMayBeDividedInAFunction() {
-    var shop =
-        LocalIngest.inMemory(
-            "<r><o u='1' p='10'/><o u='1' p='10'/><u id='1' w='2'/></r>",
-            IngestOptions.of(Format.XML));
-    String query =
-        """
-        declare function local:ratio($a, $b) { $a div $b };
-        for $o in //o, $u in //u where $o/@u = $u/@id group by $k := $u/@id
-        return local:ratio(sum($o/@p * $u/@w), sum($u/@w))\
-        """;
-    assertThat(Answers.of(query, shop)).isEqualTo("10");
-  }
-
+/** Errors in values that nothing needs. */
+class UnneededErrorsTest {
   @Test
   void aLetRaisesNoErrorWhereItIsNotUsed() {
     String query = "count(for $p in //p let $r := 1 div count($p/x) where $p/x return $r)";
