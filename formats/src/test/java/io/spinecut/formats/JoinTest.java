@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.formats.input.InputFormat;
 import io.spinecut.formats.input.Reading;
+import io.spinecut.formats.input.TableOptions;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,7 @@ class JoinTest {
         XML,
         "<!--a--><r v='1'><a/>x<b/>y</r><?z?>",
         "<?xml version='1.0'?><!--a--><r v='1'><a/>x</r><?z?>\n",
-        "\ufeff<!DOCTYPE r><r v='>' />",
+        "\ufeff<!DOCTYPE r><r v=\"1\" />",
         "<r\n><b/>y</r ><!-- </r> --><?p <q?>");
     assertJoins(XML, "<r a='1'><r/></r>", "<r a='1'/>", "<r></r>", "<r><r/></r>");
     assertJoins(XML, "<r>]]&gt;<a/><a/></r>", "<r>]]</r>", "<r>><a/></r>", "<r><a/></r>");
@@ -77,9 +78,30 @@ class JoinTest {
           .startsWith("!DIFFERENT_ROOTS f2: ");
     }
     assertJoins(
-        XML, "<r xml:lang='de'>ab</r>", "<r xml:lang='de'>a</r>", "<r n='2' xml:lang=\"de\">b</r>");
+        XML, "<r xml:lang='de'>ab</r>", "<r xml:lang='de'>a</r>", "<r xml:lang=\"de\">b</r>");
     String withEntity = "<!DOCTYPE r [<!ENTITY e 'x'>]><r>&e;</r>";
     assertJoins(XML, "<r>xx</r>", withEntity, withEntity);
+  }
+
+  @Test
+  void aLaterRootLosesNoAttributeUnasked() {
+    String first = "<r day='1' v='>'>a</r>";
+    assertJoins(XML, "<r day='1' v='>'>ab</r>", first, "<r v='>' day='1'>b</r>", "<r/>");
+    for (String later : List.of("<r day='2'>b</r>", "<r v='>' é=''>b</r>")) {
+      assertThat(Converted.of(XML, false, first, later).outcome())
+          .matches("!DIFFERENT_ROOTS f2: .*'(day|é)'.*--drop-root-attributes");
+      assertThat(dropping(first, later))
+          .isEqualTo(Converted.plain(Format.XML, first.replace("a<", "ab<")));
+    }
+    assertThat(dropping(first, "<r xml:lang='de'>b</r>")).contains("lose its xml:lang");
+  }
+
+  private static String dropping(String first, String later) {
+    return Converted.of(
+            new Reading(XML, false, TableOptions.NONE, true),
+            first.getBytes(UTF_8),
+            later.getBytes(UTF_8))
+        .outcome();
   }
 
   /** Each byte is deleted, or is the last. No neighbour may make up for that, or get the blame. */

@@ -63,7 +63,7 @@ public final class ConvertedText extends BulkInputStream {
     this.budget = budget;
     this.heap = heap;
     badLines = new BadLines(reading.skipBadLines());
-    joiner = new Joiner(reading.stored(), dtd, heap);
+    joiner = new Joiner(reading, dtd, heap);
   }
 
   /** So far. It is complete once the text has been read to its end. */

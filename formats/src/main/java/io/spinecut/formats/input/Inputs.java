@@ -1,5 +1,6 @@
 package io.spinecut.formats.input;
 
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -23,6 +24,26 @@ public interface Inputs {
 
   /** Opens the next, or gives null. The caller closes each before it asks for another. */
   @Nullable Input next() throws IOException;
+
+  /** The same, which run an action whenever some of their bytes have been read. */
+  default Inputs afterEachRead(Runnable action) {
+    return () -> {
+      Input next = next();
+      if (next == null) {
+        return null;
+      }
+      var watched =
+          new FilterInputStream(next.bytes) {
+            @Override
+            public int read(byte[] into, int offset, int length) throws IOException {
+              int count = in.read(into, offset, length);
+              action.run();
+              return count;
+            }
+          };
+      return new Input(next.name, watched, next.file);
+    };
+  }
 
   static Inputs of(Input... inputs) {
     Iterator<Input> rest = List.of(inputs).iterator();

@@ -16,7 +16,7 @@ import io.spinecut.formats.source.SourceSlice;
 import io.spinecut.formats.source.Utf8;
 import io.spinecut.formats.source.ValueBuffer;
 import io.spinecut.formats.source.Wire;
-import io.spinecut.tree.InheritedAttributes;
+import io.spinecut.tree.RootAttributes;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -43,6 +43,7 @@ final class Joiner {
   private record Wrapper(Root root, byte[] dtd) {}
 
   private final Format format;
+  private final boolean dropsRootAttributes;
   private final byte @Nullable [] externalDtd;
   private final LongConsumer heap;
 
@@ -53,8 +54,9 @@ final class Joiner {
   private long offset;
   private long line = 1;
 
-  Joiner(Format format, byte @Nullable [] externalDtd, LongConsumer heap) {
-    this.format = format;
+  Joiner(Reading reading, byte @Nullable [] externalDtd, LongConsumer heap) {
+    format = reading.stored();
+    dropsRootAttributes = reading.dropRootAttributes();
     this.externalDtd = externalDtd;
     this.heap = heap;
   }
@@ -169,7 +171,7 @@ final class Joiner {
       drop(found.end());
     }
 
-    private static void requireAlike(Wrapper first, Wrapper other) {
+    private void requireAlike(Wrapper first, Wrapper other) {
       String difference;
       if (!first.root.opener().equals(other.root.opener())) {
         difference =
@@ -179,8 +181,11 @@ final class Joiner {
       } else if (!Arrays.equals(first.dtd, other.dtd)) {
         difference = "its DTD declares other entities or attributes than the first source's";
       } else {
-        InheritedAttributes.requireKept(
-            other.root.inherited(), name -> first.root.inherited().getOrDefault(name, ""));
+        RootAttributes.requireInherited(
+            other.root.attributes(), name -> first.root.attributes().getOrDefault(name, ""));
+        if (!dropsRootAttributes) {
+          RootAttributes.requireKept(other.root.attributes(), first.root.attributes());
+        }
         return;
       }
       throw SpinecutException.invalid("DIFFERENT_ROOTS", difference);

@@ -9,9 +9,9 @@ import io.spinecut.formats.source.Bytes;
 import io.spinecut.formats.source.Malformed;
 import io.spinecut.formats.source.Utf8;
 import io.spinecut.formats.xml.XmlHeader;
-import io.spinecut.tree.InheritedAttributes;
 import io.spinecut.tree.bits.Characters;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name as a message shows it, and the same just if the roots are alike
  * @param opener the element's name as bytes of ISO-8859-1, or the bracket
- * @param inherited its {@link InheritedAttributes}, as they are written
+ * @param attributes with their values as they are written
  * @param end where its start tag or bracket ends
  * @param isEmptyTag whether that tag is its end too
  */
@@ -30,7 +30,7 @@ record Root(
     String name,
     String opener,
     Map<String, String> namespaces,
-    Map<String, String> inherited,
+    Map<String, String> attributes,
     int end,
     boolean isEmptyTag) {
   private static final Pattern START = Pattern.compile("<([^\\s<>/!?]++)");
@@ -54,20 +54,24 @@ record Root(
     }
     String opener = tag.group(1);
     Map<String, String> namespaces = new HashMap<>();
-    Map<String, String> inherited = new HashMap<>();
+    Map<String, String> attributes = new LinkedHashMap<>();
     int end = tag.end();
     for (; tag.usePattern(ATTRIBUTE).region(end, limit - at).lookingAt(); end = tag.end()) {
       String value = tag.group(2).substring(1, tag.group(2).length() - 1);
       if (tag.group(1).equals("xmlns") || tag.group(1).startsWith("xmlns:")) {
         namespaces.put(tag.group(1), value);
-      } else if (InheritedAttributes.NAMES.contains(tag.group(1))) {
-        inherited.put(tag.group(1), value);
+      } else {
+        attributes.put(decoded(tag.group(1)), value);
       }
     }
-    String name = "<" + Malformed.quote(new String(opener.getBytes(ISO_8859_1), UTF_8)) + ">";
+    String name = "<" + Malformed.quote(decoded(opener)) + ">";
     return tag.usePattern(CLOSE).lookingAt()
-        ? new Root(name, opener, namespaces, inherited, at + tag.end(), !tag.group(1).isEmpty())
+        ? new Root(name, opener, namespaces, attributes, at + tag.end(), !tag.group(1).isEmpty())
         : null;
+  }
+
+  private static String decoded(String bytes) {
+    return new String(bytes.getBytes(ISO_8859_1), UTF_8);
   }
 
   boolean isElement() {

@@ -1,13 +1,16 @@
 package io.spinecut.formats.input;
 
 import io.spinecut.formats.source.Wire;
+import io.spinecut.tree.ColumnType;
 import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -15,9 +18,11 @@ import java.util.stream.Stream;
  *
  * @param first where the first {@link #LISTED} start
  * @param cause what is wrong with the very first
- * @param columns what the rows of CSV that were kept have shown. The manifest keeps that
+ * @param columns the names in the headings of CSV, and Parquet's durations. The manifest keeps them
+ * @param types those that the conversion gave columns, which an append compares with its base's
  */
-public record SkippedLines(long count, List<Line> first, String cause, CsvColumns columns) {
+public record SkippedLines(
+    long count, List<Line> first, String cause, CsvColumns columns, Map<String, ColumnType> types) {
   public static final int LISTED = 100;
   public static final SkippedLines NONE = new SkippedLines(0, List.of(), "");
 
@@ -43,11 +48,18 @@ public record SkippedLines(long count, List<Line> first, String cause, CsvColumn
   }
 
   public SkippedLines(long count, List<Line> first, String cause) {
-    this(count, first, cause, CsvColumns.NONE);
+    this(count, first, cause, CsvColumns.NONE, Map.of());
   }
 
   public SkippedLines with(CsvColumns found) {
-    return new SkippedLines(count, first, cause, found);
+    return new SkippedLines(count, first, cause, found, types);
+  }
+
+  public SkippedLines withTypes(Map<String, ColumnType> given) {
+    Map<String, CsvColumns.Content> cells = new HashMap<>();
+    given.forEach(
+        (name, type) -> cells.put(name, new CsvColumns.Content(false, type != ColumnType.STRING)));
+    return new SkippedLines(count, first, cause, columns.plus(new CsvColumns(cells)), given);
   }
 
   /** With those of later sources. It throws if they spell a column's name in another way. */
@@ -60,7 +72,8 @@ public record SkippedLines(long count, List<Line> first, String cause, CsvColumn
         count + later.count,
         Stream.concat(first.stream(), later.first.stream()).toList(),
         count > 0 ? cause : later.cause,
-        columns.plus(later.columns));
+        columns.plus(later.columns),
+        types);
   }
 
   void write(DataOutput out) throws IOException {
