@@ -523,7 +523,9 @@ public final class Parser {
         }
       }
       throw tokens.at("namespace")
-          ? tokens.unsupported("there is no namespace axis: names match as written in the file")
+          ? tokens.unsupported(
+              "there is no namespace axis: names match as written in the file,"
+                  + " and a key with two colons as *[name() = 'namespace::key']")
           : tokens.expected("an axis such as child, descendant or ancestor");
     }
     if (tokens.at("map", "{") || tokens.at("array", "{") || tokens.at("function", "(")) {

@@ -56,7 +56,10 @@ final class Slips {
     if (at >= 4 && tokens.get(at - 4).is("group") && tokens.get(at - 2).is("$") && found.is("/")) {
       return Optional.of("name the key, as in group by $key := $p/year");
     }
-
+    Optional<String> key = keyWithColons(tokens, isColon(found) ? at - 1 : at);
+    if (key.isPresent()) {
+      return key.map("for a key with such colons, write *[name() = '%s']"::formatted);
+    }
     if (found.kind() == Token.Kind.SYMBOL) {
       return Optional.ofNullable(PAIRS.get(before.text() + found.text()));
     }
@@ -72,5 +75,26 @@ final class Slips {
         .or(() ->
             Optional.of("for a name with a space, write *[name() = 'a key']")
                 .filter(_ -> twoNames));
+  }
+
+  /** The text of the names, numbers and colons from a name on, if a colon comes right after it. */
+  private static Optional<String> keyWithColons(List<Token> tokens, int first) {
+    if (first < 0 || tokens.get(first).kind() != Token.Kind.NAME) {
+      return Optional.empty();
+    }
+    StringBuilder key = new StringBuilder();
+    for (Token token : tokens.subList(first, tokens.size())) {
+      boolean isPart =
+          isColon(token) || token.kind() == Token.Kind.NAME || token.kind() == Token.Kind.NUMBER;
+      if (!isPart || token.position() != tokens.get(first).position() + key.length()) {
+        break;
+      }
+      key.append(token.text());
+    }
+    return Optional.of(key.toString()).filter(it -> it.startsWith(tokens.get(first).text() + ":"));
+  }
+
+  private static boolean isColon(Token token) {
+    return token.is(":") || token.is("::");
   }
 }

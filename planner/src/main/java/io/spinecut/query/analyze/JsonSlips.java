@@ -216,6 +216,10 @@ final class JsonSlips {
 
   private void checkStep(Expr.Step step, String parent) {
     int position = step.position();
+    Matcher word = matcherAt(FIRST_WORD, position);
+    if (word.lookingAt() && word.group().contains("::") && step.test().name() != null) {
+      checkKey(position, word.group(), "an axis", "; for the axis, put a space after ::");
+    }
     if (plainName(step.test(), NodeKind.ATTRIBUTE).orElse(null) instanceof String name) {
       checkKey(position, "@" + name, "an attribute", "");
       refuse(
