@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The places where a query would pass over the items of a JSON array, if a member that it names
  * turned out to be one: a position on that member, and a named child step from it. A named step
- * from its items would likewise pass over the member, if that were an object. They follow from the
+ * from its items would likewise pass over the member, if that were an object, and over the items'
+ * own items, if they were arrays. They follow from the
  * query alone. Whether it reaches such an array is only seen while it runs.
  */
 public final class ArrayUses {
@@ -32,6 +33,9 @@ public final class ArrayUses {
    * anywhere.
    */
   public static final int MOST_NESTED = 4;
+
+  /** The level of nodes among which an item's own items may be too, as they are in a search. */
+  private static final int ANY_LEVEL = -1;
 
   private static final Set<String> BY_POSITION = Set.of("head", "tail", "subsequence");
   private static final Set<String> GIVING_ONE = Set.of("head", "exactly-one", "zero-or-one");
@@ -66,14 +70,15 @@ public final class ArrayUses {
    * @param arrays the names of the members whose items they may be
    * @param itemSteps the places of the steps named _ that lead from those members to them
    * @param trail the same number for paths that are written alike, but for a last step to items
+   * @param level how many steps to items the path ends in, or {@link #ANY_LEVEL}
    */
   private record Origin(
-      Set<String> members, Set<String> arrays, Set<Integer> itemSteps, Extent extent, int trail) {
-    static final Origin ONE = new Origin(Set.of(), Set.of(), Set.of(), Extent.ONE, 0);
+      Set<String> members, Set<String> arrays, Set<Integer> itemSteps, Extent extent, int trail, int level) {
+    static final Origin ONE = new Origin(Set.of(), Set.of(), Set.of(), Extent.ONE, 0, 0);
     static final Origin ANY = ONE.as(Extent.ANY);
 
     Origin as(Extent other) {
-      return new Origin(members, arrays, itemSteps, other, trail);
+      return new Origin(members, arrays, itemSteps, other, trail, level);
     }
 
     Origin or(Origin other) {
@@ -82,7 +87,13 @@ public final class ArrayUses {
           union(arrays, other.arrays),
           Stream.concat(itemSteps.stream(), other.itemSteps.stream()).collect(Collectors.toSet()),
           extent == other.extent ? extent : Extent.ANY,
-          trail == other.trail ? trail : 0);
+          trail == other.trail ? trail : 0,
+          level == other.level || other.level == 0 ? level : level == 0 ? other.level : ANY_LEVEL);
+    }
+
+    /** The names of those that a named step from them would pass over, if they were arrays. */
+    Set<String> passedOver() {
+      return level > 0 && members.equals(Set.of(ITEM)) ? members : without(named(this), arrays);
     }
   }
 
@@ -127,7 +138,7 @@ public final class ArrayUses {
           ? new Found(
               position,
               name,
-              without(members, other.from.arrays),
+              without(members, other.from.level > from.level ? other.from.arrays : without(other.from.arrays, Set.of(ITEM))),
               without(objects, other.from.members),
               from)
           : this;
@@ -173,7 +184,7 @@ public final class ArrayUses {
     return uses;
   }
 
-  /** Null unless the step goes from a named member to a named child. */
+  /** Null unless the step goes from a named member, or from items of one level, to a named child. */
   public @Nullable Descent descent(Expr.Step step) {
     return step.axis() == Axis.CHILD ? descents.get(step.position()) : null;
   }
@@ -250,7 +261,7 @@ public final class ArrayUses {
           shaped.put(trail(kept, predicate), kept.trail);
         }
         yield new Origin(
-            kept.members, kept.arrays, kept.itemSteps, kept.extent, trail(kept, predicate));
+            kept.members, kept.arrays, kept.itemSteps, kept.extent, trail(kept, predicate), kept.level);
       }
       case Expr.Call call -> call(call, scope);
       case Expr.Flwor flwor -> flwor(flwor, scope);
@@ -334,12 +345,13 @@ public final class ArrayUses {
     Set<String> names = namesOf(step);
     Set<String> members = without(names, Set.of(ITEM));
     boolean isChild = step.axis() == Axis.CHILD;
+    boolean searches = step.axis() == Axis.DESCENDANT || step.axis() == Axis.DESCENDANT_OR_SELF;
     for (String member : isChild ? members : Set.<String>of()) {
       steps.add(
           new Found(
               step.position(),
               member,
-              without(named(from), from.arrays),
+              from.passedOver(),
               without(from.arrays, union(from.members, Set.of(ITEM))),
               from));
     }
@@ -356,8 +368,15 @@ public final class ArrayUses {
                     from.members,
                     names.isEmpty() ? Set.of() : Set.of(step.position()),
                     extent,
-                    items(from, step))
-                : new Origin(names, Set.of(), Set.of(), extent, trail(from, step));
+                    items(from, step),
+                    from.level == ANY_LEVEL ? ANY_LEVEL : names.isEmpty() ? 0 : from.level + 1)
+                : new Origin(
+                    names,
+                    Set.of(),
+                    Set.of(),
+                    extent,
+                    trail(from, step),
+                    searches && members.isEmpty() ? ANY_LEVEL : 0);
     if (!step.predicates().isEmpty()
         && step.predicates().stream().allMatch(ArrayUses::testsShape)) {
       shaped.put(
@@ -367,7 +386,6 @@ public final class ArrayUses {
     for (Expr predicate : step.predicates()) {
       nodes = filter(nodes, predicate, scope);
     }
-    boolean searches = step.axis() == Axis.DESCENDANT || step.axis() == Axis.DESCENDANT_OR_SELF;
     return searches && nodes.extent == Extent.ANY ? nodes.as(Extent.PERHAPS_ONE) : nodes;
   }
 

@@ -30,6 +30,12 @@ import java.util.Set;
 final class ArrayChecks {
   private static final String CODE = "MISLEADING_PATH";
   private static final Labels ITEMS = Labels.named(NodeKind.ELEMENT, ArrayUses.ITEM);
+  private static final String MEMBER_IS_AN_ARRAY =
+      "%1$s can be an array, and this would miss the %2$s of its items: write %1$s//%2$s,"
+          + " or (%1$s | %1$s/_)/%2$s for only the member and its items";
+  private static final String ITEM_IS_AN_ARRAY =
+      "an item is itself an array, and this would miss the %2$s of its items: add a step /_, as in"
+          + " /json/_/_/%2$s for /json/_/%2$s, or write (_ | _/_) for the items of both levels";
 
   private final ArrayUses uses;
 
@@ -55,8 +61,7 @@ final class ArrayChecks {
             .check(
                 Mask.of(missed).and(inItemsOf(context, suspects)),
                 CODE,
-                ("%1$s can be an array, and this would miss the %2$s of its items: write %1$s//%2$s,"
-                        + " or (%1$s | %1$s/_)/%2$s for only the member and its items")
+                (suspects.equals(List.of(ArrayUses.ITEM)) ? ITEM_IS_AN_ARRAY : MEMBER_IS_AN_ARRAY)
                     .formatted(spelled(suspects), spelled(name)));
       }
     }

@@ -20,7 +20,7 @@ class DataModelTest {
       Outcome outcome =
           Evaluator.evaluate(
               fields[1], TreeReader.read(Files.readAllBytes(CASES.resolve(fields[0])), notation));
-      if (fields[2].startsWith("error: ") && fields[0].equals("lines.jsonl")) {
+      if (fields[2].startsWith("error: ") && fields[0].matches("(lines|pages)\\.jsonl")) {
         softly.assertThat(outcome.toString()).as(line).contains("MISLEADING_PATH");
       } else if (fields[2].startsWith("error: ")) {
         softly.assertThat(outcome.toString()).as(line).containsAnyOf("TYPE_ERROR", "NOT_A_NUMBER");
