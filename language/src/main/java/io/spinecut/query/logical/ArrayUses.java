@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The places where a query would pass over the items of a JSON array, if a member that it names
  * turned out to be one: a position on that member, and a named child step from it. A named step
  * from its items would likewise pass over the member, if that were an object, and over the items'
- * own items, if they were arrays. They follow from the
- * query alone. Whether it reaches such an array is only seen while it runs.
+ * own items, if they were arrays. They follow from the query alone. Whether it reaches such an
+ * array is only seen while it runs.
  */
 public final class ArrayUses {
   /** The name of an array's items. */
@@ -73,7 +73,12 @@ public final class ArrayUses {
    * @param level how many steps to items the path ends in, or {@link #ANY_LEVEL}
    */
   private record Origin(
-      Set<String> members, Set<String> arrays, Set<Integer> itemSteps, Extent extent, int trail, int level) {
+      Set<String> members,
+      Set<String> arrays,
+      Set<Integer> itemSteps,
+      Extent extent,
+      int trail,
+      int level) {
     static final Origin ONE = new Origin(Set.of(), Set.of(), Set.of(), Extent.ONE, 0, 0);
     static final Origin ANY = ONE.as(Extent.ANY);
 
@@ -138,7 +143,11 @@ public final class ArrayUses {
           ? new Found(
               position,
               name,
-              without(members, other.from.level > from.level ? other.from.arrays : without(other.from.arrays, Set.of(ITEM))),
+              without(
+                  members,
+                  other.from.level > from.level
+                      ? other.from.arrays
+                      : without(other.from.arrays, Set.of(ITEM))),
               without(objects, other.from.members),
               from)
           : this;
@@ -184,7 +193,9 @@ public final class ArrayUses {
     return uses;
   }
 
-  /** Null unless the step goes from a named member, or from items of one level, to a named child. */
+  /**
+   * Null unless the step goes from a named member, or from items of one level, to a named child.
+   */
   public @Nullable Descent descent(Expr.Step step) {
     return step.axis() == Axis.CHILD ? descents.get(step.position()) : null;
   }
@@ -261,7 +272,12 @@ public final class ArrayUses {
           shaped.put(trail(kept, predicate), kept.trail);
         }
         yield new Origin(
-            kept.members, kept.arrays, kept.itemSteps, kept.extent, trail(kept, predicate), kept.level);
+            kept.members,
+            kept.arrays,
+            kept.itemSteps,
+            kept.extent,
+            trail(kept, predicate),
+            kept.level);
       }
       case Expr.Call call -> call(call, scope);
       case Expr.Flwor flwor -> flwor(flwor, scope);
