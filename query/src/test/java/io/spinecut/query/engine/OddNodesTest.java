@@ -38,7 +38,7 @@ class OddNodesTest {
         "<note>a <b>bold</b> one</note><size>2</size>",
         "\"note\":{\"b\":\"a bold one\"},\"size\":2",
         "count(//RECORD[string(note) = 'a bold one']) ~ 1000",
-        "count(//RECORD[contains(note, 'bold')]) ~ 1000",
+        "count(//RECORD[contains(string(note), 'bold')]) ~ 1000",
         "sum(//RECORD[note = 'n']/size) ~ 78000",
         "count(distinct-values(//RECORD/string(note))) ~ 2"),
     REPEATED_FIELD(

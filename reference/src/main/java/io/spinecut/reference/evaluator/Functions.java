@@ -108,7 +108,7 @@ final class Functions {
                   atom instanceof String text
                       ? Values.castToBoolean(text)
                       : Values.truth(List.of(atom)));
-      case "xs:string" -> cast(Values::string);
+      case "xs:string" -> cast(Functions::scalarText);
       case "xs:decimal", "xs:double", "xs:float" ->
           cast(Untyped::asNumber, Functions::castToNumber);
       case "xs:integer" ->
@@ -151,7 +151,7 @@ final class Functions {
 
   private Object textual(String name) {
     return switch (name) {
-      case "string" -> text(0);
+      case "string" -> Values.atom(first()).map(Values::string).orElse("");
       case "string-length" -> BigDecimal.valueOf(text(0).codePoints().count());
       case "normalize-space" -> Values.trim(text(0)).replaceAll("[ \t\r\n]+", " ");
       case "upper-case" -> text(0).toUpperCase(Locale.ROOT);
@@ -168,7 +168,7 @@ final class Functions {
       case "concat" -> IntStream.range(0, arguments.size()).mapToObj(this::text).collect(joining());
       case "string-join" ->
           Values.atomize(first()).stream()
-              .map(Values::string)
+              .map(Functions::scalarText)
               .collect(joining(arguments.size() > 1 ? text(1) : ""));
       case "translate" -> translate();
       case "replace" ->
@@ -189,7 +189,14 @@ final class Functions {
   }
 
   private String text(int index) {
-    return Values.atom(index == 0 ? first() : arguments.get(index)).map(Values::string).orElse("");
+    return Values.atom(index == 0 ? first() : arguments.get(index))
+        .map(Functions::scalarText)
+        .orElse("");
+  }
+
+  /** Only {@code string()} reads an array or an object as text. */
+  static String scalarText(Object atom) {
+    return Values.string(atom instanceof Untyped value ? value.scalar() : atom);
   }
 
   private List<String> characters(int index) {

@@ -90,7 +90,7 @@ final class Serializer {
   }
 
   static String spaced(List<Object> items) {
-    return Values.atomize(items).stream().map(Values::string).collect(joining(" "));
+    return Values.atomize(items).stream().map(Functions::scalarText).collect(joining(" "));
   }
 
   private static String inContent(String text) {

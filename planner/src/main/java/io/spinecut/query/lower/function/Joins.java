@@ -21,6 +21,7 @@ import io.spinecut.query.lower.value.OwnGroups;
 import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.SortKey;
+import io.spinecut.query.lower.value.StringArguments;
 import io.spinecut.query.lower.value.Tables;
 import io.spinecut.query.lower.value.Tables.Flat;
 import io.spinecut.query.lower.value.Text;
@@ -67,10 +68,8 @@ final class Joins {
 
   static Value join(Context context, List<Value> arguments) {
     Text separator =
-        arguments.size() == 1
-            ? Text.of("")
-            : Atoms.text(Singles.single(context, arguments.getLast()));
-    Value atoms = Sequences.atomize(context, arguments.getFirst());
+        arguments.size() == 1 ? Text.of("") : StringArguments.text(context, arguments.getLast());
+    Value atoms = StringArguments.checked(context, arguments.getFirst());
     return Textual.of(
         Atoms.text(new Joins(separator, ItemSet.MAX_ITEMS).join(context, atoms, false)));
   }

@@ -13,6 +13,7 @@ import io.spinecut.query.lower.value.ItemTypes;
 import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Singles;
+import io.spinecut.query.lower.value.StringArguments;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Words;
 import io.spinecut.query.rewrite.AnalyzedStrings;
@@ -198,10 +199,15 @@ public final class Library {
       List<Atom> first =
           given.stream()
               .limit(texts)
-              .map(value -> Singles.argument(context, ItemTypes.convertible(context, value)))
+              .map(value -> asText(context, StringArguments.checked(context, value)))
               .toList();
       return withNumbers(context, first, given, body);
     };
+  }
+
+  /** The only item, for a function that reads it as a text. */
+  static Atom asText(Context context, Value value) {
+    return Singles.argument(context, ItemTypes.convertible(context, value));
   }
 
   /** Applies a body to the atoms of the first arguments, and the rest as numbers. */

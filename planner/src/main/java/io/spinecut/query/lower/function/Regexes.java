@@ -8,6 +8,7 @@ import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.DerivedTexts;
 import io.spinecut.query.lower.value.PartRows;
 import io.spinecut.query.lower.value.Singles;
+import io.spinecut.query.lower.value.StringArguments;
 import io.spinecut.query.lower.value.Text;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Words;
@@ -79,12 +80,9 @@ final class Regexes {
   }
 
   static Value tokenize(Context context, List<Value> arguments) {
-    Atom string = Singles.single(context, arguments.getFirst());
+    Atom string = Singles.single(context, StringArguments.checked(context, arguments.getFirst()));
     List<Text> pattern =
-        arguments.stream()
-            .skip(1)
-            .map(value -> Atoms.text(Singles.single(context, value)))
-            .toList();
+        arguments.stream().skip(1).map(value -> StringArguments.text(context, value)).toList();
     return Words.of(
         context,
         string,
@@ -97,10 +95,7 @@ final class Regexes {
   /** The values of the matches or groups that {@code analyze-string} finds. */
   static Value captures(Context context, List<Value> arguments, boolean outermost) {
     List<Text> texts =
-        arguments.stream()
-            .skip(1)
-            .map(value -> Atoms.text(Singles.single(context, value)))
-            .toList();
+        arguments.stream().skip(1).map(value -> StringArguments.text(context, value)).toList();
     Regex regex = nonEmpty("analyze-string", texts.subList(1, texts.size()));
     var captures =
         new Captures(

@@ -14,6 +14,7 @@ import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.DerivedTexts;
 import io.spinecut.query.lower.value.Origins;
 import io.spinecut.query.lower.value.Text;
+import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.operator.scalar.RowFunctions;
 import io.spinecut.query.operator.scalar.Strings;
 import io.spinecut.query.operator.text.TextUse;
@@ -39,12 +40,7 @@ final class StringFunctions {
   private StringFunctions() {}
 
   static void register(Library library) {
-    library.addOfAtoms(
-        "string",
-        0,
-        1,
-        (context, atoms) ->
-            Origins.askingForText(context, Textual.of(Atoms.text(atoms.getFirst()))));
+    library.addOfItem("string", StringFunctions::string);
     library.addOfAtoms("xs:string", 1, 1, StringFunctions::cast);
     library.addMeasure(
         "string-length",
@@ -72,6 +68,14 @@ final class StringFunctions {
         "matches", 2, 3, (context, atoms) -> Truth.of(Regexes.matches(context, texts(atoms))));
     add(library, "replace", 3, 4, Regexes::replace);
     library.add("tokenize", 1, 3, Regexes::tokenize);
+  }
+
+  /** Unlike the others, it takes a JSON array or object, as the text of all that is in it. */
+  private static Atom string(Context context, Value value) {
+    return Atoms.apply(
+        context,
+        Library.asText(context, value),
+        (rows, atom) -> Origins.askingForText(rows, Textual.of(Atoms.text(atom))));
   }
 
   /**
