@@ -5,7 +5,7 @@ const TOKENS = new RegExp(
     String.raw`(?<comment>\(:[^]*?(?::\)|$))`,
     `(?<string>"[^"]*"?|'[^']*'?)`,
     String.raw`(?<variable>[$@][\p{L}_][\p{L}\d_.-]*)`,
-    String.raw`(?<keyword>(?<!/)(?:for|let|in|where|group|order|by|descending|return|if|then|else|and|or|div|idiv|mod|some|every|satisfies|declare|function)(?=\s))`,
+    String.raw`(?<keyword>(?<!/)(?:for|let|in|where|group|order|by|descending|return|if|then|else|otherwise|and|or|div|idiv|mod|some|every|satisfies|declare|function)(?=\s))`,
     String.raw`(?<call>[\p{L}_][\p{L}\d_.-]*(?=\(|::))`,
     String.raw`(?<literal>\d+(?:\.\d+)?)`,
     String.raw`[\p{L}_][\p{L}\d_.-]*|[^]`,

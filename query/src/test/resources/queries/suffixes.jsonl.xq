@@ -1,5 +1,5 @@
 (: Dates of one form are stored as numbers, whatever they end in. :)
 max(//d/string-length()), max(//t/string-length())  (: => 13; 20 :)
 count(//_[string-length(d) = 13])  (: => 28 :)
-string-length(/)  (: => 924 :)
+string-length(string(/))  (: => 924 :)
 count(//d[contains(upper-case(.), 'Г')]), count(//d[contains(lower-case(.), ' г.')])  (: => 28; 28 :)

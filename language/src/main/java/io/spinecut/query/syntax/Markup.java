@@ -31,7 +31,7 @@ final class Markup {
 
   /** After anything else, such as a lone slash, {@code <} compares. */
   private static final Set<String> BEFORE =
-      Set.of("return", "then", "else", "in", "(", "[", "{", ",", ";", ":=", "!");
+      Set.of("return", "then", "else", "otherwise", "in", "(", "[", "{", ",", ";", ":=", "!");
 
   private final Source source;
   private final String text;

@@ -347,16 +347,16 @@ public final class Parser {
   }
 
   private Expr comparison() {
-    Expr left = concatenation();
+    Expr left = otherwise();
     int position = tokens.position();
     for (Relation relation : Relation.values()) {
       boolean general = tokens.accept(relation.symbol());
       if (general || tokens.accept(relation.keyword())) {
-        return new Expr.Comparison(position, relation, general, side(left), side(concatenation()));
+        return new Expr.Comparison(position, relation, general, side(left), side(otherwise()));
       }
     }
     Relation order = operator(NODE_ORDER);
-    return order == null ? left : new Expr.NodeComparison(position, order, left, concatenation());
+    return order == null ? left : new Expr.NodeComparison(position, order, left, otherwise());
   }
 
   private Expr side(Expr side) {
@@ -366,6 +366,14 @@ public final class Parser {
       return date.lookingAt() ? new Expr.UnquotedDate(side.position(), date.group(), side) : side;
     }
     return side;
+  }
+
+  private Expr otherwise() {
+    Expr left = concatenation();
+    while (tokens.at("otherwise")) {
+      left = Otherwise.of(tokens.take().position(), left, concatenation());
+    }
+    return left;
   }
 
   private Expr concatenation() {

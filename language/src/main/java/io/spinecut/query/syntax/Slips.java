@@ -25,6 +25,7 @@ final class Slips {
           "descending",
           "then",
           "else",
+          "otherwise",
           "satisfies");
   private static final Map<String, String> WORDS =
       Map.of(

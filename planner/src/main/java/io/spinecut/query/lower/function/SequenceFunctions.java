@@ -17,6 +17,7 @@ import io.spinecut.query.lower.value.DistinctValues;
 import io.spinecut.query.lower.value.Extremes;
 import io.spinecut.query.lower.value.ItemTypes;
 import io.spinecut.query.lower.value.Mapping;
+import io.spinecut.query.lower.value.Nulls;
 import io.spinecut.query.lower.value.Numberings;
 import io.spinecut.query.lower.value.Selection;
 import io.spinecut.query.lower.value.Sequences;
@@ -25,6 +26,7 @@ import io.spinecut.query.lower.value.Tables;
 import io.spinecut.query.lower.value.Truths;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.operator.scalar.Arithmetic;
+import io.spinecut.query.syntax.Otherwise;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -39,6 +41,7 @@ final class SequenceFunctions {
     library.add("not", (context, value) -> Truth.of(Truths.truth(context, value).not()));
     library.add("exists", (context, value) -> Truth.of(Sequences.exists(context, value)));
     library.add("empty", (context, value) -> Truth.of(Sequences.exists(context, value).not()));
+    library.add(Otherwise.IS_NULL, (context, item) -> Truth.of(Nulls.among(context, item)));
     library.add("count", (context, value) -> Numeric.of(Sequences.count(context, value)));
     library.add("sum", 1, 2, SequenceFunctions::sum);
     library.add(Library.NUMBERS, SequenceFunctions::numbers);
