@@ -35,6 +35,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +67,12 @@ public final class Derivations implements AutoCloseable {
       OptionalLong asOf,
       Derivation derivation,
       Delivery delivery,
-      Runnable tokenCheck) {}
+      Runnable tokenCheck) {
+    boolean readsItsTarget() {
+      return source.equals(document)
+          || derivation.query().documentNames().stream().anyMatch(it -> it.matches(document));
+    }
+  }
 
   /** The tasks are those of this round, or 0 if they aren't counted. */
   public record Progress(String stage, int round, int tasks, int doneTasks) {
@@ -240,8 +246,11 @@ public final class Derivations implements AutoCloseable {
 
   private void run(Request request, Job job) {
     try (var _ = new Chore("derivation-lease", RENEWAL, RENEWAL, job.assembly::renew)) {
+      Supplier<List<String>> work = () -> Heap.within(() -> make(request, job));
       List<String> hints =
-          job.assembly.attempt(() -> Heap.within(() -> make(request, job))).orElse(List.of());
+          job.assembly
+              .attempt(() -> request.readsItsTarget() ? job.assembly.inTurn(work) : work.get())
+              .orElse(List.of());
       end(job);
       job.hints.complete(hints);
     } catch (RuntimeException | Error e) {
@@ -270,7 +279,7 @@ public final class Derivations implements AutoCloseable {
   }
 
   private List<String> make(Request request, Job job, QueryVersions versions) {
-    job.assembly.requireNoneLater(versions.all());
+    job.assembly.follow(versions.all());
     StoredSource.Runner runner =
         (read, query, page) ->
             queries.answerUnrecorded(request.user(), read, query, page, job.assembly::isStopped);

@@ -22,10 +22,12 @@ import io.spinecut.tree.JsonType;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -44,6 +46,9 @@ public final class Assembly {
   /** For each worker core, one task computes while another fetches or stores. */
   private static final int TASKS_PER_CORE = 2;
 
+  /** After this long, appends no longer wait for work that reads their document. */
+  private static final Duration LONGEST_TURN = Duration.ofSeconds(15);
+
   /** Has a worker tokenize one {@link Passage} into a draft on the target. */
   public interface Drafter {
     Product draft(int slice, Member worker, Target target);
@@ -51,6 +56,7 @@ public final class Assembly {
 
   private final Services services;
   private final Manifests manifests;
+  private final Turns turns;
   private final OpenUpload upload;
   private final boolean wasCommitted;
   private SliceChain chain = new SliceChain(Format.XML);
@@ -62,9 +68,10 @@ public final class Assembly {
   private volatile boolean lostItsToken;
   private volatile Runnable tokenCheck = () -> {};
 
-  Assembly(Services services, Manifests manifests, Upload record) {
+  Assembly(Services services, Manifests manifests, Turns turns, Upload record) {
     this.services = services;
     this.manifests = manifests;
+    this.turns = turns;
     this.upload = new OpenUpload(services.peers().catalog(), record);
     this.wasCommitted = record.hasVersion();
   }
@@ -318,26 +325,43 @@ public final class Assembly {
     return lostItsToken;
   }
 
-  /**
-   * A later version than the condition's could be removed before the commit, but its rows would
-   * stay.
-   */
-  public void requireNoneLater(List<Version> sources) {
-    upload
-        .ifMatch()
-        .ifPresent(latest -> {
-          if (sources.stream()
-              .anyMatch(
-                  it -> it.getDocument().equals(upload.document()) && it.getNumber() > latest)) {
-            throw OpenUpload.outrun(upload.document(), latest);
-          }
-        });
+  /** Does work that reads its own document in a turn among the appends, lest they overtake it. */
+  public <T> T inTurn(Supplier<T> work) {
+    try (Turns.Turn turn = turns.take(upload.document(), id(), this::requireWanted)) {
+      turn.endAfter(LONGEST_TURN);
+      // A rival may have committed this upload, whose folders must then get no more files.
+      upload.renew();
+      return work.get();
+    }
   }
 
-  /** Renews the lease, and stops the work if the upload has been closed. */
+  /**
+   * If its own document is among the sources, it commits only directly after the newest version of
+   * that which it reads. A condition names the version to replace instead. That can't be an earlier
+   * one: the later could be removed before the commit, but its rows would stay.
+   */
+  public void follow(List<Version> sources) {
+    Version read =
+        sources.stream()
+            .filter(it -> it.getDocument().equals(upload.document()))
+            .max(Comparator.comparingLong(Version::getNumber))
+            .orElse(null);
+    if (read == null) {
+      return;
+    }
+    OptionalLong condition = upload.ifMatch();
+    if (condition.isEmpty()) {
+      upload.follow(read);
+    } else if (read.getNumber() > condition.getAsLong()) {
+      throw OpenUpload.outrun(upload.document(), condition.getAsLong());
+    }
+  }
+
+  /** Renews the lease, and stops the work if the upload can no longer commit. */
   public void renew() {
     try {
       upload.renew();
+      upload.requireNotOvertaken();
       requireToken();
     } catch (SpinecutException e) {
       if (!e.retryable()) {

@@ -40,6 +40,7 @@ final class OpenUpload {
   private final int ownAttempt;
   private volatile int attempt;
   private volatile Runnable beforeCommit = () -> {};
+  private volatile Optional<Rewrite> rewrite = Optional.empty();
 
   OpenUpload(Catalog catalog, Upload upload) {
     this.catalog = catalog;
@@ -166,10 +167,22 @@ final class OpenUpload {
     beforeCommit = check;
   }
 
+  /** It then commits only directly after this version of its document. */
+  void follow(Version read) {
+    rewrite = Optional.of(Rewrite.of(catalog, read));
+  }
+
+  /** Throws once the version that it {@linkplain #follow follows} is not the latest. */
+  void requireNotOvertaken() {
+    rewrite.ifPresent(Rewrite::requireLatest);
+  }
+
   Version commit(Placement placement, ByteString info, Catalog.Sharing sharing) {
     return asLatest(latest -> {
       beforeCommit.run();
-      return catalog.commit(id, latest, placement, info, sharing);
+      return rewrite
+          .map(it -> it.commit(id, latest, placement, info))
+          .orElseGet(() -> catalog.commit(id, latest, placement, info, sharing));
     });
   }
 

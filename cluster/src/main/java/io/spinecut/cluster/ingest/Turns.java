@@ -6,6 +6,7 @@ import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the appends to a document go one at a time, so that none does its work in vain. Only the
@@ -62,6 +63,7 @@ final class Turns {
     private long renewedNanos;
     private boolean hasAsked;
     private volatile boolean closed;
+    private volatile @Nullable Duration longest;
 
     private Turn(String name, String holder) {
       this.name = name;
@@ -124,9 +126,20 @@ final class Turns {
       return line.stream().filter(other -> other.name.equals(name)).findFirst().orElse(this);
     }
 
+    /** The turn passes on after about this long, though the work in it goes on. */
+    void endAfter(Duration time) {
+      longest = time;
+    }
+
     private boolean renew() {
+      long begunNanos = clock.nanoTime();
       do {
         clock.sleep(RENEWAL);
+        if (!closed
+            && longest instanceof Duration most
+            && clock.nanoTime() - begunNanos >= most.toNanos()) {
+          close();
+        }
       } while (!closed && hold(place, LEASE));
       return true;
     }

@@ -376,7 +376,7 @@ public final class Uploads {
         new OpenUpload(catalog, record).renew();
       }
     }
-    return new Assembly(services, manifests, record);
+    return new Assembly(services, manifests, appender.turns(), record);
   }
 
   private Upload beginInCatalog(Request request, SourceDescription.Builder source, Duration lease) {
