@@ -30,6 +30,9 @@ final class Intake extends Handler.Wrapper {
 
   private static final String VISIT = "spinecut.visit";
 
+  /** Javalin would route by it, while proxies and the screens go by the request's own method. */
+  private static final String METHOD_OVERRIDE = "X-HTTP-Method-Override";
+
   /** Each of these kinds of caller has one user's share. No token can have such a name. */
   private static final String NO_TOKEN = "no token";
 
@@ -144,7 +147,11 @@ final class Intake extends Handler.Wrapper {
 
   private void serve(Visit visit, Request request, Response response, Callback callback) {
     try (visit) {
-      if (!super.handle(request, response, callback)) {
+      if (request.getHeaders().contains(METHOD_OVERRIDE)) {
+        String reason = METHOD_OVERRIDE + " is refused; send the request with the method itself";
+        refuse(
+            request, () -> Response.writeError(request, response, callback, 400, reason), callback);
+      } else if (!super.handle(request, response, callback)) {
         Response.writeError(request, response, callback, 404);
       }
     } catch (Exception | Error e) {

@@ -16,11 +16,13 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -139,6 +141,35 @@ class ApiServerTest {
     assertThat(exchange("DELETE /x?" + query, header)).startsWith("HTTP/1.1 " + status);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "GET /x, X-HTTP-Method-Override: DELETE",
+    "POST /x, x-http-method-override: delete",
+    "DELETE /x, X-HTTP-Method-Override: GET"
+  })
+  void noHeaderChangesTheMethod(String request, String header) throws IOException {
+    var served = new AtomicBoolean();
+    routes.add(HandlerType.GET, "/x", Role.READ, (_, _) -> served.set(true));
+    routes.add(HandlerType.DELETE, "/x", Role.READ, (_, _) -> served.set(true));
+    assertThat(exchange(request, header))
+        .startsWith("HTTP/1.1 400")
+        .contains("BAD_REQUEST", "X-HTTP-Method-Override");
+    assertThat(served).isFalse();
+  }
+
+  @Test
+  void aChangeThatCannotBeAuditedDoesNotStartButAQueryDoes() throws IOException {
+    var changed = new AtomicBoolean();
+    routes.add(HandlerType.DELETE, "/x", Role.WRITE, (_, _) -> changed.set(true));
+    routes.add(HandlerType.PUT, "/query", Role.READ, (context, _) -> context.status(200));
+    folder = Files.createFile(folder.resolve("no-folder"));
+    assertThat(exchange("DELETE /x", ""))
+        .startsWith("HTTP/1.1 503")
+        .contains("AUDIT_UNAVAILABLE", "\"retryable\":true");
+    assertThat(changed).isFalse();
+    assertThat(exchange("PUT /query", "")).startsWith("HTTP/1.1 200");
+  }
+
   private static void overflow() {
     throw new StackOverflowError("planted");
   }
@@ -150,7 +181,7 @@ class ApiServerTest {
 
   private String exchange(String request, String protocol, String header) throws IOException {
     var listener = new ApiServer.Listener("127.0.0.1", 0, null);
-    Optional<Caller> caller = Optional.of(new Caller("ada", Role.READ));
+    Optional<Caller> caller = Optional.of(new Caller("ada", Role.WRITE));
     try (AuditLog audit = new AuditLog(folder, InstantSource.system());
         var server = new ApiServer(listener, new Guard(_ -> caller, audit), routes, () -> false);
         Socket client = new Socket(listener.host(), server.url().getPort())) {

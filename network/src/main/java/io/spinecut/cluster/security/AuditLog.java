@@ -3,6 +3,7 @@ package io.spinecut.cluster.security;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.spinecut.cluster.io.DurableFiles;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -49,6 +50,9 @@ public final class AuditLog implements AutoCloseable {
   /** How long a request waits for its line, which is therefore written before the reply. */
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
+  /** How long a change waits for its line to be synced, before it is refused. */
+  private static final Duration SYNC_PATIENCE = Duration.ofSeconds(5);
+
   /** The lines that can wait for a slow disk. */
   private static final int BACKLOG_BYTES = 8 << 20;
 
@@ -62,7 +66,7 @@ public final class AuditLog implements AutoCloseable {
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("audit").factory());
 
-  /** Its one thread ends when idle. A sync that nobody waits for any more is skipped. */
+  /** Its one thread ends when idle. */
   private final Executor syncer =
       new ThreadPoolExecutor(
           0,
@@ -75,13 +79,19 @@ public final class AuditLog implements AutoCloseable {
   /** The days whose files have a sync to come. */
   private final Set<LocalDate> unsynced = ConcurrentHashMap.newKeySet();
 
+  /** By day, the next sync, which all changes share that are written before it begins. */
+  private final Map<LocalDate, CompletableFuture<Boolean>> nextSyncs = new ConcurrentHashMap<>();
+
+  /** The last line that a change waited for in vain. Until that is settled, no change waits. */
+  private volatile CompletableFuture<Boolean> overdue = CompletableFuture.completedFuture(true);
+
   private final Semaphore room = new Semaphore(BACKLOG_BYTES);
   private final AtomicLong failures = new AtomicLong();
 
   /** Set from a wait in vain until the writer gets on. Meanwhile nobody waits. */
   private volatile boolean stalled;
 
-  private volatile @Nullable LocalDate day;
+  private @Nullable LocalDate day;
   private @Nullable OutputStream out;
   private @Nullable Object openKey;
 
@@ -102,32 +112,78 @@ public final class AuditLog implements AutoCloseable {
 
   /** A line that can't be written, or finds no room to wait, is counted. It fails no request. */
   public void record(Map<String, Object> fields) {
-    Instant now = clock.instant();
-    byte[] line = line(now, fields);
-    if (!room.tryAcquire(line.length) || !perform(() -> write(now, line))) {
-      failures.incrementAndGet();
-    }
+    var _ = append(clock.instant(), fields);
   }
 
-  /** The same for a line that must outlast a power cut. Other lines don't wait for its sync. */
+  /**
+   * Returns only once the line would outlast a power cut, and otherwise throws a retryable error.
+   * Other lines don't wait for its sync.
+   */
   public void recordDurably(Map<String, Object> fields) {
-    record(fields);
-    if (!stalled && day instanceof LocalDate today) {
-      CompletableFuture.runAsync(() -> sync(today), syncer)
-          .completeOnTimeout(null, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-          .join();
+    if (!overdue.isDone() || !isSyncedInTime(fields)) {
+      throw SpinecutException.unavailable(
+          "AUDIT_UNAVAILABLE",
+          "this coordinator can't write its audit log, so the request has not started; try again, or ask another");
     }
   }
 
-  private void sync(LocalDate today) {
+  private boolean isSyncedInTime(Map<String, Object> fields) {
+    Instant now = clock.instant();
+    CompletableFuture<Boolean> synced =
+        append(now, fields)
+            .thenCompose(written ->
+                written ? nextSync(dayOf(now)) : CompletableFuture.completedFuture(false));
+    boolean isSynced =
+        synced
+            .copy()
+            .completeOnTimeout(false, SYNC_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+    if (!synced.isDone()) {
+      overdue = synced;
+      LOG.error("the audit log in {} hangs, so changes are refused", dir);
+    }
+    return isSynced;
+  }
+
+  /** Tells whether the line was written, which may be after this has returned. */
+  private CompletableFuture<Boolean> append(Instant now, Map<String, Object> fields) {
+    byte[] line = line(now, fields);
+    CompletableFuture<Boolean> written = new CompletableFuture<>();
+    if (!room.tryAcquire(line.length) || !perform(() -> written.complete(write(now, line)))) {
+      failures.incrementAndGet();
+      written.complete(false);
+    }
+    return written;
+  }
+
+  private CompletableFuture<Boolean> nextSync(LocalDate today) {
+    return nextSyncs.computeIfAbsent(
+        today,
+        _ ->
+            CompletableFuture.supplyAsync(
+                () -> {
+                  nextSyncs.remove(today);
+                  return sync(today);
+                },
+                syncer));
+  }
+
+  private boolean sync(LocalDate today) {
     try {
       if (Files.isRegularFile(fileOf(today))) {
         sync.of(fileOf(today));
         sync.of(dir);
       }
+      return true;
     } catch (IOException e) {
-      LOG.warn("cannot sync the audit log in {}: {}", dir, e.toString());
+      failures.incrementAndGet();
+      LOG.error("cannot sync the audit log in {}: {}", dir, e.toString());
+      return false;
     }
+  }
+
+  private static LocalDate dayOf(Instant time) {
+    return LocalDate.ofInstant(time, ZoneOffset.UTC);
   }
 
   private Path fileOf(LocalDate date) {
@@ -172,15 +228,17 @@ public final class AuditLog implements AutoCloseable {
     return true;
   }
 
-  private void write(Instant time, byte[] line) {
+  private boolean write(Instant time, byte[] line) {
     try {
-      LocalDate today = LocalDate.ofInstant(time, ZoneOffset.UTC);
+      LocalDate today = dayOf(time);
       file(today).write(line);
       syncSoon(today);
+      return true;
     } catch (IOException e) {
       failures.incrementAndGet();
       LOG.error("cannot write the audit log in {}: {}", dir, e.toString());
       closeFile();
+      return false;
     } finally {
       room.release(line.length);
     }
@@ -191,7 +249,7 @@ public final class AuditLog implements AutoCloseable {
       CompletableFuture.delayedExecutor(syncDelay.toMillis(), TimeUnit.MILLISECONDS, syncer)
           .execute(() -> {
             unsynced.remove(today);
-            sync(today);
+            var _ = sync(today);
           });
     }
   }
@@ -202,8 +260,12 @@ public final class AuditLog implements AutoCloseable {
         || openKey == null
         || !openKey.equals(keyOf(fileOf(today)))) {
       closeFile();
-      Files.createDirectories(
-          dir, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      if (!Files.isDirectory(dir)) {
+        Files.createDirectories(
+            dir,
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        DurableFiles.sync(dir.resolve(".."));
+      }
       Path file = fileOf(today);
       if (Files.isRegularFile(file)) {
         dropTornLine(file);

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -15,15 +17,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuditLogTest {
   private static final Duration NEVER = Duration.ofDays(1);
@@ -49,12 +53,9 @@ class AuditLogTest {
     Set<String> synced = ConcurrentHashMap.newKeySet();
     AuditLog.Sync noting = path -> synced.add(path.equals(dir) ? "folder" : Files.readString(path));
     try (AuditLog log = new AuditLog(dir, InstantSource.fixed(Instant.EPOCH), noting, NEVER)) {
-      await(() -> {
-        log.recordDurably(Map.of("user", "ada"));
-        return synced.contains("folder");
-      });
+      log.recordDurably(Map.of("user", "ada"));
     }
-    assertThat(synced).anyMatch(it -> it.contains("ada"));
+    assertThat(synced).contains("folder").anyMatch(it -> it.contains("ada"));
   }
 
   @Test
@@ -75,18 +76,75 @@ class AuditLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "k/01: only a change's first line is synced before its request goes on",
-      withExceptions = AssertionError.class)
-  void everyLineIsSyncedBeforeItsReply(@TempDir Path dir) {
+  void everyChangesLineIsSyncedBeforeItGoesOnThoughTheDiskIsSlow(@TempDir Path dir) {
     Set<String> synced = ConcurrentHashMap.newKeySet();
-    AuditLog.Sync noting = path -> synced.add(path.equals(dir) ? "folder" : Files.readString(path));
-    try (AuditLog log = new AuditLog(dir, InstantSource.fixed(Instant.EPOCH), noting, NEVER)) {
-      for (int number = 0; number < 100; number++) {
-        String user = "user " + number;
-        log.record(Map.of("user", user));
-        assertThat(synced).anyMatch(it -> it.contains(user));
-      }
+    AuditLog.Sync slow =
+        path -> {
+          if (!path.equals(dir)) {
+            String content = Files.readString(path);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(700));
+            synced.add(content);
+          }
+        };
+    try (AuditLog log = new AuditLog(dir, InstantSource.fixed(Instant.EPOCH), slow, NEVER)) {
+      IntStream.range(0, 100)
+          .mapToObj(number -> "user " + number + ".")
+          .gather(
+              Gatherers.mapConcurrent(
+                  100,
+                  user -> {
+                    log.recordDurably(Map.of("user", user));
+                    return synced.stream().anyMatch(it -> it.contains(user));
+                  }))
+          .forEach(wasSynced -> assertThat(wasSynced).isTrue());
+    }
+  }
+
+  @Test
+  void aChangeIsRefusedIfItsLineCannotBeWritten(@TempDir Path dir) throws IOException {
+    Path file = Files.createSymbolicLink(dir.resolve("1970-01-01.jsonl"), Path.of("/dev/full"));
+    try (AuditLog log = new AuditLog(dir, InstantSource.fixed(Instant.EPOCH))) {
+      assertThat(letsAChangeStart(log)).isFalse();
+      Files.delete(file);
+      await(() -> letsAChangeStart(log));
+    }
+  }
+
+  @Test
+  void orIfItsSyncFails(@TempDir Path dir) {
+    AuditLog.Sync failing =
+        _ -> {
+          throw new IOException("planted");
+        };
+    try (AuditLog log = new AuditLog(dir, InstantSource.fixed(Instant.EPOCH), failing, NEVER)) {
+      assertThat(letsAChangeStart(log)).isFalse();
+      await(() -> log.failures() == 1);
+    }
+  }
+
+  @Test
+  void whileASyncHangsChangesAreRefusedAndOtherLinesGoOn(@TempDir Path dir) {
+    var thawed = new CompletableFuture<Boolean>();
+    Path file = dir.resolve("1970-01-01.jsonl");
+    try (AuditLog log =
+        new AuditLog(dir, InstantSource.fixed(Instant.EPOCH), _ -> thawed.join(), NEVER)) {
+      assertThat(letsAChangeStart(log)).isFalse();
+      assertThat(letsAChangeStart(log)).isFalse();
+      log.record(Map.of("user", "reader"));
+      await(() -> Files.readString(file).contains("reader"));
+      assertThat(file).content().hasLineCount(2);
+      thawed.complete(true);
+      await(() -> letsAChangeStart(log));
+    }
+  }
+
+  private static boolean letsAChangeStart(AuditLog log) {
+    try {
+      log.recordDurably(Map.of("user", "ada"));
+      return true;
+    } catch (SpinecutException refusal) {
+      assertThat(refusal.code()).isEqualTo("AUDIT_UNAVAILABLE");
+      return false;
     }
   }
 
