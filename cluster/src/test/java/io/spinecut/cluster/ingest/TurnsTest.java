@@ -78,6 +78,17 @@ final class TurnsTest {
   }
 
   @Test
+  void aTurnWithAnEndPassesOnThoughItsWorkGoesOn() {
+    try (Turns.Turn turn = coordinators.getFirst().take("d", "long", () -> {})) {
+      turn.endAfter(Duration.ofSeconds(5));
+      for (Turns turns : coordinators) {
+        turns.take("d", "next", () -> {}).close();
+      }
+      assertThat(Duration.ofNanos(clock.nanoTime()).toSeconds()).isBetween(5L, 7L);
+    }
+  }
+
+  @Test
   void oneThatGivesUpLeavesItsPlace() {
     try (var _ = coordinators.getFirst().take("d", "first", () -> {})) {
       Runnable abort =

@@ -1,14 +1,13 @@
 package io.spinecut.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,21 +48,32 @@ class ClusterRewriteTest {
   }
 
   @Test
-  void anAppendWaitsForItAndGoesOnTop() {
-    append().expect(201); // A coordinator's first append is slow enough to seem to wait.
-    var append = new CompletableFuture<ApiUser.Reply>();
-    var reply =
-        whileItReads(
-            () -> dropFirstRow(user),
-            () -> {
-              var _ = append.completeAsync(this::append, Thread::startVirtualThread);
-              assertThatThrownBy(() -> append.get(2, TimeUnit.SECONDS))
-                  .isInstanceOf(TimeoutException.class);
-            });
+  void itTakesATurnAmongSteadyAppendsAndKeepsThemAll() {
+    var isOver = new AtomicBoolean();
+    Supplier<Integer> appender =
+        () -> {
+          int acknowledged = 0;
+          for (; !isOver.get(); acknowledged++) {
+            append().expect(201);
+          }
+          return acknowledged;
+        };
+    var appenders =
+        Stream.generate(() -> CompletableFuture.supplyAsync(appender, Thread::startVirtualThread))
+            .limit(3)
+            .toList();
+    try {
+      for (int dropped = 1; dropped <= 2; dropped++) {
+        var body = Map.of("document", name, "query", "/json/_[id != " + dropped + "]");
+        append().expect(201);
+        user.post(path("/from-query"), body).expect(201);
+      }
+    } finally {
+      isOver.set(true);
+    }
 
-    reply.expect(201);
-    append.join().expect(201);
-    assertThat(ids()).isEqualTo("233");
+    int acknowledged = 2 + appenders.stream().mapToInt(CompletableFuture::join).sum();
+    assertThat(ids()).isEqualTo("3".repeat(acknowledged));
   }
 
   @Test
