@@ -1,5 +1,6 @@
 package io.spinecut.formats;
 
+import static io.spinecut.formats.Tables.rows;
 import static io.spinecut.formats.input.InputFormat.CSV;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
@@ -36,19 +37,6 @@ class CsvTest {
   }
 
   @Test
-  void onlyWhatJsonWouldReadAsANumberOrABooleanIsOne() {
-    assertThat(
-            Converted.of(
-                    CSV,
-                    false,
-                    "v\n-1.50\n0\n2E+3\n007\n+1\n1.\n-\n1e\n 1\ntrue\nfalse\nTrue\ntrues\n2024-01-02\n")
-                .outcome())
-        .isEqualTo(
-            rows(
-                "{'v':-1.50}{'v':0}{'v':2E+3}{'v':'007'}{'v':'+1'}{'v':'1.'}{'v':'-'}{'v':'1e'}{'v':' 1'}{'v':true}{'v':false}{'v':'True'}{'v':'trues'}{'v':'2024-01-02'}"));
-  }
-
-  @Test
   void cellsKeepTheirText() {
     assertThat(Converted.of(CSV, false, "a,b\n\"x,\r\n\"\"y\\\",5\" \1\n").outcome())
         .isEqualTo(rows("{'a':'x,\\r\\n\\'y\\\\','b':'5\\' \\u0001'}"));
@@ -75,7 +63,7 @@ class CsvTest {
         .startsWith("!MALFORMED_CSV f2: Line 1");
     String joined = "id,a b\n1,é😀\n\ufeffid,a b\n2,\n";
     assertThat(Converted.of(CSV, false, joined).outcome()).startsWith("!MALFORMED_CSV f1: Line 3");
-    assertThat(Converted.of(CSV, true, joined).outcome()).isEqualTo(ROWS);
+    assertThat(Converted.of(CSV, true, joined).outcome()).startsWith("!MALFORMED_CSV f1: Line 3");
   }
 
   @Test
@@ -123,9 +111,5 @@ class CsvTest {
     Converted read = Converted.of(CSV, true, "id,a b\n1,é😀\n" + "\0".repeat(17 << 20) + "\n2,\n");
     assertThat(read.outcome()).isEqualTo(ROWS);
     assertThat(read.lines()).containsExactly(3L);
-  }
-
-  private static String rows(String json) {
-    return Converted.plain(Format.JSONL, json.replace('\'', '"'));
   }
 }

@@ -18,17 +18,13 @@ import org.jspecify.annotations.Nullable;
  * format}. The same sources always give the same bytes, so it is cut, resumed and compared as a
  * file is. Reading it throws a {@link SpinecutException} for a source that can't be converted. An
  * error that is found later, in the text, has to be {@linkplain #explain explained}.
+ *
+ * <p>A table that has had no {@link ColumnSurvey} gets one at the first read, and is then converted
+ * from a temporary copy.
  */
 public final class ConvertedText extends BulkInputStream {
   private static final int STEP_BYTES = 128 << 10;
 
-  /** The manifest lists the columns of CSV. */
-  private static final int MOST_NAMES = 1 << 16;
-
-  private static final int MOST_NAME_CHARS = 1_000_000;
-
-  private final Inputs inputs;
-  private final Reading reading;
   private final Compression.@Nullable Budget budget;
   private final LongConsumer heap;
   private final BadLines badLines;
@@ -37,7 +33,10 @@ public final class ConvertedText extends BulkInputStream {
   private List<String> firstHeading = List.of();
   private List<String> lastHeading = List.of();
   private CsvColumns columns = CsvColumns.NONE;
-  private long nameChars;
+  private Inputs inputs;
+  private Reading reading;
+  private @Nullable RecordedInputs recorded;
+  private boolean hasBegun;
   private long earlierBytes;
   private int given;
   private boolean isPartial;
@@ -116,6 +115,10 @@ public final class ConvertedText extends BulkInputStream {
       given = 0;
       text.truncate(0);
       try {
+        if (!hasBegun && reading.needsSurvey()) {
+          survey();
+        }
+        hasBegun = true;
         while (!ended && text.length() < STEP_BYTES) {
           step();
         }
@@ -133,13 +136,34 @@ public final class ConvertedText extends BulkInputStream {
     return count;
   }
 
+  private void survey() throws IOException {
+    Inputs rest = inputs;
+    Inputs.Input first = rest.next();
+    if (first == null) {
+      inputs = Inputs.of();
+      return;
+    }
+    Inputs head = Inputs.of(first);
+    inputs = () -> head.next() instanceof Inputs.Input input ? input : rest.next();
+    // Parquet has its own types, and so is only copied for the columns in its folders.
+    if (reading.format() == InputFormat.CSV
+        || !Partitions.of(first).isEmpty()
+        || !reading.table().types().isEmpty()) {
+      source = first.bytes(); // It is closed even if no copy can be made.
+      recorded = new RecordedInputs(inputs);
+      source = InputStream.nullInputStream();
+      reading = reading.with(ColumnSurvey.of(recorded, reading, budget, heap));
+      inputs = recorded.replay();
+    }
+  }
+
   private void step() throws IOException {
     if (converter != null) {
       if (!converter.step(text)) {
         if (converter instanceof TableRows table) {
-          add(table.untypedColumns());
+          columns = columns.plus(table.untypedColumns());
         }
-        close();
+        closeSource();
         name = "";
         ended = joiner.origins().isBroken();
       }
@@ -159,8 +183,9 @@ public final class ConvertedText extends BulkInputStream {
     source = Compression.unpack(next.bytes(), budget);
     converter =
         switch (reading.format()) {
-          case CSV -> Partitions.addTo(csvRows(), next);
-          case PARQUET -> Partitions.addTo(new ParquetRows(source, next.file(), heap), next);
+          case CSV -> Partitions.addTo(csvRows(), next, reading);
+          case PARQUET ->
+              Partitions.addTo(new ParquetRows(source, next.file(), heap), next, reading);
           case XML, JSON, JSONL ->
               reading.skipBadLines()
                   ? new GoodLines(source, badLines, heap)
@@ -168,20 +193,8 @@ public final class ConvertedText extends BulkInputStream {
         };
   }
 
-  private void add(CsvColumns more) {
-    for (String column : more.byName().keySet()) {
-      nameChars += columns.byName().containsKey(column) ? 0 : column.length();
-    }
-    columns = columns.plus(more);
-    if (columns.byName().size() > MOST_NAMES || nameChars > MOST_NAME_CHARS) {
-      throw SpinecutException.invalid(
-          "TOO_LONG",
-          "the sources' headings have at most 65,536 different names, of a million characters in all");
-    }
-  }
-
   private CsvRows csvRows() throws IOException {
-    var rows = new CsvRows(source, badLines, heap);
+    var rows = new CsvRows(new CsvRecords(source, reading.table(), badLines, heap), reading);
     rows.requireHeadingLike(firstHeading, lastHeading, columns.byName().keySet());
     lastHeading = rows.names();
     firstHeading = firstHeading.isEmpty() ? rows.names() : firstHeading;
@@ -190,6 +203,12 @@ public final class ConvertedText extends BulkInputStream {
 
   @Override
   public void close() throws IOException {
+    try (var _ = recorded) {
+      closeSource();
+    }
+  }
+
+  private void closeSource() throws IOException {
     try (var _ = source;
         var _ = converter) {
       source = InputStream.nullInputStream();

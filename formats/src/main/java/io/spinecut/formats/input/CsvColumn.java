@@ -1,83 +1,227 @@
 package io.spinecut.formats.input;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.spinecut.formats.json.JsonText;
+import io.spinecut.formats.source.ValueBuffer;
+import io.spinecut.tree.ColumnType;
 import io.spinecut.tree.CsvColumns;
-import java.util.regex.Pattern;
+import io.spinecut.tree.Slice;
+import io.spinecut.tree.StringKind;
+import io.spinecut.tree.error.SpinecutException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Learns from a column's cells whether it holds codes. */
+/** Reads the cells of one column, and writes them as members of its type. */
 final class CsvColumn {
-  /** 1.10.12 could be a date too, but 31.12.2019 is hardly anything else. */
-  private static final Pattern DOTTED =
-      Pattern.compile("(?!\\d\\d?\\.\\d\\d?\\.(19|20)\\d\\d$)[0-9.]+");
+  /** What a cell spells. */
+  enum Cell {
+    /** It is empty, or was named by {@code --null}. */
+    NULL,
+    NUMBER,
+    BOOLEAN,
+    /** Such as {@code N/A}, which is null among numbers and Booleans. */
+    MISSING,
+    /** JSON has no such number, so it stays a string among numbers, as it does from Parquet. */
+    INFINITY,
+    TEXT
+  }
 
-  private final boolean zerosCount;
-  private final boolean namesVersions;
-  private boolean hasText;
-  private boolean hasNumbers;
+  private static final int LONGEST_WORD = "-Infinity".length();
+  private static final int SHOWN_CHARS = 40;
+  private static final byte[] NULL = {'n', 'u', 'l', 'l'};
 
-  /** Whether a cell may be a version, which a date or a timestamp is not. */
-  private boolean hasVersion;
+  private final String name;
+  private final byte[] key;
+  private final @Nullable ColumnType type;
+  private final boolean isGiven;
+  private final char[][] nulls;
+  private final @Nullable String decimal;
+  private final CsvNumbers numbers;
+
+  CsvColumn(String name, Reading reading) {
+    this(name, reading, nullsOf(reading));
+  }
+
+  private CsvColumn(String name, Reading reading, char[][] nulls) {
+    this.name = name;
+    this.nulls = nulls;
+    TableOptions options = reading.table();
+    isGiven = options.types().containsKey(name);
+    type = (isGiven ? options.types() : reading.types()).get(name);
+    decimal = options.decimal();
+    numbers = new CsvNumbers(decimal, isGiven);
+    var text = new ValueBuffer();
+    var _ = JsonText.string(name.toCharArray(), 0, name.length(), text);
+    text.appendCodePoint(':');
+    key = Arrays.copyOf(text.bytes(), text.length());
+  }
+
+  static CsvColumn[] all(List<String> names, Reading reading) {
+    char[][] nulls = nullsOf(reading);
+    return names.stream().map(it -> new CsvColumn(it, reading, nulls)).toArray(CsvColumn[]::new);
+  }
+
+  private static char[][] nullsOf(Reading reading) {
+    return reading.table().nulls().stream().map(String::toCharArray).toArray(char[][]::new);
+  }
+
+  /** An append compares its heading with these. */
+  static CsvColumns forManifest(Iterable<String> names, Reading reading) {
+    Map<String, CsvColumns.Content> contents = new HashMap<>();
+    for (String name : names) {
+      ColumnType type = reading.types().getOrDefault(name, ColumnType.STRING);
+      contents.put(name, new CsvColumns.Content(false, type != ColumnType.STRING));
+    }
+    return new CsvColumns(contents);
+  }
+
+  /** It is null until the column has one. */
+  @Nullable ColumnType type() {
+    return type;
+  }
+
+  /** Writes the key and the value, or throws as {@link #read} does. */
+  void write(char[] chars, int from, int to, long line, ValueBuffer text) {
+    text.append(key, 0, key.length);
+    Cell cell =
+        type == null || type == ColumnType.STRING
+            ? isNull(chars, from, to) ? Cell.NULL : Cell.TEXT
+            : read(chars, from, to, line, text);
+    if (cell == Cell.NULL || cell == Cell.MISSING) {
+      text.append(NULL, 0, NULL.length);
+    } else if (cell == Cell.TEXT || cell == Cell.INFINITY) {
+      var _ = JsonText.string(chars, from, to, text);
+    }
+  }
 
   /**
-   * @param isFolder whether it is in a folder's name, where 3.10 never means 3.1
+   * Appends the value of a number or a Boolean. It throws for a cell that the column's type can't
+   * hold, where line 0 stands for a folder's name.
    */
-  CsvColumn(String name, boolean isFolder) {
-    zerosCount = isFolder || ColumnNames.isOfNumbering(name);
-    namesVersions = ColumnNames.isOfVersions(name);
-  }
-
-  /** Takes a cell as JSON. */
-  void add(byte[] json, int from, int to) {
-    if (isScalar(json[from])) {
-      hasNumbers = true;
-      hasVersion = namesVersions;
-      hasText =
-          hasText || hasOddExponent(json, from, to) || (zerosCount && endsInZero(json, from, to));
-    } else if (json[from] == '"' && (!hasText || (namesVersions && !hasVersion))) {
-      String cell = new String(json, from + 1, to - from - 2, UTF_8).replace("\\\\", "\\");
-      CellKind kind = CellKind.of(cell);
-      hasText |= kind != CellKind.MISSING && !kind.isNumber();
-      hasVersion |=
-          namesVersions
-              && kind != CellKind.MISSING
-              && (kind != CellKind.TIME || DOTTED.matcher(cell).matches());
+  Cell read(char[] chars, int from, int to, long line, ValueBuffer text) {
+    if (isNull(chars, from, to)) {
+      return Cell.NULL;
     }
-  }
-
-  /** A lone zero after the point is how programs write any whole float. */
-  private static boolean endsInZero(byte[] number, int from, int to) {
-    int at = to - 1;
-    while (at > from && number[at] >= '0' && number[at] <= '9') {
-      at--;
+    int start = trimmedStart(chars, from, to);
+    int end = trimmedEnd(chars, start, to);
+    if (start == end) {
+      return Cell.MISSING;
     }
-    return number[at] == '.' && to - at > 2 && number[to - 1] == '0';
+    if (type != ColumnType.BOOLEAN && numbers.write(chars, start, end, text)) {
+      return Cell.NUMBER;
+    }
+    Cell cell =
+        end - start > LONGEST_WORD
+            ? Cell.TEXT
+            : readWord(new String(chars, start, end - start), text);
+    if (cell != Cell.MISSING
+        && ((type == ColumnType.NUMBER && cell != Cell.INFINITY)
+            || (type == ColumnType.BOOLEAN && cell != Cell.BOOLEAN))) {
+      throw misfit(new String(chars, start, end - start), line);
+    }
+    return cell;
   }
 
-  /** Whether a JSON value that starts so is a number or a Boolean. */
-  static boolean isScalar(byte first) {
-    return first != '"' && first != 'n';
+  private Cell readWord(String word, ValueBuffer text) {
+    boolean isTrue = spells(word, "true", "1");
+    if (isTrue || spells(word, "false", "0")) {
+      JsonText.ascii(Boolean.toString(isTrue), text);
+      return Cell.BOOLEAN;
+    }
+    return switch (StringKind.of(StringKind.formOf(Slice.of(word)))) {
+      // The kind also has what may be a network address.
+      case PLACEHOLDER -> CsvNumbers.isDigit(word.charAt(0)) ? Cell.TEXT : Cell.MISSING;
+      case INFINITY -> Cell.INFINITY;
+      default -> Cell.TEXT;
+    };
   }
 
-  /** For a number in quotes, from a writer that puts none around other numbers. */
-  void addQuotedNumber() {
-    hasText = true;
+  /** A column that is known to hold Booleans takes more spellings than make one such. */
+  private boolean spells(String word, String truth, String digit) {
+    return type == ColumnType.BOOLEAN
+        ? word.equalsIgnoreCase(truth) || word.equals(digit)
+        : word.equals(truth);
   }
 
-  /** Whether a JSON number has an exponent as no program writes one, like 10e2 and 0e77. */
-  private static boolean hasOddExponent(byte[] number, int from, int to) {
+  private boolean isNull(char[] chars, int from, int to) {
+    for (char[] word : nulls) {
+      int start = trimmedStart(chars, from, to);
+      if (Arrays.equals(chars, start, trimmedEnd(chars, start, to), word, 0, word.length)) {
+        return true;
+      }
+    }
+    return from == to;
+  }
+
+  static int trimmedStart(char[] chars, int from, int to) {
     int at = from;
-    while (at < to && number[at] >= '0' && number[at] <= '9') {
+    while (at < to && chars[at] == ' ') {
       at++;
     }
-    return at > from
-        && at < to
-        && number[at] != '.'
-        && number[at + 1] >= '0'
-        && (at - from > 1 || number[from] == '0' || to - at > "e308".length());
+    return at;
   }
 
-  CsvColumns.Content content() {
-    return new CsvColumns.Content(hasText, hasNumbers, false, false, hasVersion);
+  static int trimmedEnd(char[] chars, int from, int to) {
+    int at = to;
+    while (at > from && chars[at - 1] == ' ') {
+      at--;
+    }
+    return at;
+  }
+
+  private SpinecutException misfit(String cell, long line) {
+    String shown = shown(cell);
+    String message =
+        "%s column '%s' holds %s, but this cell is '%s'. %s; to keep it as it is, %s --type %s"
+            .formatted(
+                isGiven ? "by --type, the" : "the document's",
+                name,
+                type == ColumnType.NUMBER ? "numbers" : "Booleans",
+                shown,
+                remedy(shown),
+                isGiven ? "give" : "ingest all rows again with",
+                option(name, ColumnType.STRING));
+    return line == 0
+        ? SpinecutException.invalid(ColumnSurvey.WRONG_TYPE, message)
+        : BadLines.refusal(line, ColumnSurvey.WRONG_TYPE, message);
+  }
+
+  private String remedy(String cell) {
+    if (type == ColumnType.NUMBER) {
+      if (new CsvNumbers(decimal, true).reads(cell)) {
+        return "If it is a number, give --type " + option(name, ColumnType.NUMBER);
+      }
+      List<String> marks =
+          Stream.of(",", ".")
+              .filter(mark -> new CsvNumbers(mark, isGiven).reads(cell))
+              .map(mark -> "--decimal " + mark)
+              .toList();
+      if (!marks.isEmpty()) {
+        return "If it is a number, name its decimal mark with " + String.join(" or ", marks);
+      }
+    }
+    return "If it stands for no value, give --null"
+        + (cell.startsWith("-") ? "=" : " ")
+        + quoted(cell);
+  }
+
+  static String shown(String cell) {
+    return cell.codePointCount(0, cell.length()) <= SHOWN_CHARS
+        ? cell
+        : cell.substring(0, cell.offsetByCodePoints(0, SHOWN_CHARS)) + "...";
+  }
+
+  /** The value of {@code --type}, as a shell takes it. */
+  static String option(String name, ColumnType type) {
+    return quoted(name + "=" + type);
+  }
+
+  private static String quoted(String argument) {
+    return argument.matches("\\w[\\w=./-]*")
+        ? argument
+        : "'" + argument.replace("'", "'\\''") + "'";
   }
 }

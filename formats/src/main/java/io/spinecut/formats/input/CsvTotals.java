@@ -2,182 +2,151 @@ package io.spinecut.formats.input;
 
 import java.nio.CharBuffer;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
- * Finds a row of totals: one with such a label, and with the sum of the cells above one of its own.
+ * Stops at a last row that looks like totals: it has such a label, and about the sum of the cells
+ * above one of its own.
  */
 final class CsvTotals {
   private static final Pattern LABEL =
       Pattern.compile(
           "(?i)\\s*((grand|sub)[ -]?)?(total[es]?|totaal|sum|summe|somme|suma|(ins)?gesamt|gesamt(summe|ergebnis)|zwischensumme|合计|总计|合計)\\s*:?\\s*");
   private static final int LONGEST_LABEL = 16;
-  private static final int MOST_LABELS = 1024;
   private static final int LONGEST_NUMBER = 24;
 
   /** How a label can start, which spares most cells the pattern. */
   private static final String INITIALS = "tsgizTSGIZ合总 \t";
 
-  private static final double TOLERANCE = 1e-9;
+  /** The cells above may have been rounded. */
+  private static final double TOLERANCE = 0.05;
 
-  /** Among small numbers, a sum that rounding could explain is too often chance. */
-  private static final double MOST_ROUNDING = 0.002;
+  private final CsvRecords records;
+  private final int width;
 
-  /** By column: of all rows, of those since the last totals, and of the row in hand. */
-  private final double[] sums;
-
-  private final double[] latest;
+  /** Each column twice: as read with a decimal point, and with a decimal comma. */
   private final double[] cells;
 
-  /** By column: how far rounding may have moved the sum of all rows, and the cell in hand. */
-  private final double[] roundings;
+  /** Of the rows without a label, of those since the last label, and of all rows. */
+  private final Sums ordinary;
 
-  private final double[] cellRoundings;
-
-  /** By column: whether the cell in hand spells 0. */
-  private final boolean[] isZero;
-
-  /** By column: the cell in hand if it is a short text, and its length or else 0. */
-  private final char[][] labels;
-
-  private final int[] labelLengths;
-
-  /** How many rows, up to two, have a label without being totals, as a sex or a firm may. */
-  private final Map<Label, Integer> ordinaryRows = new HashMap<>();
-
+  private final Sums latest;
+  private final Sums all;
   private long rows;
+  private long labelledRows;
 
-  private record Label(int column, String text) {}
+  /** That of the last row which isn't empty, if it looks like totals, or else 0. */
+  private long line;
 
-  CsvTotals(int columns) {
-    sums = new double[columns];
-    latest = new double[columns];
-    cells = new double[columns];
-    roundings = new double[columns];
-    isZero = new boolean[columns];
-    cellRoundings = new double[columns];
-    labels = new char[columns][LONGEST_LABEL];
-    labelLengths = new int[columns];
+  CsvTotals(CsvRecords records) {
+    this.records = records;
+    width = records.names().size();
+    cells = new double[2 * width];
+    ordinary = new Sums();
+    latest = new Sums();
+    all = new Sums();
   }
 
-  /** Takes each cell of a row. */
-  void add(int column, char[] chars, int from, int length) {
-    double number = length > LONGEST_NUMBER ? Double.NaN : number(chars, from, from + length);
-    cells[column] = Double.isNaN(number) ? 0 : number;
-    isZero[column] = number == 0 && length > 0 && chars[from] == '0';
-    cellRoundings[column] = cells[column] == 0 ? 0 : rounding(chars, from, from + length);
-    labelLengths[column] = Double.isNaN(number) && length <= LONGEST_LABEL ? length : 0;
-    System.arraycopy(chars, from, labels[column], 0, labelLengths[column]);
-  }
-
-  /** Half a unit of the last decimal. Whole numbers are taken to be exact. */
-  private static double rounding(char[] chars, int from, int to) {
-    double half = 0.5;
-    int at = to - 1;
-    for (; at > from && chars[at] >= '0' && chars[at] <= '9'; at--) {
-      half *= 0.1;
+  void addRow() {
+    if (records.end(width - 1) == 0) {
+      return;
     }
-    return chars[at] == '.' && at < to - 1 ? half : 0;
-  }
-
-  /** Commas are passed over, which suits grouped digits and a fixed count of decimals. */
-  private static double number(char[] chars, int from, int to) {
-    double digits = 0;
-    double unit = 1;
-    boolean hasPoint = false;
-    boolean hasDigit = false;
-    for (int at = from; at < to; at++) {
-      char next = chars[at];
-      if (next >= '0' && next <= '9') {
-        digits = 10 * digits + (next - '0');
-        unit *= hasPoint ? 10 : 1;
-        hasDigit = true;
-      } else if ((next == 'e' || next == 'E') && hasDigit) {
-        return digits / unit * Math.pow(10, number(chars, at + 1, to));
-      } else if (next == '.') {
-        hasPoint = true;
-      } else if (next == ',' && hasPoint) {
-        // In 1.200,50 the point only groups digits.
-        hasPoint = false;
-        unit = Math.signum(unit);
-      } else if ((next == '-' || next == '+') && !hasDigit) {
-        unit = next == '-' ? -1 : 1;
-      } else if (next != ',' && next != ' ' && next != '$' && next != '€' && next != '£') {
-        return Double.NaN;
-      }
+    int label = -1;
+    for (int at = width - 1; at >= 0; at--) {
+      readNumber(at);
+      label = hasLabel(at) ? at : label;
     }
-    return digits / unit;
-  }
-
-  /** Ends a well-formed row, and says whether it holds totals. */
-  boolean endRow() {
-    int lastSum = cells.length - 1;
-    while (lastSum >= 0 && !hasSum(lastSum)) {
-      lastSum--;
-    }
-    // Before its label, a sum may be a rank or an id, unless the two end the row.
-    if (lastSum >= 0
-        && (IntStream.range(0, lastSum).anyMatch(this::namesTotals)
-            || (lastSum == cells.length - 2 && namesTotals(lastSum + 1)))) {
-      Arrays.fill(latest, 0);
-      return true;
-    }
-    for (int at = 0; at < cells.length; at++) {
-      if (hasLabel(at)
-          && ordinaryRows.size() < MOST_LABELS
-          && IntStream.range(0, cells.length).noneMatch(this::hasSumOfZeros)) {
-        ordinaryRows.put(label(at), Math.min(2, ordinaryRows.getOrDefault(label(at), 0) + 1));
-      }
-    }
-    for (int at = 0; at < cells.length; at++) {
-      sums[at] += cells[at];
-      latest[at] += cells[at];
-      roundings[at] += cellRoundings[at];
-    }
+    line = label >= 0 && hasSumBeside(label) ? records.line() : 0;
     rows++;
-    return false;
+    all.addRow();
+    if (label >= 0) {
+      labelledRows++;
+      latest.clear();
+    } else {
+      ordinary.addRow();
+      latest.addRow();
+    }
   }
 
-  private boolean hasSum(int column) {
-    double cell = cells[column];
-    double rounding = roundings[column] + cellRoundings[column];
-    // The rank 3 is the sum of the ranks 1 and 2.
-    return rows > 1
-        && cell != rows + 1
-        && (isNear(cell, sums[column], rounding) || isNear(cell, latest[column], 0));
+  /** Once the file has ended. */
+  void requireNoneAtEnd(long lastLine) {
+    if (line > 0) {
+      throw BadLines.refusal(
+          line,
+          CsvRows.MALFORMED,
+          ("this looks like the totals of the rows above, which would count twice. Leave it out"
+                  + " with --skip-last %d, or keep it as a row with --skip-last 0")
+              .formatted(lastLine - line + 1));
+    }
+  }
+
+  /** Before its label, a sum may be a rank or an id, unless the two end the row. */
+  private boolean hasSumBeside(int label) {
+    int first = label == width - 1 ? Math.max(0, label - 1) : label;
+    // The rank 3 is the sum of the ranks 1 and 2. One earlier label may be a firm of that name.
+    return IntStream.range(2 * first, cells.length)
+        .filter(at -> cells[at] != rows + 1 || label == 0)
+        .anyMatch(at -> ordinary.has(at) || latest.has(at) || (labelledRows == 1 && all.has(at)));
   }
 
   private boolean hasLabel(int column) {
-    return labelLengths[column] > 0
-        && INITIALS.indexOf(labels[column][0]) >= 0
-        && LABEL.matcher(CharBuffer.wrap(labels[column], 0, labelLengths[column])).matches();
+    int start = records.start(column);
+    int length = records.end(column) - start;
+    return length > 0
+        && length <= LONGEST_LABEL
+        && INITIALS.indexOf(records.chars()[start]) >= 0
+        && LABEL.matcher(CharBuffer.wrap(records.chars(), start, length)).matches();
   }
 
-  /** One ordinary row may be a firm of that name, which a row of nothing but sums outweighs. */
-  private boolean namesTotals(int column) {
-    if (!hasLabel(column)) {
-      return false;
+  /** Any other cell counts as 0. */
+  private void readNumber(int column) {
+    char[] chars = records.chars();
+    int end = records.end(column);
+    double digits = 0;
+    double afterPoint = 0;
+    double afterComma = 0;
+    int sign = end - records.start(column) > LONGEST_NUMBER ? 0 : 1;
+    for (int at = records.start(column); at < end && sign != 0; at++) {
+      char next = chars[at];
+      if (CsvNumbers.isDigit(next)) {
+        digits = 10 * digits + (next - '0');
+        afterPoint *= 10;
+        afterComma *= 10;
+      } else if (next == '.') {
+        afterPoint = 1;
+      } else if (next == ',') {
+        afterComma = 1;
+      } else if (next == '-' && digits == 0) {
+        sign = -1;
+      } else if (" +$€£%".indexOf(next) < 0) {
+        sign = 0;
+      }
     }
-    int ordinary = ordinaryRows.getOrDefault(label(column), 0);
-    return ordinary == 0
-        || (ordinary == 1
-            && IntStream.range(0, cells.length).allMatch(at -> cells[at] == 0 || hasSum(at)));
+    cells[2 * column] = sign * digits / Math.max(1, afterPoint);
+    cells[2 * column + 1] = sign * digits / Math.max(1, afterComma);
   }
 
-  /** Such a row may hold totals or not, and so shows nothing. */
-  private boolean hasSumOfZeros(int column) {
-    return rows > 1 && isZero[column] && latest[column] == 0;
-  }
+  private final class Sums {
+    private final double[] sums = new double[cells.length];
+    private final long[] terms = new long[cells.length];
 
-  private Label label(int column) {
-    return new Label(column, new String(labels[column], 0, labelLengths[column]));
-  }
+    void addRow() {
+      for (int at = 0; at < cells.length; at++) {
+        sums[at] += cells[at];
+        terms[at] += cells[at] == 0 ? 0 : 1;
+      }
+    }
 
-  private static boolean isNear(double cell, double sum, double rounding) {
-    double size = Math.abs(cell);
-    return Math.abs(cell - sum) < TOLERANCE * size + Math.min(rounding, MOST_ROUNDING * size);
+    void clear() {
+      Arrays.fill(sums, 0);
+      Arrays.fill(terms, 0);
+    }
+
+    /** Whether the row in hand has this sum. Among many labels, one term alone is chance. */
+    boolean has(int at) {
+      return terms[at] > Math.min(labelledRows, 1)
+          && Math.abs(cells[at] - sums[at]) < TOLERANCE * Math.abs(cells[at]);
+    }
   }
 }

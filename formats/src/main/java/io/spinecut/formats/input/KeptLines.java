@@ -18,7 +18,7 @@ final class KeptLines extends Reader {
   private static final int READ_CHARS = 32 << 10;
 
   /** This buffer, the parser's, and the record as JSON. */
-  private static final int HEAP_PER_CHAR = 8;
+  static final int HEAP_PER_CHAR = 8;
 
   private final Reader source;
   private final LongConsumer heap;

@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,6 @@ final class ParquetRows implements TableRows {
   private @Nullable ParquetCursor rows;
   private ArrowHint hint = ArrowHint.of(Map.of());
   private List<String> names = List.of();
-  private Consumer<String> typedMembers = _ -> {};
   private ParquetValues.Writer writer = (_, _) -> {};
 
   /** {@code local} is a file that has the source's bytes, before any unpacking. */
@@ -99,11 +97,6 @@ final class ParquetRows implements TableRows {
   }
 
   @Override
-  public void onTypedMember(Consumer<String> listener) {
-    typedMembers = listener;
-  }
-
-  @Override
   public List<String> names() {
     return names;
   }
@@ -114,7 +107,7 @@ final class ParquetRows implements TableRows {
       SchemaNode.GroupNode root = rows.file().schema().getRootNode();
       names = root.children().stream().map(SchemaNode::name).toList();
       hint = ArrowHint.of(rows.file().footer().keyValueMetadata());
-      writer = ParquetValues.writer(root, hint, typedMembers);
+      writer = ParquetValues.writer(root, hint);
       addIndex(rows.file().footer());
     }
     RowReader row = rows.next();
@@ -133,7 +126,6 @@ final class ParquetRows implements TableRows {
         .ifPresent(index -> {
           names = Stream.concat(names.stream(), Stream.of(index.name())).toList();
           String key = ColumnNames.distinct(names).getLast();
-          typedMembers.accept(key);
           ParquetValues.Writer columns = writer;
           writer =
               (row, text) -> {

@@ -26,7 +26,6 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,26 +62,24 @@ final class ParquetValues {
         && !Arrays.equals(decoded.getBytes(UTF_8), (byte[]) raw.get());
   }
 
-  /** {@code typed} hears the key of each member that is a number or a Boolean. */
-  static Writer writer(SchemaNode node, ArrowHint hint, Consumer<String> typed) {
+  static Writer writer(SchemaNode node, ArrowHint hint) {
     return switch (node) {
       case SchemaNode.PrimitiveNode leaf -> scalar(leaf, hint);
       case SchemaNode.GroupNode group when group.isList() ->
-          list(writer(group.getListElement(), hint.child(0), typed));
+          list(writer(group.getListElement(), hint.child(0)));
       case SchemaNode.GroupNode group when group.isMap() ->
           map(
-              writer(group.getMapKey(), hint.child(0).child(0), typed),
-              writer(group.getMapValue(), hint.child(0).child(1), typed),
-              typed);
+              writer(group.getMapKey(), hint.child(0).child(0)),
+              writer(group.getMapValue(), hint.child(0).child(1)));
       case SchemaNode.GroupNode group when group.isVariant() || group.isFile() ->
           throw unsupported(group);
-      case SchemaNode.GroupNode group -> object(group.children(), hint, typed);
+      case SchemaNode.GroupNode group -> object(group.children(), hint);
     };
   }
 
-  private static Writer object(List<SchemaNode> fields, ArrowHint hint, Consumer<String> typed) {
+  private static Writer object(List<SchemaNode> fields, ArrowHint hint) {
     Writer[] writers = new Writer[fields.size()];
-    Arrays.setAll(writers, index -> field(fields.get(index), hint.child(index), typed));
+    Arrays.setAll(writers, index -> field(fields.get(index), hint.child(index)));
     List<String> names = ColumnNames.distinct(fields.stream().map(SchemaNode::name).toList());
     byte[][] keys = new byte[writers.length][];
     Arrays.setAll(
@@ -100,19 +97,15 @@ final class ParquetValues {
       for (int index = 0; index < keys.length; index++) {
         text.append(keys[index], 0, keys[index].length);
         int at = index;
-        Object member = struct.getValue(at);
-        if (isTyped(member)) {
-          typed.accept(names.get(at));
-        }
-        writers[at].writeOrNull(member, () -> struct.getRawValue(at), text);
+        writers[at].writeOrNull(struct.getValue(at), () -> struct.getRawValue(at), text);
       }
       text.appendCodePoint('}');
     };
   }
 
   /** Older writers repeat a field with no list around it. */
-  private static Writer field(SchemaNode node, ArrowHint hint, Consumer<String> typed) {
-    Writer one = writer(node, hint, typed);
+  private static Writer field(SchemaNode node, ArrowHint hint) {
+    Writer one = writer(node, hint);
     return node.repetitionType() == RepetitionType.REPEATED ? list(one) : one;
   }
 
@@ -131,11 +124,7 @@ final class ParquetValues {
     };
   }
 
-  private static boolean isTyped(@Nullable Object value) {
-    return value instanceof Number || value instanceof Boolean;
-  }
-
-  private static Writer map(Writer key, Writer item, Consumer<String> typed) {
+  private static Writer map(Writer key, Writer item) {
     return (value, text) -> {
       text.appendCodePoint('{');
       String before = "";
@@ -150,11 +139,7 @@ final class ParquetValues {
           string(spelling, text);
         }
         text.appendCodePoint(':');
-        Object member = entry.getValue();
-        if (isTyped(member)) {
-          typed.accept(String.valueOf(entry.getKey()));
-        }
-        item.writeOrNull(member, entry::getRawValue, text);
+        item.writeOrNull(entry.getValue(), entry::getRawValue, text);
       }
       text.appendCodePoint('}');
     };

@@ -2,17 +2,17 @@ package io.spinecut.formats.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spinecut.formats.input.CsvColumn.Cell;
 import io.spinecut.formats.json.JsonText;
 import io.spinecut.formats.source.ValueBuffer;
 import io.spinecut.tree.CsvColumns;
 import java.io.IOException;
 import java.net.URLDecoder;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,34 +26,51 @@ final class Partitions implements TableRows {
 
   private final TableRows table;
   private final Map<String, String> values;
-  private final Map<String, CsvColumns.Content> contents = new HashMap<>();
-
-  /** The folders' names that the file has for numbers too. Codes go by name, at any depth. */
-  private final Set<String> typed = new HashSet<>();
+  private final Reading reading;
 
   /** What ends each row, once the table's own names are known. */
   private @Nullable ValueBuffer ending;
 
-  private Partitions(TableRows table, Map<String, String> values) {
+  private Partitions(TableRows table, Map<String, String> values, Reading reading) {
     this.table = table;
     this.values = values;
-    table.onTypedMember(name -> {
-      if (values.containsKey(name)) {
-        typed.add(name);
-      }
+    this.reading = reading;
+  }
+
+  static TableRows addTo(TableRows table, Inputs.Input source, Reading reading) {
+    Map<String, String> values = of(source);
+    return values.isEmpty() ? table : new Partitions(table, values, reading);
+  }
+
+  /** Notes what a source's folders spell, but for the columns that its file has. */
+  static void survey(
+      Inputs.Input source,
+      List<String> own,
+      Reading reading,
+      Function<String, ColumnFindings> findings) {
+    Map<String, String> values = of(source);
+    own.forEach(values::remove);
+    values.forEach((name, value) -> {
+      char[] chars = value.toCharArray();
+      Cell cell = new CsvColumn(name, reading).read(chars, 0, chars.length, 0, new ValueBuffer());
+      // No program names a folder 3.10 for the number 3.1.
+      boolean isText = cell == Cell.NUMBER && CsvNumbers.endsInZero(chars, 0, chars.length);
+      findings.apply(name).add(isText ? Cell.TEXT : cell);
     });
   }
 
-  static TableRows addTo(TableRows table, Inputs.Input source) {
+  /** The cells in a source's path, by column. */
+  static Map<String, String> of(Inputs.Input source) {
     String path =
         source.file() != null
             ? source.file().toAbsolutePath().normalize().toString()
             : source.name().matches("(?s)https?://.*") ? decoded(source.name()) : source.name();
     Map<String, String> values = new LinkedHashMap<>();
     for (Matcher folder = FOLDER.matcher(path); folder.find(); ) {
-      values.put(decoded(folder.group(1)), decoded(folder.group(2)));
+      String value = decoded(folder.group(2));
+      values.put(decoded(folder.group(1)), value.equals(NULL) ? "" : value);
     }
-    return values.isEmpty() ? table : new Partitions(table, values);
+    return values;
   }
 
   /** A plus, and a percent sign that begins no escape, stand for themselves. */
@@ -79,25 +96,10 @@ final class Partitions implements TableRows {
     table.names().forEach(values::remove);
     values.forEach((name, value) -> {
       JsonText.ascii(text.length() > 0 || !table.names().isEmpty() ? "," : "", text);
-      var _ = JsonText.string(name.toCharArray(), 0, name.length(), text);
-      text.appendCodePoint(':');
-      contents.put(name, write(name, value, text));
+      new CsvColumn(name, reading).write(value.toCharArray(), 0, value.length(), 0, text);
     });
     JsonText.ascii("}\n", text);
     return text;
-  }
-
-  private static CsvColumns.Content write(String name, String value, ValueBuffer text) {
-    var column = new CsvColumn(name, true);
-    int start = text.length();
-    if (value.isEmpty() || value.equals(NULL)) {
-      JsonText.ascii("null", text);
-    } else {
-      var _ = JsonText.string(value.toCharArray(), 0, value.length(), text);
-      JsonText.unquoteScalar(start, text);
-      column.add(text.bytes(), start, text.length());
-    }
-    return column.content();
   }
 
   @Override
@@ -107,8 +109,8 @@ final class Partitions implements TableRows {
 
   @Override
   public CsvColumns untypedColumns() {
-    typed.forEach(name -> contents.replace(name, CsvColumns.Content.TYPED));
-    return table.untypedColumns().plus(new CsvColumns(contents));
+    Set<String> added = ending == null ? Set.of() : values.keySet();
+    return table.untypedColumns().plus(CsvColumn.forManifest(added, reading));
   }
 
   @Override

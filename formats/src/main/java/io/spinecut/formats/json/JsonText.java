@@ -2,10 +2,8 @@ package io.spinecut.formats.json;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.spinecut.formats.source.Malformed;
 import io.spinecut.formats.source.Utf8;
 import io.spinecut.formats.source.ValueBuffer;
-import java.util.Arrays;
 import java.util.HexFormat;
 
 /** Writes JSON for values that come from another format. */
@@ -14,9 +12,6 @@ public final class JsonText {
   private static final int BYTES_PER_CHAR = 6;
 
   private static final int CHARS_AT_ONCE = 4 << 10;
-
-  private static final byte[] TRUE = "true".getBytes(US_ASCII);
-  private static final byte[] FALSE = "false".getBytes(US_ASCII);
 
   private JsonText() {}
 
@@ -63,45 +58,5 @@ public final class JsonText {
     byte[] digits = ("u" + HexFormat.of().toHexDigits(unit)).getBytes(US_ASCII);
     System.arraycopy(digits, 0, bytes, at + 1, digits.length);
     return at + BYTES_PER_CHAR;
-  }
-
-  /**
-   * Takes the quotes off the string that was just written from this place, if it spells a number or
-   * a Boolean.
-   */
-  public static void unquoteScalar(int quote, ValueBuffer out) {
-    byte[] bytes = out.bytes();
-    int end = out.length() - 1;
-    if (isNumber(bytes, quote + 1, end) || isBoolean(bytes, quote + 1, end)) {
-      System.arraycopy(bytes, quote + 1, bytes, quote, end - quote - 1);
-      out.truncate(end - 1);
-    }
-  }
-
-  private static boolean isBoolean(byte[] in, int from, int to) {
-    byte[] word = in[from] == 't' ? TRUE : FALSE;
-    return Arrays.equals(in, from, to, word, 0, word.length);
-  }
-
-  private static boolean isNumber(byte[] in, int from, int to) {
-    if (in[from] > '9' || in[from] < '-') {
-      return false;
-    }
-    if (JsonScalars.decimalEnd(in, from) == to) {
-      return true;
-    }
-    int exponents = 0;
-    for (int at = from; at < to; at++) {
-      if ((in[at] | 0x20) == 'e') {
-        exponents++;
-      } else if (in[at] > '9') {
-        return false;
-      }
-    }
-    try {
-      return exponents == 1 && JsonScalars.numberEnd(in, from) == to;
-    } catch (Malformed notOne) {
-      return false;
-    }
   }
 }
