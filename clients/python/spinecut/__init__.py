@@ -2,11 +2,12 @@
 
 from .answers import Cell, Node, Result, Row, Scalar, SkippedLines, Table, Version
 from .client import Client
-from .errors import SpinecutError
+from .errors import HintWarning, SpinecutError
 
 __all__ = [
     "Cell",
     "Client",
+    "HintWarning",
     "Node",
     "Result",
     "Row",

@@ -10,6 +10,7 @@ import secrets
 import ssl
 import time
 import uuid
+import warnings
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
@@ -22,7 +23,7 @@ from .activity import Activity, crc32c
 from .answers import Json, Node, Result, Row, Scalar, Table, Version, read_result, read_version
 from .coordinator import Coordinator, Request
 from .downloads import ResumingCopy, file_of_scalar, ranges, write_all
-from .errors import SpinecutError
+from .errors import HintWarning, SpinecutError
 from .failover import Failover
 from .holds import holding, start_hold
 from .parameters import Parameters, to_json
@@ -344,10 +345,11 @@ class Client:
         parameters: Parameters | None = None,
     ) -> Scalar:
         """The answer to a query that gives at most one value, such as a count."""
-        answer = self.query(document, text, version=version, parameters=parameters, limit=1).answer
-        if isinstance(answer, Table):
+        result = self.query(document, text, version=version, parameters=parameters, limit=1)
+        _warn_of_hints(result)
+        if isinstance(result.answer, Table):
             raise TypeError("the query gives a sequence: read it with rows()")
-        return answer
+        return result.answer
 
     def rows(
         self,
@@ -368,6 +370,7 @@ class Client:
             raise ValueError("page_size is at least 1")
         body = _body(document, text, version, parameters, page_size)
         result = _under(None, lambda id: self._submit(id, body, hold=True))
+        _warn_of_hints(result)
         if not isinstance(result.answer, Table):
             return iter([] if result.answer is None else [{"value": result.answer}])
         rows = self._rows_from(result.answer, result.id, page_size, whole)
@@ -416,6 +419,7 @@ class Client:
         """Writes every row to a binary file, however many there are. A scalar is one row."""
         body = _body(document, text, version, parameters, 0)
         result = _under(None, lambda id: self._submit(id, body, store=True))
+        _warn_of_hints(result)
         if not isinstance(result.answer, Table):
             return write_all(out, file_of_scalar(result.answer, result.column_type, format))
         with self._stored(result.id) as stored:
@@ -540,6 +544,7 @@ class Client:
 
         body = _body(document, text, version, parameters, 0)
         result = _under(None, lambda id: self._submit(id, body, store=True))
+        _warn_of_hints(result, depth=2)
         if not isinstance(result.answer, Table):
             return of_scalar(result.answer, result.column_type), ["decimal"]
         with self._stored(result.id) as stored:
@@ -606,6 +611,12 @@ def _new_id() -> str:
     millis = time.time_ns() // 1_000_000
     random_bits = secrets.randbits(12) << 64 | secrets.randbits(62)
     return str(uuid.UUID(int=millis << 80 | 7 << 76 | 2 << 62 | random_bits))
+
+
+def _warn_of_hints(result: Result, depth: int = 1) -> None:
+    """The warnings point at the user's line, which is `depth` calls above the caller's."""
+    for hint in result.hints:
+        warnings.warn(hint, HintWarning, stacklevel=2 + depth)
 
 
 def _under(id: str | None, work: Callable[[str], _T]) -> _T:

@@ -1,4 +1,4 @@
-"""The one error that the client raises for a request that fails."""
+"""What the client raises: one error for a request that fails, and one warning."""
 
 
 class SpinecutError(Exception):
@@ -18,3 +18,7 @@ class SpinecutError(Exception):
     def __str__(self) -> str:
         advice = f"; it may be stored, so repeat it only under the ID {self.id}" if self.id else ""
         return f"{self.code}: {self.message}{advice}"
+
+
+class HintWarning(UserWarning):
+    """Advice that came with an answer, such as that a name occurs nowhere in the document."""

@@ -1,16 +1,19 @@
 """Ingest and answers, on a real cluster."""
 
 import gzip
+import io
 import os
 import time
 import unittest
 import uuid
+import warnings
+from collections.abc import Callable
 from decimal import Decimal
 from unittest.mock import patch
 
 import pandas as pd
 
-from spinecut import Client, Node, SpinecutError, Table
+from spinecut import Client, HintWarning, Node, SpinecutError, Table
 from spinecut.source import Source
 
 from .cluster import cluster
@@ -40,6 +43,23 @@ class ClientTest(unittest.TestCase):
             (None, 0),
         ]:
             self.assertEqual(self.client.scalar("shop", text, parameters={"v": value}), expected)
+
+    def test_a_hint_is_a_warning_at_the_callers_line(self) -> None:
+        def download(document: str, text: str) -> None:
+            self.client.download(document, text, io.BytesIO())
+
+        client = self.client
+        readers: list[Callable[[str, str], object]] = [client.rows, client.frame, client.arrow]
+        cases = [(read, "//{}") for read in readers + [download]]
+        cases += [(read, "count(//{})") for read in readers + [download, client.scalar]]
+        for read, form in cases:
+            with self.subTest(read=read, form=form):
+                with self.assertWarnsRegex(HintWarning, "itme") as caught:
+                    read("shop", form.format("itme"))
+                self.assertEqual(caught.filename, __file__)
+                with warnings.catch_warnings():
+                    warnings.simplefilter("error", HintWarning)
+                    read("shop", form.format("item"))
 
     def test_an_answer_lists_every_version_that_it_read(self) -> None:
         self.client.ingest("wanted", b"<wanted><name>tea</name></wanted>")
