@@ -6,6 +6,6 @@
 
 **Cause.** Not traced. Probably the parent's value is checked after it has been carried to the record's row.
 
-**Open.** No fix was tried, and one is left to try.
+**Closed as no bug.** The error is right, and the standard doesn't say which node it names. The manual now says so. No fix was tried.
 
-**Test.** `ErrorPlacesTest`, expected to fail.
+**Test.** `ErrorPlacesTest.anErrorInASharedNodeMayNameOneThatLedThere`.

@@ -11,4 +11,4 @@ A reader learns only that an equal query ran on a version that he may read, and 
 
 k/23 would take a certificate for each node, a list of revoked ones, and keys for the disks. Those are new features, with new formats.
 
-**Tests.** `OpenSecurityIssuesTest`, expected to fail. None shows the shared certificate.
+**Tests.** `SecurityLimitsTest` asserts these limits, which the page on security lists. None shows the shared certificate.

@@ -15,4 +15,4 @@
 
 Every request had a reply, and every query its answer. So such a flood slows others, but shut nobody out.
 
-**Why it stays.** No limit was built. It would be a new feature, and any default would refuse programs that work today. `OpenSecurityIssuesTest` shows it, and is expected to fail.
+**Why it stays.** No limit was built. It would be a new feature, and any default would refuse programs that work today. `SecurityLimitsTest` shows it, and the page on security lists it.

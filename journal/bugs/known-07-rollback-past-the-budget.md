@@ -22,7 +22,7 @@ those of a cluster that lost machine 5 and its power before the commit, and that
 
 **Cost.** A voter without a leader calls up to 13 nodes twice a second.
 
-**Test.** `RollbackTest.fourThatLackWhatAWorkerHasSeen…` and `whatOnlyTheFifthKnew…`; `fourThatNobodyContradicts…` is expected to fail. `check rollback` required the catalog to stay stopped when voter 5 returned.
+**Test.** `RollbackTest.fourThatLackWhatAWorkerHasSeen…` and `whatOnlyTheFifthKnew…`; `fourThatNobodyContradicts…` asserts the limit. `check rollback` required the catalog to stay stopped when voter 5 returned.
 It now requires the lost version's answer, and `--give-up` takes the old way out before that voter returns.
 
 **Why the rest has no fix.** Take two runs, in both of which machines 1 and 2 are down, and then the power fails. In the first, 3, 4 and 5 had committed a version, and 3 and 4 are then put back whole from images taken just before it.

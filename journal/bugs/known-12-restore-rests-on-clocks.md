@@ -32,7 +32,7 @@ Clients that made an ID which their caller never sees try once more with the pre
 The console, an ingest from a pipe, and Java's `QueryRequest.of` and `Upload.of` don't retry with the prefix.
 
 **Test.** `RollbackTest.aRestoredCatalogLearns…`, `IdSpansTest`, and two in `CatalogStateTest`. One of those was the expected failure. It had no witness, so that only the first two rejected fixes could pass it, and it now has one. `RollbackTest.anIdThatNoWitness…`, `IdsTest`, and `test_only_an_id_of_its_own…` in Python.
-`RollbackTest.anIdFromAClockThatRanAhead…` loses every witness, and is expected to fail.
+`RollbackTest.anIdFromAClockThatRanAhead…` loses every witness, and asserts the limit.
 
 **Why that has no fix.** Take an ID with the time T. In one run a client whose clock is ahead uses it after the backup, and all voters and witnesses are lost. In the other they are lost too, and a client with a right clock makes it at T, after the restore.
 When it arrives at T, the backup and every disk that is left can be the same in both. The released manual says that it passes in the second run, so it passes in the first.

@@ -13,4 +13,4 @@ The key is the manifest's file name and the commit's revision, which no reply sh
 
 **Cost.** A reader slower than 1 MiB/s, whose version is removed and whose connection then breaks after the end, gets `NO_SUCH_VERSION`. A coordinator's wrong clock moves the end.
 
-**Test.** `SlowExportTest.theHeaderServesOneRequestOfOneUserUntilAFixedTime`. `anExportThatEndedWhole…` asks for that knowledge, and is expected to fail. A client that stalls its first export keeps the version as long.
+**Test.** `SlowExportTest.theHeaderServesOneRequestOfOneUserUntilAFixedTime`. `theHeaderOfAnExportThatWasSentWhole…` shows what is left, which is no bug: the same user ends the same export. A client that stalls its first export keeps the version as long.

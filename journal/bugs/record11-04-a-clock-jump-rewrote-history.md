@@ -19,7 +19,7 @@ A virtual machine that is paused with its uptime passes for a jump, which costs 
 **Tests.** `ReadersTest.aClockThatIsWrongForAWhileChangesNoOtherTimesAnswer` and the four after it, and `ClockWatchTest`. `aTrueTimeIsNotAnswered…` used to ask for the later version, which would be a guess.
 
 **What has no fix.** A jump that no running voter saw, as when the machines boot with clocks that are a day ahead. Their disks, clocks and uptimes are then exactly those of a cluster that was off for a day.
-That one must answer for a time in between from the version before, as the manual says and 0.4.0 did, so this one does too. `norFromBeforeOneThatNoVoterSaw` is expected to fail. Outside Linux no uptime is read, so every jump ahead is like that.
+That one must answer for a time in between from the version before, as the manual says and 0.4.0 did, so this one does too. `aJumpThatNoVoterSawCountsAsAnOutage` shows it. Outside Linux no uptime is read, so every jump ahead is like that.
 
-**Left to try.** While the clock is behind, the true present is its future, and gets the latest version (`norFromAfterItWhileTheClockIsBehind`). Looking that time up under the clock from before the jump would catch it.
+**Closed as no bug,** since `--as-of` is defined by the commit times that `ls` shows, and the reply names its version. While the clock is behind, the true present is its future, and gets the latest version (`aTimeAfterTheLastCommitsGetsTheLatestVersionThoughTheClockIsBehind`). Looking that time up under the clock from before the jump would catch it.
 But a fast clock that is put right jumps back too, and the end of today would then be refused for good. A fix needs a second clock, such as the asker's, and none was tried.

@@ -54,4 +54,4 @@ Workers have only UTF-8, and count the shorter code, so an error's byte offset m
 
 **Why no fix is possible for those (k/16).** Both layouts of Big5 give a character for the same bytes under the same label. And a version keeps characters, not bytes: a stored `—` may have been misread, or have come from `&#x2014;` or a source in UTF-8.
 
-**Tests.** `EncodingTest.knowsEncodingsByTheirUsualNames`, `aCharacterMayHaveCodesOfTwoLengths`. `readsBig5AsPythonWritesIt` is expected to fail.
+**Tests.** `EncodingTest.knowsEncodingsByTheirUsualNames`, `aCharacterMayHaveCodesOfTwoLengths`. `readsBig5AsABrowserDoesWherePythonHasKana` has the codes that differ, which the manual lists as a limit.

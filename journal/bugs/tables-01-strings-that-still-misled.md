@@ -20,6 +20,8 @@ Plain words and dates got a new variant. So an older census, which has the old o
 At first any word switched these rules off, as it does for quoted numbers. One `TBD` then let `12,500` sort before `3,000`. So an amount beside a plain number is refused whatever else is there, and there are more placeholders.
 
 **Not done.** Storing infinity as `1e999` would sort rightly, but plus and minus would then cancel in a sum. Exact decimals have no infinity.
+It was weighed again for 0.6.0. Unequal magnitudes for the two signs would keep a sum from cancelling, but infinity less itself would still be 0. A numeral past the limit, `1e9999`, has the type of a number and is refused in every use, even in the sorts that work now.
+So an infinite float stays a string, which is refused wherever a number is needed (`test_an_infinite_float_gives_the_right_answer_or_a_refusal`).
 Refusing the JSON string `"true"` beside `true()` was tried and taken back: the data model says that a value of another type is unequal, and a test holds it to that.
 
 Keys still went by spelling, which was [answers9/06](answers9-06-one-instant-was-two-keys.md).

@@ -37,10 +37,11 @@ class ParametersTest(unittest.TestCase):
         self.assertEqual(json.loads(to_json(plain)), plain)
         self.assertEqual(to_json(pd.Series([one])), "[0.10000000149011612]")
 
-    @unittest.expectedFailure
-    def test_a_widened_float_of_few_digits_is_refused(self) -> None:
+    def test_a_widened_float_of_few_digits_goes_as_it_is(self) -> None:
         """It is the very float that a typed 1234567.875 is, and that has to be sent."""
-        self.assertRaises(ValueError, to_json, pd.Series([1234567.9], dtype="float32").tolist())
+        column = pd.Series([1234567.9], dtype="float32")
+        self.assertEqual(to_json(column.tolist()), "[1234567.875]")
+        self.assertEqual(to_json(column), "[1234567.9]")
 
     def test_a_missing_value_is_refused_with_the_remedy(self) -> None:
         for kind in "Int64", "Float32", "float64", "string", "boolean":

@@ -67,6 +67,18 @@ class SourcesTest(unittest.TestCase):
         self.client.export("frames", out)
         return [json.loads(line)["x"] for line in out.getvalue().splitlines()]
 
+    def test_the_ends_of_nanoseconds_are_times(self) -> None:
+        """DuckDB writes its infinities with the same bytes."""
+        ends = ["2262-04-11T23:47:16.854775807", "1677-09-21T00:12:43.145224193"]
+        self.assertEqual(self.stored([pd.Timestamp.max, pd.Timestamp.min]), ends)
+
+    def test_an_infinite_float_gives_the_right_answer_or_a_refusal(self) -> None:
+        self.client.ingest("frames", pd.DataFrame({"x": [1.5, float("inf"), -float("inf")]}))
+        for text in "sum(//x)", "min(//x)", "count(//x[. < 0])", "count(//x[number() < 0])":
+            self.assertRaisesRegex(SpinecutError, "Infinity", self.client.scalar, "frames", text)
+        ordered = "count(//x[number(replace(., 'Infinity', '1e999')) < 0])"
+        self.assertEqual(self.client.scalar("frames", ordered), 1)
+
     def test_a_period_is_its_name_and_a_duration_its_seconds(self) -> None:
         months = pd.Series(["2021-03", None], dtype="period[M]")
         for column in months, months.astype(object), months.astype("category"):

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Encodings and compression. */
 class EncodingTest {
@@ -124,9 +123,8 @@ class EncodingTest {
   }
 
   @Test
-  @ExpectedToFail("record6/02: Python's Big5 has kana where a browser's has other characters")
-  void readsBig5AsPythonWritesIt() {
-    knowsEncodingsByTheirUsualNames("Big5", "c6 c1", "そ");
+  void readsBig5AsABrowserDoesWherePythonHasKana() {
+    knowsEncodingsByTheirUsualNames("Big5", "c6 c1", "亅");
   }
 
   @ParameterizedTest

@@ -426,24 +426,23 @@ class ReadersTest {
   }
 
   @Test
-  @ExpectedToFail("record11/04: a jump ahead while no voter runs is the same as an outage")
-  void norFromBeforeOneThatNoVoterSaw() {
+  void aJumpThatNoVoterSawCountsAsAnOutage() {
     raiseTo(CatalogState.FORMAT);
     ingestUnderASkewOf(0);
     skew = DAY;
     leader++;
     long second = ingestUnderASkewOf(DAY);
-    assertRefused("NO_SUCH_VERSION", () -> asOf(second, query("", "a")));
+    assertThat(asOf(second, query("", "a"))).containsExactly("a:1");
+    assertThat(asOf(second + skew, query("", "a"))).containsExactly("a:2");
   }
 
   @Test
-  @ExpectedToFail("record11/04: to a clock that is behind, the true present is the future")
-  void norFromAfterItWhileTheClockIsBehind() {
+  void aTimeAfterTheLastCommitsGetsTheLatestVersionThoughTheClockIsBehind() {
     millis = 2 * DAY;
     raiseTo(CatalogState.FORMAT);
     long first = ingestUnderASkewOf(-DAY);
     ingestUnderASkewOf(-DAY);
-    assertRefused("NO_SUCH_VERSION", () -> asOf(first, query("", "a")));
+    assertThat(asOf(first, query("", "a"))).containsExactly("a:2");
   }
 
   @Test

@@ -14,7 +14,6 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SlowExportTest {
   private static final String TEXT = "<r>" + "<p>some words</p>".repeat(20_000) + "</r>\n";
@@ -107,11 +106,9 @@ final class SlowExportTest {
     });
   }
 
+  /** No coordinator knows whether the client got the end. */
   @Test
-  @ExpectedToFail(
-      value = "mixed8/02: no coordinator knows whether a client got the end of an export",
-      withExceptions = AssertionError.class)
-  void anExportThatEndedWholeGivesNoWayIntoItsRemovedVersion() {
+  void theHeaderOfAnExportThatWasSentWholeServesUntilItsTime() {
     stage.addWorkers(3);
     Sample sample = Sample.xml(TEXT);
     stage.ingest(sample);
@@ -129,7 +126,8 @@ final class SlowExportTest {
         });
     stage.cluster.catalog.removeDocument("d");
 
-    assertRefused("NO_SUCH_DOCUMENT", () -> stage.coordinator.run(() -> find(ASKED, header, 0)));
+    assertThat(stage.coordinator.run(() -> find(ASKED, header, 0)).version().getNumber()).isOne();
+    assertRefused("NO_SUCH_DOCUMENT", () -> stage.coordinator.run(() -> find(ASKED, header, 120)));
   }
 
   private Download find(Download.Request request, @Nullable String header, long second) {

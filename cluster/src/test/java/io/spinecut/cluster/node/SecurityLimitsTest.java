@@ -13,10 +13,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The README's known issues of security that take whole nodes to show. */
-class OpenSecurityIssuesTest {
+/** The limits that the manual's page on security lists. */
+class SecurityLimitsTest {
   @SuppressWarnings("NullAway.Init")
   private static TestCluster cluster;
 
@@ -35,34 +34,31 @@ class OpenSecurityIssuesTest {
 
   /** On a slow host any one query may miss the reuse. */
   @Test
-  @ExpectedToFail(
-      value = "k/19: a reused answer shows that somebody asked before",
-      withExceptions = AssertionError.class)
-  void aReplyDoesNotShowWhatAnotherUserHasAsked() {
+  void readersOfADocumentShareItsAnswers() {
     ApiUser reader = cluster.newUser("c1", "reader", "read");
-    for (int number = 0; number < 200; number++) {
+    boolean isReused = false;
+    for (int number = 0; number < 200 && !isReused; number++) {
       var body = Map.of("document", "doc", "query", "count(//a) + " + number);
       String path = "/v1/queries/q" + number + "?wait=60000&reuse=true";
       admin.put(path, body);
-      assertThat(reader.put(path, body).json().at("/stats/reused").asBoolean()).isFalse();
+      isReused = reader.put(path, body).json().at("/stats/reused").asBoolean();
     }
+    assertThat(isReused).isTrue();
   }
 
   @Test
-  @ExpectedToFail(value = "k/22: nothing limits a rate", withExceptions = AssertionError.class)
-  void aCallerWhoGoesOnSendingAWrongTokenIsSlowedDown() {
+  void aWrongTokenIsRefusedAlikeHoweverOftenItComes() {
     ApiUser stranger = admin.withToken("wrong");
-    assertThat(IntStream.range(0, 100).map(_ -> stranger.get("/v1/whoami").status())).contains(429);
+    assertThat(IntStream.range(0, 100).map(_ -> stranger.get("/v1/whoami").status()))
+        .containsOnly(401);
   }
 
   @Test
-  @ExpectedToFail(value = "k/23: disks aren't encrypted", withExceptions = AssertionError.class)
-  void aVotersDiskDoesNotShowAQuerysText() throws IOException {
+  void aVotersDiskHasAQuerysTextUnencrypted() throws IOException {
     admin.query("private", "doc", "count(//a[. = 'a private word'])").expect(200);
     try (Stream<Path> files = Files.walk(cluster.dir.resolve("c1/catalog"))) {
-      for (Path file : files.filter(it -> it.toString().contains("log_")).toList()) {
-        assertThat(Files.readString(file, ISO_8859_1).contains("a private word")).isFalse();
-      }
+      assertThat(files.filter(it -> it.toString().contains("log_")))
+          .anySatisfy(it -> assertThat(it).content(ISO_8859_1).contains("a private word"));
     }
   }
 }
