@@ -80,6 +80,7 @@ public final class SkippedJson {
               has.path("typed").asBoolean(),
               has.path("numbering").asBoolean()));
     }
-    return new SkippedLines(count, first, json.path("cause").asText(), new CsvColumns(columns));
+    return new SkippedLines(count, first, json.path("cause").asText())
+        .with(new CsvColumns(columns));
   }
 }
