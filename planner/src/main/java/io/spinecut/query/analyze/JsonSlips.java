@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds valid XPath that on JSON is a slip: a key that reads as a literal, an attribute or an
- * operation, a path that leaves out {@code json} or {@code _}, and the index 0.
+ * operation, a path that leaves out {@code json} or {@code _}, the index 0, and {@code = null}.
  */
 final class JsonSlips {
   /** Where a path stands. These two can't be the names in a step. */
@@ -137,7 +137,27 @@ final class JsonSlips {
         }
         visit(result, inner);
       }
-      default -> Exprs.operands(expr).forEach(operand -> visit(operand, scope));
+      default -> {
+        if (expr instanceof Expr.Comparison || expr instanceof Expr.NodeComparison) {
+          Exprs.operands(expr).forEach(this::checkNull);
+        }
+        Exprs.operands(expr).forEach(operand -> visit(operand, scope));
+      }
+    }
+  }
+
+  private void checkNull(Expr side) {
+    if (side instanceof Expr.Sequence list) {
+      list.items().forEach(this::checkNull);
+    } else if (side instanceof Expr.Step step
+        && step.axis() == Axis.CHILD
+        && "null".equals(step.test().name())) {
+      refuse(
+          step.position(),
+          List.of(),
+          new Key("null"),
+          "null here is the name of a key, and no key is spelled so: write json-type(x) = 'null'"
+              + " for a null, or exists(x otherwise ()) for any other value");
     }
   }
 

@@ -12,6 +12,7 @@ import io.spinecut.query.lower.value.Compilation;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.ItemTypes;
 import io.spinecut.query.lower.value.Mapping;
+import io.spinecut.query.lower.value.Nulls;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.tree.JsonType;
@@ -20,22 +21,27 @@ import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.StringKind;
 
-/** Nodes as a condition. They test existence, which is ambiguous where one is a JSON false. */
+/**
+ * Nodes as a condition. They test existence, which is ambiguous where one is a JSON false or null.
+ */
 final class Conditions {
   private static final Labels ITEMS = Labels.named(NodeKind.ELEMENT, "_");
 
   private Conditions() {}
 
-  /** Fails the query on each member that is false, unless the expression plainly asks for nodes. */
+  /**
+   * Fails the query on each member that is false or null, unless the expression plainly asks for
+   * nodes.
+   */
   static Value checked(Context context, Expr expr, Value value) {
-    if (!ItemTypes.isAtoms(value) && !asksForNodes(expr) && mayHaveBooleans(context)) {
+    if (!ItemTypes.isAtoms(value) && !asksForNodes(expr) && mayBeAmbiguous(context)) {
       var _ =
           Mapping.map(
               context,
               value,
               (inner, item, _) -> {
                 if (item instanceof Nodes self && self.attribute() == null) {
-                  refuseFalse(inner.where(Mask.of(Labels.ELEMENTS)), self);
+                  refuseAmbiguous(inner.where(Mask.of(Labels.ELEMENTS)), self);
                 }
                 return item;
               });
@@ -43,17 +49,24 @@ final class Conditions {
     return value;
   }
 
-  private static boolean mayHaveBooleans(Context context) {
+  private static boolean mayBeAmbiguous(Context context) {
     Profile profile = context.compilation().profile();
     LabelTest elements = Labels.ELEMENTS.toTest();
     return profile.mayHaveType(elements, JsonType.BOOLEAN)
+        || profile.mayHaveType(elements, JsonType.NULL)
         || (profile.mayHaveType(elements, JsonType.STRING)
             && profile.stringForms(elements).mayHave(StringKind.FALSE));
   }
 
-  private static void refuseFalse(Context context, Nodes self) {
+  private static void refuseAmbiguous(Context context, Nodes self) {
     Truth truth = Coercions.jsonTruth(context, Atoms.valueOf(context, self));
     Mask member = context.labelsOf(self).meets(ITEMS) ? Mask.of(ITEMS).not() : Mask.ALL;
+    context.check(
+        member.and(Nulls.among(context, self)),
+        "TYPE_ERROR",
+        ("a member that is null is ambiguous as a condition: write exists(%1$s otherwise ()) to"
+                + " ask for a value, json-type(%1$s) = 'null' for a null, or exists(%1$s) for either")
+            .formatted(Compilation.NODE_NAME));
     context.check(
         truth.present().and(member).and(truth.value().not()),
         "TYPE_ERROR",

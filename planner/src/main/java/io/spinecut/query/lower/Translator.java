@@ -14,6 +14,7 @@ import io.spinecut.query.lower.function.Library;
 import io.spinecut.query.lower.function.NumberFunctions;
 import io.spinecut.query.lower.path.Amounts;
 import io.spinecut.query.lower.path.Mask;
+import io.spinecut.query.lower.path.PositionRange;
 import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atom.Numeric;
 import io.spinecut.query.lower.value.Atom.Textual;
@@ -249,6 +250,9 @@ final class Translator implements Translation {
                 .compilation()
                 .at(base.position(), () -> bounded(filter(context, base, series)))
             : translate(context, filter.base());
+    if (PositionRange.FIRST.equals(PositionRange.of(filter.predicate()))) {
+      Defaults.check(context, filter.base(), items);
+    }
     return series.filter(items, filter.predicate());
   }
 
@@ -412,6 +416,9 @@ final class Translator implements Translation {
                 arguments(context, call, Use.HOW_OFTEN);
             default -> translateAll(context, call.arguments());
           };
+      if (call.name().equals("head")) {
+        Defaults.check(context, call.arguments().getFirst(), given.getFirst());
+      }
       Value result = body.call(context, given);
       if (call.name().equals("count")) {
         indexing.noteCount(context, given.getFirst(), result);

@@ -8,12 +8,15 @@ import java.util.List;
 final class Conditions {
   private Conditions() {}
 
-  /** The effective Boolean value, but a bare member that is a JSON false could mean two things. */
+  /** The effective Boolean value, but a bare member that is false or null could mean two things. */
   static boolean truth(Expr condition, List<Object> value) {
     if (!asksForExistence(condition)) {
       for (Object item : value) {
         if (item instanceof TreeNode node && Untyped.isFalseMember(node)) {
           throw Untyped.of(node).fault("TYPE_ERROR", "false, and it exists");
+        }
+        if (item instanceof TreeNode node && NullRule.isNull(node) && !node.name.equals("_")) {
+          throw Untyped.of(node).fault("TYPE_ERROR", "null, and it exists");
         }
       }
     }

@@ -5,6 +5,7 @@ import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.FunctionDeclaration;
 import io.spinecut.query.logical.Program;
 import io.spinecut.query.syntax.Constructors;
+import io.spinecut.query.syntax.Otherwise;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.reference.evaluator.Mentions.Order;
 import io.spinecut.reference.evaluator.Values.Row;
@@ -106,6 +107,7 @@ public final class Evaluator {
 
   private List<Object> run(TreeNode document) {
     documents = document.documents();
+    NullRule.checkComparisons(program, documents);
     LinkedHashSet<Invocation> waiting = new LinkedHashSet<>();
     while (true) {
       callNesting = 0;
@@ -178,6 +180,8 @@ public final class Evaluator {
       case Expr.Path path -> path(path, scope, order);
       case Expr.SimpleMap map ->
           map(value(map.left(), scope, order.ofOperand(map, 0)), map.right(), scope, order);
+      case Expr.Filter(_, Expr.Sequence list, Expr predicate) when NullRule.takesFirst(predicate) ->
+          filter(NullRule.withDefault(list, it -> value(it, scope)), predicate, scope);
       case Expr.Filter filter -> filter(value(filter.base(), scope), filter.predicate(), scope);
       case Expr.Sequence sequence ->
           sequence.items().stream().flatMap(it -> value(it, scope, order).stream()).toList();
@@ -322,6 +326,10 @@ public final class Evaluator {
     List<Expr> written = call.arguments();
     return switch (call.name()) {
       case "corr" -> Statistics.correlation(this, written.getFirst(), written.getLast(), scope);
+      case String name
+          when name.equals("head") && written.getFirst() instanceof Expr.Sequence list ->
+          NullRule.withDefault(list, it -> value(it, scope)).stream().limit(1).toList();
+      case Otherwise.IS_NULL -> List.of(NullRule.isNull(scope.item()));
       case "random" -> List.of(draws.draw(call, scope));
       case Constructors.ELEMENT -> List.of(NewElement.of(call, scope, this::value));
       case "analyze-string" ->
