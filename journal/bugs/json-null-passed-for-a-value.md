@@ -1,0 +1,18 @@
+# A null passed for a value
+
+**Found by** a model that compared the product with public bug reports.
+
+**How it showed.** `[merged_at]` was true for `"merged_at": null`, `merged_at = null` counted 0, and `(x, 1)[1]` took the null and not the default.
+
+**Cause.** A null is an empty element, so it exists. `null` in a query is a step to a key of that name.
+
+**Fix.** Each is refused with a rewrite: in `Conditions`, `JsonSlips` and `Defaults`. Treating a null as absent would have been a guess, since some authors do ask for the key.
+[`otherwise`](../otherwise.md) is the rewrite.
+
+`json-type(x) != 'null'` looks like the rewrite for `[x]`, but it is true where `x` is missing. The messages offer `exists(x otherwise ())`.
+
+The default is known by its form: a list written with commas, under `[1]` or `head`. A list that is first bound to a variable is an ordinary sequence.
+
+**Cost.** None where the census shows that the name is never null.
+
+**Test.** The rows for `gaps.jsonl` and `null-key.jsonl` in `values.tsv`; `TypeChecksTest`; the grammars.
