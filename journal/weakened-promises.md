@@ -26,7 +26,7 @@ The README lists those of these bugs that are still open.
 | 11 | guards in a join | The system was wrong, and is fixed. *Run:* an equality and an inequality each guard a later key |
 | 12 | strings by code point | Changed on purpose, since text order gave wrong answers on timestamps. *Run:* `string(x)` still sorts by code point. One needless refusal was a bug: [k/58](bugs/k-58-sorting-a-nodes-distinct-timestamps.md) |
 | 13 | the same source again | The page is right, and the changelog has the step. The old reply called a removed version saved. *Run:* both replies |
-| 14 | no version of two files | The system is wrong for a client that names no checksum: known/11 |
+| 14 | no version of two files | The system was wrong for a client that named no checksum: known/11, fixed in 0.6.0 |
 | 15 | five IBM code pages | Refused on purpose, as programs disagree on their tables, and the changelog has the step. *Run:* the refusal names the remedy |
 | 16 | 64 queries and 1,024 waiting | The page is right. The brief allows a retryable refusal, and the long line was what collapsed |
 | 17 | a crash costs two workers | The system is wrong if every chunk has the fault: known/2 |

@@ -50,6 +50,17 @@ export class Cluster {
     assert.ok(response.ok, JSON.stringify(reply));
     return reply;
   }
+
+  /**
+   * A removal or a retention, which needs a ticket.
+   * @param {string} method
+   * @param {string} path
+   * @param {string} [body]
+   */
+  async change(method, path, body) {
+    const { ticket } = await this.call("GET", "ticket");
+    await this.call(method, `${path}?ticket=${ticket}`, body);
+  }
 }
 
 /**

@@ -322,7 +322,7 @@ describe("the console, on a real cluster", () => {
     await tab.page.reload();
     await tab.document.selectOption("passing");
     await tab.editor.fill("count(//v)");
-    await cluster.call("DELETE", "documents/passing");
+    await cluster.change("DELETE", "documents/passing");
     await tab.page.reload();
     await tab.page.getByText("There is no document named passing").waitFor();
     await tab.press("Run");
@@ -426,7 +426,7 @@ describe("the console, on a real cluster", () => {
     await tab.run("novel", "//p");
     await tab.press("Whole text");
     await tab.card("Result").getByText("finis").waitFor();
-    await cluster.call("DELETE", "documents/novel");
+    await cluster.change("DELETE", "documents/novel");
   });
 
   test("a long array stays JSON when it is read to its end", async () => {
@@ -436,7 +436,7 @@ describe("the console, on a real cluster", () => {
     await tab.run("series", "//xs");
     await tab.press("Whole text");
     await tab.card("Result").getByText(numbers).waitFor();
-    await cluster.call("DELETE", "documents/series");
+    await cluster.change("DELETE", "documents/series");
   });
 
   test("a long attribute can be read to its end", async () => {
@@ -445,7 +445,7 @@ describe("the console, on a real cluster", () => {
     await tab.run("titled", "//p");
     await tab.press("Whole text");
     await tab.card("Result").getByText("finis").waitFor();
-    await cluster.call("DELETE", "documents/titled");
+    await cluster.change("DELETE", "documents/titled");
   });
 
   test("opening a node adds nothing to the history", async () => {
@@ -470,7 +470,7 @@ describe("the console, on a real cluster", () => {
 
   test("a table on the screen outlasts its version's retention", async () => {
     await cluster.call("PUT", "documents/kept", `<r>${"<a/>".repeat(150)}</r>`);
-    await cluster.call("PUT", "documents/kept/retention", '{"keepVersions": 1}');
+    await cluster.change("PUT", "documents/kept/retention", '{"keepVersions": 1}');
     await tab.page.reload();
     const renewal = tab.page.waitForResponse(
       (reply) => reply.request().method() === "GET" && reply.url().endsWith("hold=true"),
@@ -481,7 +481,7 @@ describe("the console, on a real cluster", () => {
     assert.ok((await renewal).ok());
     await tab.press("Next");
     await tab.page.getByText("Rows 101 to 150 of 150").waitFor();
-    await cluster.call("DELETE", "documents/kept");
+    await cluster.change("DELETE", "documents/kept");
   });
 
   test("a refused text leaves nothing to be labelled as shown", async () => {
@@ -540,7 +540,7 @@ describe("the console, on a real cluster", () => {
     await tab.page.reload();
     await tab.run("spaces", "/*/*");
     assert.match(await tab.page.locator(".node code").innerText(), /a {2}b/);
-    await cluster.call("DELETE", "documents/spaces");
+    await cluster.change("DELETE", "documents/spaces");
   });
 
   test("the history marks a query that failed", async () => {

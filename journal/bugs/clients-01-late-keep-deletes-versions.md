@@ -25,9 +25,11 @@ which the position covers. A client that shuts down its sending side while it wa
 
 **Test.** `MandatesTest.aLateCopyOfARetention…` and `aLateUndo…`, `TicketedCallTest`, `ClusterAccessTest.aChangeUnderATicket…`. The checker had counted a request without a reply as free to act at any later time, so it saw nothing. `check races` now sends late copies, and compares the versions with a model.
 
-**Still open:** a proxy that holds such a request back and keeps its own connection open. `aRemovalThatAProxyHeldBack…` is expected to fail.
+## A proxy that holds a request back
 
-**No server can fix that.** Take two runs. In one, a client sends `DELETE`, gives up, ingests, and the proxy then passes the `DELETE` on. In the other, the client ingests and then sends `DELETE` through the same proxy.
+Up to 0.5.0 such a request still acted, if the proxy kept its own connection open.
+
+**No server that takes a bare request can fix that.** Take two runs. In one, a client sends `DELETE`, gives up, ingests, and the proxy then passes the `DELETE` on. In the other, the client ingests and then sends `DELETE` through the same proxy.
 The coordinator sees the same connections, bytes and times in both. The released manual says that a bare `DELETE /v1/documents/{name}` removes every version, so it must act in the second run, and therefore acts in the first.
 
 | Considered | Why not |
@@ -37,3 +39,17 @@ The coordinator sees the same connections, bytes and times in both. The released
 | Requiring a ticket, or redirecting to a URL with one | It breaks every script that follows the released manual, and a proxy may follow the redirect itself |
 | Sending a 1xx reply first, to see that the client is there | The proxy takes it, in both runs |
 | Keeping a removed version's files for a while | The removal still acts, and "Removed files are freed" breaks |
+
+**Fix, in 0.6.0.** The wrong premise was that the bare request had to keep working. A removal or a retention now needs a ticket or `If-Match`, and otherwise gets 428 with the command that works. A script pays one header.
+
+`If-Match` needs no rule in the catalog, which [load/05](load-05-conditions-that-were-passed-over.md) had assumed. The coordinator takes its position, then reads the latest version, and sends the command under that position. A version that comes between overtakes it.
+
+| Considered | Why not |
+|---|---|
+| Taking `If-Match: N` for a ticket from N's commit | It would order two retentions too. But the command line reads an upload's status after the commit, which counts as a change, so every such removal would be refused |
+| A condition in the catalog's log | A new format, and a second path while voters are upgraded |
+| Requiring tickets for aborts, results, drains and tokens too | None of them deletes an acknowledged version |
+
+**What `If-Match` doesn't give.** It compares only the number. So a proxy's late `keep 1` can follow a `keep 0` on the same version, and a late removal can follow a repeated acknowledgement of it. The refusal names the ticket first, and the manual says when to prefer it.
+
+**Tests.** `ClusterAccessTest.aRemovalThatAProxyHeldBack…`, which had been expected to fail, and `ClusterConditionsTest.aRemovalNeedsATicketOrTheLatestVersion`.

@@ -35,11 +35,14 @@ The digest is compared wherever the checksum is. The Java client depends on no o
 **Cost.** One SHA-256 pass on the worker that tokenizes, one in the client over what it reads from the start, and one on the coordinator's reading thread for a `PUT` with a key or a transcoded source. Timed with all other fixes, a file's ingest is level and a pipe's takes [longer](../what-the-fixes-cost.md).
 A saved slice grows by about 1.5 KiB. Versions and clients of earlier releases have no digest, so the checksum still decides for them.
 
-**What has no fix.** One client that sends parts of two files after one beginning, and names no sum. Its requests are, byte for byte, those of an honest client with a third file, which the manual promises to store.
-The version is exactly the bytes that were sent. To refuse it is to refuse every released client of that kind.
-
 **Tests.** `RivalRequestsTest.rangesOfTwoClientsCommitOnlyWithTheChecksumOfWhatTheyMake` and `aSourceWithTheSameChecksumIsStillAnother`, `SourceDigestTest`,
-`UploadTest.aSourceWithTheSameLengthAndChecksumIsAnother` and `aDtdWithTheSameChecksumIsAnother`, and `Twins` in the fault checker. `RivalRequestsTest.rangesOfTwoFilesAfterOneBeginning…` is expected to fail.
+`UploadTest.aSourceWithTheSameLengthAndChecksumIsAnother` and `aDtdWithTheSameChecksumIsAnother`, and `Twins` in the fault checker.
 
-**Why no rule is left to try.** Let C be the first half of file A and the second half of B. A client that mixes A and B, and one that sends C, make the same requests if A and B agree where the ranges overlap. So the cluster stores both or neither.
-0.4.0's manual says that C is stored: "A commit that names neither sum stores the bytes that were sent, whichever files they came from." Only a sum from the client can tell them apart, and the command and the Java client send one.
+## Always insisting
+
+Up to 0.5.0, one client could still send parts of two files after one beginning, and name no sum. Let C be the first half of file A and the second half of B. A client that mixes A and B, and one that sends C, make the same requests, so the cluster stores both or neither.
+We chose both, to keep released clients working. That was the wrong trade: a parameter costs less than a version that nobody wrote.
+
+**Fix, in 0.6.0.** Every commit that would make or return a version needs the checksum, repeats included. A malformed source gets its error without one, since its client may have stopped reading. A version of the first release has none to compare.
+
+**Test.** `RivalRequestsTest.rangesOfTwoFilesAfterOneBeginning…`, which had been expected to fail. `Twins` now requires that a bare commit is refused.

@@ -5,7 +5,7 @@ The paused coordinator then appended them too.
 
 **Cause.** That of [connectors/01](connectors-01-called-off-nest-commits-later.md). Also, a refusal closed the upload only for its own attempt, and `NO_SUCH_DOCUMENT` only for the first.
 
-**Fix.** This request names no upload, so the server must judge it.
+**First fix, in 0.5.0.** This request names no upload, so the server must judge it.
 
 - From format 6 an upload records the revision at which its key's former one ended.
 - `Arrivals` says whether a request may have been held up, and gives a revision from before it came. If the key ended after that, it gets the retryable `REQUEST_OVERTAKEN`.
@@ -21,9 +21,26 @@ The first version did that in format 5 even to beginnings, which store nothing.
 **Cost.** A key that is reused during a stall may get a 503. In format 5 so does any keyed write that names no upload and is held up.
 A proxy that holds back such a write and keeps its connection open sends exactly what a new run would, so only the header helps there.
 
-**Tests.** `LateWritesTest`, whose `soItDoesIfAProxyHeldItsCopyBack` is expected to fail, and `ArrivalsTest.aWriteIsLateAfterAShortStallToo`.
+**Tests.** `LateWritesTest` and `ArrivalsTest.aWriteIsLateAfterAShortStallToo`.
 
 **Tried for a proxy's copy.** Every write that names no upload was refused if its key's last upload had ended. `LateDeletionsTest.aCopyThatNamesNoUploadEndsWithItToo` then passed, but `workThatOutlastsItsRequestEndsWithItsToken` failed: its honest rerun got `UPLOAD_CLOSED`.
 So would every rerun by `curl` or by 0.4.0's Python client, after a malformed file has been mended or a missing document made. It was undone.
 
 **No rule can serve both.** The late copy and the rerun are the same bytes, on a new and open connection, after the same refusal. A proxy may hold its copy back for just as long as the user takes. The rerun must be stored, as in 0.4.0, so the copy is too.
+
+## The rerun gives way
+
+**Fix, in 0.6.0.** A write that names no upload may only open or resume its key's first. After that has ended, it gets the first refusal again, with the way to run again: a new key, or a new upload that it names. That includes a fetch that a server refused.
+So no revision from before a stall is needed, and `Arrivals` only says whether a request may be late.
+
+| Considered | Why not |
+|---|---|
+| Begin, see that the key had an upload before, and give `UPLOAD_CLOSED` | A client whose reply was lost would never learn its error. The fault checker requires each retry of a malformed source to name it. It remains for a key that ends between the look-up and the beginning |
+| Run the request, and refuse only its commit | Errors repeat by themselves, but a rerun sends terabytes before it is told, and a late copy disturbs the next run |
+| A rule in the catalog's beginning | A new format. Looking up a key changes no state, so it needs none |
+
+A held-up write whose client had left used to close the upload that it had begun. That would now turn a retryable 503 into a final refusal, so it leaves it open, as a broken body does.
+
+**Cost.** One more catalog request for a keyed write that names no upload. A lease that ran out looks like an abort, so it ends the key too.
+
+**Tests.** `LateWritesTest.soItDoesIfAProxyHeldItsCopyBack` and `LateDeletionsTest.aCopyThatNamesNoUploadEndsWithItToo`, which had been expected to fail, and `aRefusedKeyKeepsItsError…`. The checker's `Quitters` now send unnamed copies too.

@@ -18,10 +18,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of a write reach the first coordinator after the second has given a final answer. */
 final class LateWritesTest {
@@ -50,23 +50,21 @@ final class LateWritesTest {
     assertThat(catchThrowableOfType(ApiException.class, () -> client.call(append)).code())
         .isEqualTo("NO_SUCH_DOCUMENT");
     store("1\n");
-    assertThat(send(APPEND, KEY, "1\n")).contains("503", "REQUEST_OVERTAKEN");
+    assertThat(send(APPEND, KEY, "1\n")).contains("404", "NO_SUCH_DOCUMENT");
     assertThat(content()).isEqualTo("1\n");
 
-    client.call(append);
+    client.call(append.header("Spinecut-Upload", begin("uploads", "append")));
     assertThat(content()).isEqualTo("1\n1\n");
   }
 
   @Test
-  @ExpectedToFail("races/10: a copy that a proxy has held back is exactly what a new run sends")
   void soItDoesIfAProxyHeldItsCopyBack() throws IOException {
     Request append =
         rows(new Request("POST", "documents", "d", "append"), "1\n").header("Idempotency-Key", "k");
     assertThat(catchThrowableOfType(ApiException.class, () -> client.call(append)).code())
         .isEqualTo("NO_SUCH_DOCUMENT");
     store("1\n");
-    // The proxy tries again if it is told to.
-    while (send(APPEND, KEY, "1\n").contains("REQUEST_OVERTAKEN")) {}
+    assertThat(send(APPEND, KEY, "1\n")).contains("NO_SUCH_DOCUMENT");
     assertThat(content()).isEqualTo("1\n");
   }
 
@@ -76,7 +74,7 @@ final class LateWritesTest {
     rig.stall(0);
     var _ = begin("uploads");
     rig.catalog.removeDocument("d");
-    assertThat(send(PUT, KEY, "1\n")).contains("REQUEST_OVERTAKEN");
+    assertThat(send(PUT, KEY, "1\n")).contains("UPLOAD_CLOSED");
     assertThat(rig.catalog.documents()).isEmpty();
   }
 
@@ -85,7 +83,7 @@ final class LateWritesTest {
     rig.stall(0);
     client.abort(begin("uploads"));
     String next = begin("uploads");
-    assertThat(send(PUT, KEY, "1\n")).contains("REQUEST_OVERTAKEN");
+    assertThat(send(PUT, KEY, "1\n")).contains("UPLOAD_CLOSED");
     assertThat(send(PUT, KEY + naming(next), "2\n")).contains("201 Created");
     assertThat(content()).isEqualTo("2\n");
   }
@@ -116,10 +114,19 @@ final class LateWritesTest {
   void aHeldUpWriteIsStoredOnlyIfItsClientStillWaits() throws IOException {
     store("0\n");
     rig.stall(0);
-    assertThat(sendAndLeave(APPEND, "1\n")).contains("REQUEST_OVERTAKEN");
+    assertThat(sendAndLeave(APPEND, "", "1\n")).contains("REQUEST_OVERTAKEN");
     assertThat(send(APPEND, "", "2\n")).contains("201 Created");
     assertThat(send(APPEND, KEY, "3\n")).contains("201 Created");
     assertThat(content()).isEqualTo("0\n2\n3\n");
+  }
+
+  @Test
+  void aHeldUpWriteWhoseClientHasLeftDoesNotEndItsKey() throws IOException {
+    store("0\n");
+    rig.stall(0);
+    assertThat(sendAndLeave(APPEND, KEY, "1\n")).contains("REQUEST_OVERTAKEN");
+    assertThat(send(APPEND, KEY, "1\n")).contains("201 Created");
+    assertThat(content()).isEqualTo("0\n1\n");
   }
 
   @Test
@@ -128,8 +135,7 @@ final class LateWritesTest {
     client.call(rows(new Request("PUT", "uploads", upload), "1\n"));
     rig.stall(0);
     store("0\n");
-    assertThat(sendAndLeave("POST /v1/uploads/" + upload + "/commit", ""))
-        .contains("REQUEST_OVERTAKEN");
+    assertThat(sendAndLeave(commit(upload, "1\n"), "", "")).contains("REQUEST_OVERTAKEN");
     assertThat(content()).isEqualTo("0\n");
   }
 
@@ -142,7 +148,7 @@ final class LateWritesTest {
     Upload again = Upload.of("d", "jsonl", grown).withId("k").appending();
     assertThat(catchThrowableOfType(ApiException.class, () -> client.ingest(again)))
         .hasMessageContaining("use another ID");
-    assertThat(send("POST /v1/uploads/" + upload + "/commit", "", "")).contains("UPLOAD_CLOSED");
+    assertThat(send(commit(upload, "1\n"), "", "")).contains("UPLOAD_CLOSED");
   }
 
   @Test
@@ -174,6 +180,12 @@ final class LateWritesTest {
         .hasMessageContaining("bad: Line 1,");
   }
 
+  private static String commit(String upload, String source) {
+    var checksum = new CRC32C();
+    checksum.update(source.getBytes(UTF_8));
+    return "POST /v1/uploads/" + upload + "/commit?sourceCrc32c=" + checksum.getValue();
+  }
+
   private static String naming(String upload) {
     return "Spinecut-Upload: " + upload + "\r\n";
   }
@@ -203,9 +215,9 @@ final class LateWritesTest {
     }
   }
 
-  private String sendAndLeave(String line, String body) throws IOException {
+  private String sendAndLeave(String line, String headers, String body) throws IOException {
     rig.admitted = new CompletableFuture<>();
-    try (Socket socket = rig.open(line, "", body)) {
+    try (Socket socket = rig.open(line, headers, body)) {
       socket.shutdownOutput();
       rig.admitted.complete(true);
       return reply(socket);

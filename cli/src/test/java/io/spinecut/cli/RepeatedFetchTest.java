@@ -109,7 +109,8 @@ final class RepeatedFetchTest {
     assertThat(refusal(missing)).contains("NO_SUCH_SOURCE");
     status = 200;
     assertThat(refusal(missing)).contains("NO_SUCH_SOURCE");
-    assertThat(client.call(fetch("")).number("version")).isOne();
+    assertThat(refusal(fetch(""))).contains("NO_SUCH_SOURCE");
+    assertThat(client.call(fetch("").header("Spinecut-Upload", begin())).number("version")).isOne();
   }
 
   @Test
@@ -120,6 +121,7 @@ final class RepeatedFetchTest {
     assertThat(refusal(copy)).contains("SOURCE_REFUSED");
     status = 200;
     assertThat(refusal(copy)).contains("SOURCE_REFUSED");
+    assertThat(refusal(fetch(""))).contains("SOURCE_REFUSED", "Spinecut-Upload");
     assertThat(begin()).isEqualTo(upload);
     assertThat(client.call(copy).number("version")).isOne();
   }
@@ -184,7 +186,9 @@ final class RepeatedFetchTest {
   @Test
   void anIdThatTheLastReleaseBeganStillTakesItsUrl() {
     var _ = beginAsTheLastRelease();
-    assertThat(client.call(fetch("?day=1")).number("version")).isOne();
+    Request begin = order(new Request("POST", "documents", "d", "fetch", "begin"), "?day=1");
+    Request fetch = fetch("?day=1").header("Spinecut-Upload", client.call(begin).text("upload"));
+    assertThat(client.call(fetch).number("version")).isOne();
   }
 
   @ParameterizedTest

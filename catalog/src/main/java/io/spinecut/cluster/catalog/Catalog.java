@@ -174,6 +174,9 @@ public interface Catalog extends AutoCloseable {
 
   Optional<Upload> upload(String uploadId);
 
+  /** The last upload that was begun under a key, in any state. A leader before 0.6.0 finds none. */
+  Optional<Upload> uploadOfKey(String user, String document, String key);
+
   /**
    * The same, for a reply to this user. From format 3, if the upload is theirs, that overtakes each
    * removal of its version and each abort that was asked for earlier. It is refused if a user has

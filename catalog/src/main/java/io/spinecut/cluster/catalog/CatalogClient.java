@@ -217,6 +217,14 @@ final class CatalogClient implements Catalog {
   }
 
   @Override
+  public Optional<Upload> uploadOfKey(String user, String document, String key) {
+    var owner = Upload.newBuilder().setUser(user).setDocument(document);
+    var ofKey = Command.BeginUpload.newBuilder().setUpload(owner).setKey(key);
+    Result result = send(command().setGetUpload("").setOfKey(ofKey));
+    return result.hasUpload() ? Optional.of(result.getUpload()) : Optional.empty();
+  }
+
+  @Override
   public Optional<Upload> showUpload(String uploadId, String user) {
     Result result = send(command().setGetUpload(uploadId).setShownTo(user));
     return Optional.of(result).filter(Result::hasUpload).map(Result::getUpload);

@@ -37,11 +37,8 @@ import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-/** The HTTP API. Each call is one request to one coordinator: nothing here retries. */
+/** The HTTP API. Each call goes to one coordinator, and nothing here retries after a failure. */
 public final class Api implements AutoCloseable {
-  /** It leaves an upload as it was, so {@link Client} judges it, and the history leaves it out. */
-  static final String CHECKSUM_REQUIRED = "CHECKSUM_REQUIRED";
-
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration PATIENCE = Duration.ofSeconds(8);
   private static final Duration INGEST_PATIENCE = Duration.ofSeconds(40);
@@ -172,10 +169,7 @@ public final class Api implements AutoCloseable {
       request.header("If-Match", Long.toString(of.ifMatch()));
     }
     Reply reply = send(url, request.header("Idempotency-Key", of.key()), patience);
-    boolean isBareCommit = request.build().uri().toString().endsWith("/commit");
-    if (!(isBareCommit && reply.code().equals(CHECKSUM_REQUIRED))) {
-      history.add(new Event.Ingest(of.document(), of.key(), of.recipe(), of.ifMatch(), reply));
-    }
+    history.add(new Event.Ingest(of.document(), of.key(), of.recipe(), of.ifMatch(), reply));
     return reply;
   }
 
@@ -346,11 +340,8 @@ public final class Api implements AutoCloseable {
   }
 
   Reply retain(String url, String document, int keep) throws InterruptedException {
-    var body =
-        HttpRequest.BodyPublishers.ofString(
-            JSON.createObjectNode().put("keepVersions", keep).toString());
-    Reply reply =
-        send(url, request(url, "/v1/documents/" + document + "/retention").PUT(body), PATIENCE);
+    String body = JSON.createObjectNode().put("keepVersions", keep).toString();
+    Reply reply = ticketed(url, "PUT", "/v1/documents/" + document + "/retention?", body);
     history.add(new Event.Retain(document, keep, reply));
     return reply;
   }
@@ -361,10 +352,33 @@ public final class Api implements AutoCloseable {
   }
 
   Reply remove(String url, String document, long version) throws InterruptedException {
-    String path = "/v1/documents/" + document + (version == 0 ? "" : "?version=" + version);
-    Reply reply = send(url, request(url, path).DELETE(), PATIENCE);
+    Reply reply = removeUnrecorded(url, document, version);
     history.add(new Event.Remove(document, version, reply));
     return reply;
+  }
+
+  /** Removes one version, or all if that is 0. */
+  Reply removeUnrecorded(String url, String document, long version) throws InterruptedException {
+    String path = "/v1/documents/" + document + (version == 0 ? "?" : "?version=" + version + "&");
+    return ticketed(url, "DELETE", path, "");
+  }
+
+  /** Takes a ticket first, and another whenever a change overtakes it. */
+  private Reply ticketed(String url, String method, String pathBeforeTicket, String body)
+      throws InterruptedException {
+    while (true) {
+      Reply ticket = send(url, request(url, "/v1/ticket"), PATIENCE);
+      if (!ticket.succeeded()) {
+        return ticket;
+      }
+      var request =
+          request(url, pathBeforeTicket + "ticket=" + ticket.body().path("ticket").asText())
+              .method(method, HttpRequest.BodyPublishers.ofString(body));
+      Reply reply = send(url, request, PATIENCE);
+      if (!reply.code().equals("REQUEST_OVERTAKEN")) {
+        return reply;
+      }
+    }
   }
 
   Reply list(String url, String document) throws InterruptedException {

@@ -156,29 +156,9 @@ public final class Client {
       return reply;
     }
     // The first release kept no checksum of a version.
-    if (!reply.body().has("sourceCrc32c") || random.nextBoolean()) {
-      reply = api.upload(url, upload, "POST", path + "/commit", new byte[0]);
-      if (!reply.code().equals(Api.CHECKSUM_REQUIRED)) {
-        return reply;
-      }
-      api.history()
-          .observe(
-              Promise.ONLY_RETRYABLE_ERRORS,
-              rightlyWantsChecksum("/uploads" + path + "/commit", reply),
-              "the commit of an upload that was begun once: " + reply);
-    }
-    String named = path + "/commit?sourceCrc32c=" + checksum(text);
-    return api.upload(url, upload, "POST", named, new byte[0]);
-  }
-
-  /** Only a commit that names no checksum may be asked for one, if its upload was begun again. */
-  boolean rightlyWantsChecksum(String path, Reply reply) throws InterruptedException {
-    if (!reply.code().equals(Api.CHECKSUM_REQUIRED) || !path.endsWith("/commit")) {
-      return false;
-    }
-    String upload = path.substring(0, path.lastIndexOf('/'));
-    Reply status = persist(url -> api.call(url, "GET", upload, Map.of()));
-    return status.code().equals("UPLOAD_CLOSED") || status.body().path("attempts").asInt() > 1;
+    boolean hasChecksum = reply.body().has("sourceCrc32c") || !reply.body().has("version");
+    String commit = path + "/commit" + (hasChecksum ? "?sourceCrc32c=" + checksum(text) : "");
+    return api.upload(url, upload, "POST", commit, new byte[0]);
   }
 
   static long checksum(byte[] source) {

@@ -191,7 +191,7 @@ public final class Growers {
   }
 
   private void remove(Client client, long number) throws InterruptedException {
-    client.persist(url -> api.call(url, "DELETE", path("?version=" + number), Map.of()));
+    client.persist(url -> api.removeUnrecorded(url, document, number));
     versions.remove(number);
     uncompacted.remove(number);
   }

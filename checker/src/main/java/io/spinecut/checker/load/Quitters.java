@@ -43,7 +43,11 @@ final class Quitters {
     target.note(
         client, client.persist(url -> api.underKey(url, key, "PUT", path, wanted.getBytes(UTF_8))));
     if (!copies.isEmpty()) {
-      for (var copy : List.of(copies.getLast(), copies.get(random.nextInt(copies.size())))) {
+      for (var copy :
+          List.of(
+              copies.get(copies.size() - 2),
+              copies.getLast(),
+              copies.get(random.nextInt(copies.size())))) {
         Reply late = client.persist(copy);
         observe(!late.succeeded(), "a late copy of an ended write: " + late);
       }
@@ -82,10 +86,11 @@ final class Quitters {
     }
     String upload = begun.body().path("upload").asText();
     Client.Attempt copy = url -> api.underUpload(url, key, upload, write.method, write.path, body);
+    Client.Attempt unnamed = url -> api.underKey(url, key, write.method, write.path, body);
     if (write.equals(writes.getFirst())) {
       Reply refusal = client.persist(copy);
       observe(refusal.code().equals("BAD_TARGET"), write + ": " + refusal);
-      copies.add(copy);
+      copies.addAll(List.of(copy, unnamed));
       return;
     }
     if (derives) {
@@ -93,7 +98,7 @@ final class Quitters {
     }
     Reply abort = client.persist(url -> api.call(url, "DELETE", "/uploads/" + upload, Map.of()));
     if (abort.succeeded()) {
-      copies.add(copy);
+      copies.addAll(List.of(copy, unnamed));
     } else {
       // It has committed, or a late beginning has just resumed it.
       observe(abort.code().equals("UPLOAD_IN_USE"), "aborting " + write + ": " + abort);

@@ -174,15 +174,14 @@ final class SetReaders {
     List<Stored> versions = Objects.requireNonNull(documents.get(name));
     if (versions.size() > KEPT_VERSIONS) {
       long number = versions.remove(random.nextInt(versions.size())).number;
-      client.persist(
-          url -> api.call(url, "DELETE", "/documents/" + name + "?version=" + number, Map.of()));
+      client.persist(url -> api.removeUnrecorded(url, name, number));
     } else if (random.nextInt(4) > 0) {
       store(client, name, random);
     } else if (documents.size() < MOST_DOCUMENTS) {
       store(client, prefix + made++, random);
     } else if (!name.equals(own)) {
       // No name is used again, so a removal that comes late does no harm.
-      client.persist(url -> api.call(url, "DELETE", "/documents/" + name, Map.of()));
+      client.persist(url -> api.removeUnrecorded(url, name, 0));
       documents.remove(name);
     }
   }

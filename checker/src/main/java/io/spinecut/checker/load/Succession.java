@@ -3,7 +3,6 @@ package io.spinecut.checker.load;
 import io.spinecut.checker.history.Promise;
 import io.spinecut.checker.history.Reply;
 import io.spinecut.checker.model.Digest;
-import java.util.Map;
 
 /** A document that one client replaces again and again, with content that no recipe makes. */
 final class Succession {
@@ -48,8 +47,7 @@ final class Succession {
             "version %d of %s followed %d".formatted(reply.version(), document, before));
     latest = reply.version();
     if (before > 0) {
-      client.persist(url ->
-          api.call(url, "DELETE", "/documents/" + document + "?version=" + before, Map.of()));
+      client.persist(url -> api.removeUnrecorded(url, document, before));
     }
   }
 

@@ -43,7 +43,7 @@ public final class Twins {
     if (way == 0) {
       send(client, key, "PUT", upload + "?offset=0", first.source());
       String whole = "/documents/" + document + "?format=xml";
-      judge(client, document, send(client, key, "PUT", whole, second.source()), List.of(second));
+      judge(client, document, send(client, key, "PUT", whole, second.source()), second);
     } else {
       if (way == 1) {
         send(client, key, "PUT", upload + "?offset=0", first.source());
@@ -53,12 +53,16 @@ public final class Twins {
       }
       String commit = upload + "/commit";
       if (random.nextBoolean()) {
-        Reply reply = send(client, key, "POST", commit, new byte[0]);
-        judge(client, document, reply, List.of(first, second));
+        Reply bare = client.persist(url -> api.underKey(url, key, "POST", commit, new byte[0]));
+        api.history()
+            .observe(
+                Promise.ONE_SOURCE,
+                bare.code().equals("CHECKSUM_REQUIRED"),
+                "a commit that names no checksum: " + bare);
       }
       for (Twin twin : List.of(second, first)) {
         String named = commit + "?sourceCrc32c=" + Client.checksum(twin.source());
-        judge(client, document, send(client, key, "POST", named, new byte[0]), List.of(twin));
+        judge(client, document, send(client, key, "POST", named, new byte[0]), twin);
       }
     }
     client.remove(document);
@@ -95,16 +99,14 @@ public final class Twins {
     api.history()
         .observe(
             Promise.ONLY_RETRYABLE_ERRORS,
-            reply.succeeded()
-                || reply.code().equals("SOURCE_CHANGED")
-                || client.rightlyWantsChecksum(path, reply),
+            reply.succeeded() || reply.code().equals("SOURCE_CHANGED"),
             "%s %s, for one of two files: %d %s"
                 .formatted(method, path, reply.status(), reply.code()));
     return reply;
   }
 
-  /** If the reply acknowledges a version, that must be one of these files. */
-  private void judge(Client client, String document, Reply reply, List<Twin> files)
+  /** If the reply acknowledges a version, that must be this file. */
+  private void judge(Client client, String document, Reply reply, Twin file)
       throws InterruptedException {
     if (reply.succeeded()) {
       Reply export =
@@ -113,7 +115,7 @@ public final class Twins {
       api.history()
           .observe(
               Promise.ONE_SOURCE,
-              files.stream().map(Twin::export).anyMatch(export.body().asText().strip()::equals),
+              file.export().equals(export.body().asText().strip()),
               "the export of %s, one of two files, gave %d".formatted(document, export.status()));
     }
   }

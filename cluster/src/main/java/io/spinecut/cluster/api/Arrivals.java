@@ -4,7 +4,6 @@ import io.spinecut.cluster.catalog.CatalogView.Position;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -36,7 +35,6 @@ public final class Arrivals {
   private final Deque<Moment> newestFirst = new ArrayDeque<>();
   private long tickedNanos;
   private long wokeNanos;
-  private Moment beforeStall;
   private long stalledNanos;
 
   public Arrivals(Supplier<Position> view, LongSupplier clockNanos) {
@@ -45,8 +43,7 @@ public final class Arrivals {
     tickedNanos = clockNanos.getAsLong();
     wokeNanos = tickedNanos - BACKLOG.toNanos();
     stalledNanos = wokeNanos;
-    beforeStall = new Moment(tickedNanos, view.get());
-    newestFirst.add(beforeStall);
+    newestFirst.add(new Moment(tickedNanos, view.get()));
   }
 
   public synchronized void tick() {
@@ -56,7 +53,6 @@ public final class Arrivals {
       wokeNanos = now;
     }
     if (now - tickedNanos > STALL.toNanos()) {
-      beforeStall = followsStall(tickedNanos) ? beforeStall : newestFirst.getFirst();
       stalledNanos = now;
     }
     tickedNanos = now;
@@ -81,18 +77,11 @@ public final class Arrivals {
     return clockNanos.getAsLong() - moment.nanos < PATIENCE.toNanos();
   }
 
-  /**
-   * If a request that was read at this time may have been held up here, a revision from before it
-   * came.
-   */
-  synchronized OptionalLong lateSince(long readNanos) {
-    Moment before = before(readNanos);
-    boolean stalled = followsStall(readNanos);
-    if (!stalled && isRecent(before) && clockNanos.getAsLong() - tickedNanos <= STALL.toNanos()) {
-      return OptionalLong.empty();
-    }
-    Moment earliest = stalled && beforeStall.nanos - before.nanos < 0 ? beforeStall : before;
-    return OptionalLong.of(earliest.position.revision());
+  /** Whether a request that was read at this time may have been held up here. */
+  synchronized boolean mayBeLate(long readNanos) {
+    return followsStall(readNanos)
+        || !isRecent(before(readNanos))
+        || clockNanos.getAsLong() - tickedNanos > STALL.toNanos();
   }
 
   /** Whether this time is before the last stall's backlog had been read. A pause leaves more. */

@@ -30,7 +30,7 @@ final class Conditions {
       String name = header.toLowerCase(Locale.ROOT);
       if ((name.equals("if") || name.startsWith("if-")) && !isHonoured(name, route, context)) {
         throw bad(
-            "this request can't honour '%s'. Only an ingest takes a condition: 'If-Match: VERSION' or 'If-None-Match: *'"
+            "this request can't honour '%s'. A write, a removal and a retention take 'If-Match: VERSION', and a write 'If-None-Match: *' too"
                 .formatted(header));
       }
     }
@@ -41,12 +41,15 @@ final class Conditions {
         && (name.equals(IF_MATCH) || name.equals(IF_NONE_MATCH))) {
       return true;
     }
+    if (DocumentRoutes.takesIfMatch(route) && name.equals(IF_MATCH)) {
+      return true;
+    }
     return route.method().equals(HandlerType.GET)
         && OF_CACHES.contains(name)
         && values(context, name).noneMatch("*"::equals);
   }
 
-  /** The version that an ingest needs to be the latest, or 0 if there must be none. */
+  /** The version that a change needs to be the latest, or 0 if there must be none. */
   static OptionalLong latestVersion(Context context) {
     List<Long> versions =
         Stream.concat(
@@ -55,7 +58,7 @@ final class Conditions {
             .distinct()
             .toList();
     if (versions.size() > 1) {
-      throw bad("an ingest takes one condition");
+      throw bad("a request takes one condition");
     }
     return versions.stream().mapToLong(Long::longValue).findAny();
   }

@@ -17,11 +17,14 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Iterator;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Listing, describing and removing documents. */
 public final class DocumentRoutes {
+  private static final String DOCUMENT = "/v1/documents/{name}";
+  private static final String RETENTION = DOCUMENT + "/retention";
   private static final Duration HOLD_WHILE_READING = Duration.ofSeconds(30);
 
   private final Catalog catalog;
@@ -35,11 +38,15 @@ public final class DocumentRoutes {
   }
 
   public void addTo(Routes routes) {
-    String document = "/v1/documents/{name}";
     routes.add(HandlerType.GET, "/v1/documents", Role.READ, this::list);
-    routes.add(HandlerType.GET, document, Role.READ, this::describe);
-    routes.add(HandlerType.DELETE, document, Role.WRITE, this::remove);
-    routes.add(HandlerType.PUT, document + "/retention", Role.WRITE, this::retain);
+    routes.add(HandlerType.GET, DOCUMENT, Role.READ, this::describe);
+    routes.add(HandlerType.DELETE, DOCUMENT, Role.WRITE, this::remove);
+    routes.add(HandlerType.PUT, RETENTION, Role.WRITE, this::retain);
+  }
+
+  static boolean takesIfMatch(Routes.Route route) {
+    return route.path().equals(RETENTION)
+        || (route.path().equals(DOCUMENT) && route.method().equals(HandlerType.DELETE));
   }
 
   private void list(Context context, Caller caller) {
@@ -94,16 +101,24 @@ public final class DocumentRoutes {
     Requests.allowNoBody(context);
     Requests.allowOnly(context, "version", Tickets.PARAMETER);
     OptionalLong version = Requests.version(context);
-    ObjectNode body = Json.object().put("document", name(context, caller)).put("removed", true);
+    String name = name(context, caller);
+    List<Long> removed =
+        tickets.carryOutOn(
+            context,
+            name,
+            "spinecut rm "
+                + name
+                + (version.isPresent() ? " --version " + version.getAsLong() : ""),
+            it -> {
+              if (version.isEmpty()) {
+                return it.removeDocument(name).stream().map(Version::getNumber).toList();
+              }
+              it.removeVersion(name, version.getAsLong());
+              return List.of(version.getAsLong());
+            });
+    ObjectNode body = Json.object().put("document", name).put("removed", true);
     ArrayNode versions = body.putArray("versions");
-    if (version.isPresent()) {
-      tickets.run(context, it -> it.removeVersion(name(context, caller), version.getAsLong()));
-      versions.add(version.getAsLong());
-    } else {
-      tickets
-          .carryOut(context, it -> it.removeDocument(name(context, caller)))
-          .forEach(each -> versions.add(each.getNumber()));
-    }
+    removed.forEach(versions::add);
     Guard.audit(context, "versions", versions);
     Json.reply(context, 200, body);
   }
@@ -113,12 +128,17 @@ public final class DocumentRoutes {
         Requests.number(Requests.body(context, "keepVersions"), "keepVersions", 0, 1_000_000)
             .orElseThrow(
                 () -> SpinecutException.invalid("BAD_REQUEST", "'keepVersions' is missing"));
-    tickets.run(context, it -> it.setRetention(name(context, caller), (int) keep));
-    Guard.audit(context, "keepVersions", keep);
-    Json.reply(
+    String name = name(context, caller);
+    tickets.carryOutOn(
         context,
-        200,
-        Json.object().put("document", name(context, caller)).put("keepVersions", keep));
+        name,
+        "spinecut keep " + name + " " + keep,
+        it -> {
+          it.setRetention(name, (int) keep);
+          return keep;
+        });
+    Guard.audit(context, "keepVersions", keep);
+    Json.reply(context, 200, Json.object().put("document", name).put("keepVersions", keep));
   }
 
   private static ObjectNode summary(Version version) {

@@ -42,7 +42,7 @@ final class ErrorReplies {
     context.res().resetBuffer();
     int status =
         switch (error.kind()) {
-          case INVALID -> 400;
+          case INVALID -> error.code().equals(Tickets.REQUIRED) ? 428 : 400;
           case UNAUTHENTICATED -> 401;
           case FORBIDDEN -> 403;
           case NOT_FOUND -> 404;

@@ -6,12 +6,15 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.CatalogView;
 import io.spinecut.cluster.catalog.CatalogView.Position;
 import io.spinecut.cluster.catalog.proto.Mandate;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.ingest.Delivery;
 import io.spinecut.cluster.security.Role;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -31,6 +34,9 @@ public final class Tickets {
 
   /** The header in which a write names the upload that was begun for it. */
   private static final String UPLOAD = "Spinecut-Upload";
+
+  /** The code of the refusal that has the status 428. */
+  static final String REQUIRED = "PRECONDITION_REQUIRED";
 
   private static final Pattern BEGINNING =
       Pattern.compile("/v1/(uploads(/append)?|documents/[^/]+/[^/]+/begin)");
@@ -88,6 +94,36 @@ public final class Tickets {
     }
   }
 
+  /**
+   * The same for a change that may delete versions. Nothing tells a bare request from one that a
+   * proxy has held back, so it needs a ticket or {@code If-Match}.
+   *
+   * @param command the command line that does the same
+   */
+  <T> T carryOutOn(Context context, String document, String command, Function<Catalog, T> change) {
+    OptionalLong expected = Conditions.latestVersion(context);
+    if (expected.isEmpty() && Requests.parameter(context, PARAMETER).isEmpty()) {
+      throw SpinecutException.invalid(
+          REQUIRED,
+          "This request could arrive late and delete newer versions, so nothing was changed. Send it with the parameter 'ticket' from GET /v1/ticket, or with the header 'If-Match: LATEST_VERSION'. Or run: "
+              + command);
+    }
+    return carryOut(
+        context,
+        mandated -> {
+          // After the mandate's position, so the catalog refuses it if a version comes between.
+          expected.ifPresent(number -> requireLatest(document, number));
+          return change.apply(mandated);
+        });
+  }
+
+  private void requireLatest(String document, long expected) {
+    long latest = catalog.resolve(document, Conventions.LATEST, Duration.ZERO).getNumber();
+    if (latest != expected) {
+      throw Refusals.versionMismatch(document, latest, expected);
+    }
+  }
+
   void run(Context context, Consumer<Catalog> change) {
     carryOut(
         context,
@@ -102,14 +138,14 @@ public final class Tickets {
     long readNanos = Guard.arrivedNanos(context);
     return new Delivery(
         Optional.ofNullable(context.header(UPLOAD)).map(id -> Requests.name(UPLOAD, id)),
-        () -> arrivals.lateSince(readNanos),
+        () -> arrivals.mayBeLate(readNanos),
         () -> hasLeft(context),
         !BEGINNING.matcher(context.path()).matches());
   }
 
   /** Refuses a request that has been held up for so long that its client has left. */
   void requireAwaited(Context context) {
-    if (arrivals.lateSince(Guard.arrivedNanos(context)).isPresent() && hasLeft(context)) {
+    if (arrivals.mayBeLate(Guard.arrivedNanos(context)) && hasLeft(context)) {
       throw clientGone();
     }
   }

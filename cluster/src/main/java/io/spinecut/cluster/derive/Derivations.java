@@ -42,8 +42,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A coordinator's entry point for making one document from another. Each is an upload, so its key
  * makes one version at most, however many coordinators work on it. The work goes on between a
- * client's requests, and the same request to another coordinator starts it again there, unless it
- * names an upload that has ended.
+ * client's requests, and the same request to another coordinator starts it again there, unless its
+ * upload has ended.
  */
 public final class Derivations implements AutoCloseable {
   private static final int MOST_RUNNING = 8;
@@ -173,9 +173,6 @@ public final class Derivations implements AutoCloseable {
     } catch (SpinecutException e) {
       if (job.assembly.hasLostItsToken()) {
         request.tokenCheck().run();
-        if (delivery.upload().isEmpty()) {
-          return submit(request, delivery, wait);
-        }
       }
       if (!e.code().equals(Assembly.RESUMED)) {
         throw e;

@@ -5,7 +5,6 @@ import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -13,37 +12,37 @@ import java.util.function.Supplier;
  * One copy of a request that writes. Its client may have sent others, had a final answer from one,
  * and gone on. This copy must then store nothing, though a new run may take up the same key.
  *
- * <p>A copy that names its upload ends with that. Any other is judged by when it can have come, and
- * by whether its client still waits.
+ * <p>A copy that names its upload ends with that. Any other ends with its key's first upload, since
+ * nothing else tells it from a new run.
  */
 public final class Delivery {
+  private static final String HOW_TO_RUN_AGAIN =
+      "This Idempotency-Key stays refused. To run again, use a new one, or begin another upload under it and name that in the header Spinecut-Upload.";
+
   private final Optional<String> upload;
-  private final Supplier<OptionalLong> lateSince;
+  private final BooleanSupplier mayBeLate;
   private final BooleanSupplier hasLeft;
   private final boolean stores;
-  private boolean mayBeStale;
+  private boolean wasLate;
 
   /**
    * Describes the copy.
    *
-   * @param lateSince if it may have been held up until now, a revision from before it came
+   * @param mayBeLate whether this coordinator may have held it up until now
    * @param hasLeft whether its client has hung up. It is asked only once the source has been read
-   * @param stores false if it only begins the upload
+   * @param stores false if it only begins the upload, and so may begin another for an ended key
    */
   public Delivery(
-      Optional<String> upload,
-      Supplier<OptionalLong> lateSince,
-      BooleanSupplier hasLeft,
-      boolean stores) {
+      Optional<String> upload, BooleanSupplier mayBeLate, BooleanSupplier hasLeft, boolean stores) {
     this.upload = upload;
-    this.lateSince = lateSince;
+    this.mayBeLate = mayBeLate;
     this.hasLeft = hasLeft;
     this.stores = stores;
   }
 
-  /** A call from within this process. */
+  /** A call from within this process, which has no copies. */
   static Delivery direct() {
-    return new Delivery(Optional.empty(), OptionalLong::empty, () -> false, true);
+    return new Delivery(Optional.empty(), () -> false, () -> false, false);
   }
 
   public Optional<String> upload() {
@@ -51,11 +50,11 @@ public final class Delivery {
   }
 
   public Delivery naming(String id) {
-    return new Delivery(Optional.of(id), lateSince, hasLeft, stores);
+    return new Delivery(Optional.of(id), mayBeLate, hasLeft, stores);
   }
 
   Delivery namingNone() {
-    return new Delivery(Optional.empty(), lateSince, hasLeft, stores);
+    return new Delivery(Optional.empty(), mayBeLate, hasLeft, stores);
   }
 
   boolean hasLeft() {
@@ -70,9 +69,9 @@ public final class Delivery {
         throw misnamed();
       }
       if (!record.hasVersion() && record.getState() != Upload.State.OPEN) {
-        throw OpenUpload.refusal(record).orElseGet(Uploads::closed);
+        throw ending(record);
       }
-      mayBeStale = lateSince.get().isPresent();
+      wasLate = mayBeLate.getAsBoolean();
       return record;
     });
   }
@@ -82,61 +81,83 @@ public final class Delivery {
     String user = request.user();
     String document = request.document();
     var _ = named(catalog, user, document);
-    Upload record = begin.get();
+    Upload record =
+        upload.isEmpty() && stores && !request.key().isEmpty()
+            ? beginFirst(catalog, request, begin)
+            : begin.get();
     if (upload.isPresent() && !upload.get().equals(record.getId())) {
-      withdraw(catalog, record);
+      withdraw(catalog, record, Uploads.closed());
       var _ = named(catalog, user, document);
       throw misnamed();
     }
     // Only now, since the command itself may have been held up.
-    OptionalLong since = lateSince.get();
-    mayBeStale = since.isPresent() || record.getFormerEndedRevision() > 0;
-    if (upload.isEmpty()
-        && !request.key().isEmpty()
-        && !record.hasVersion()
-        && since.isPresent()
-        && mayHaveEndedAfter(record, since.getAsLong())) {
-      throw overtaken(
-          catalog,
-          record,
-          "This request was held up, and its ID may have been refused or called off meanwhile");
+    wasLate = mayBeLate.getAsBoolean();
+    return record;
+  }
+
+  /** Opens or resumes only the first upload that the key has had. */
+  private static Upload beginFirst(
+      Catalog catalog, Uploads.Request request, Supplier<Upload> begin) {
+    Optional<Upload> known = catalog.uploadOfKey(request.user(), request.document(), request.key());
+    if (known.filter(it -> it.getState() == Upload.State.ABORTED || isRerun(it)).isPresent()) {
+      throw staysRefused(ending(known.get()));
+    }
+    Upload record = begin.get();
+    if (isRerun(record)) {
+      // The first has ended since it was read.
+      SpinecutException cause =
+          known
+              .flatMap(it -> catalog.upload(it.getId()))
+              .map(Delivery::ending)
+              .orElseGet(Uploads::closed);
+      withdraw(catalog, record, cause);
+      throw staysRefused(cause);
     }
     return record;
   }
 
-  /**
-   * Before format 6 the catalog doesn't say, and only a request that stores must fear the worst.
-   */
-  private boolean mayHaveEndedAfter(Upload record, long revision) {
-    return record.hasFormerEndedRevision() ? record.getFormerEndedRevision() > revision : stores;
+  private static boolean isRerun(Upload record) {
+    return !record.hasVersion() && record.getFormerEndedRevision() > 0;
+  }
+
+  private static SpinecutException ending(Upload record) {
+    return OpenUpload.refusal(record).orElseGet(Uploads::closed);
+  }
+
+  private static SpinecutException staysRefused(SpinecutException cause) {
+    String message = String.valueOf(cause.getMessage());
+    return new SpinecutException(
+        cause.kind(),
+        cause.code(),
+        message + (message.endsWith(".") ? " " : ". ") + HOW_TO_RUN_AGAIN);
   }
 
   /** Call this before work that leads to the commit with no more help from the client. */
-  void requireAwaited(Catalog catalog, Upload record) {
-    if (mayBeStale && hasLeft()) {
-      throw overtaken(catalog, record, "The client has closed its connection");
+  void requireAwaited() {
+    if (wasLate && hasLeft()) {
+      throw overtaken("The client has closed its connection");
     }
   }
 
-  /** Call this before a step that only a new run may take. */
-  void requireFresh(Catalog catalog, Upload record) {
-    if (lateSince.get().isPresent() || hasLeft()) {
-      throw overtaken(catalog, record, "This request was held up, and its ID has been refused");
+  /** Call this before lifting a refusal, which only the beginning of a new run may do. */
+  void requireFresh(SpinecutException refusal) {
+    if (stores) {
+      throw staysRefused(refusal);
+    }
+    if (mayBeLate.getAsBoolean() || hasLeft()) {
+      throw overtaken("This request was held up, and its ID has been refused");
     }
   }
 
-  private SpinecutException overtaken(Catalog catalog, Upload record, String cause) {
-    if (upload.isEmpty()) {
-      withdraw(catalog, record);
-    }
+  private static SpinecutException overtaken(String cause) {
     return SpinecutException.unavailable(
         Refusals.OVERTAKEN, cause + ", so nothing was stored by it.");
   }
 
   /** Closes an upload that only this copy has begun, since that ties the key to its source. */
-  private static void withdraw(Catalog catalog, Upload record) {
+  private static void withdraw(Catalog catalog, Upload record, SpinecutException cause) {
     if (!record.hasVersion() && record.getAttempt() == 1) {
-      new OpenUpload(catalog, record).refuse(Uploads.closed());
+      new OpenUpload(catalog, record).refuse(cause);
     }
   }
 

@@ -428,24 +428,26 @@ public final class Fetches {
 
   private void resume(Order order, Upload record) {
     OpenUpload upload = upload(record);
-    if (order.request.delivery().upload().isPresent()) {
+    Delivery delivery = order.request.delivery();
+    if (delivery.upload().isPresent()) {
       requireNotSuspended(upload);
-    } else if (!suspension(upload).isEmpty()) {
-      order.request.delivery().requireFresh(services.peers().catalog(), record);
+    } else if (suspension(upload) instanceof SpinecutException refusal) {
+      delivery.requireFresh(refusal);
       upload.saveProgress(REFUSAL_PART, StringValue.of(""));
     }
   }
 
   private void requireNotSuspended(OpenUpload upload) {
-    String refusal = suspension(upload);
-    if (!refusal.isEmpty()) {
-      throw new SpinecutException(SpinecutException.Kind.CONFLICT, REFUSED, refusal);
+    if (suspension(upload) instanceof SpinecutException refusal) {
+      throw refusal;
     }
   }
 
-  private String suspension(OpenUpload upload) {
+  private @Nullable SpinecutException suspension(OpenUpload upload) {
     ByteString part = services.peers().catalog().progress(upload.id()).get(REFUSAL_PART);
-    return part == null ? "" : Envelope.unwrap(part.toByteArray(), StringValue.parser()).getValue();
+    String cause =
+        part == null ? "" : Envelope.unwrap(part.toByteArray(), StringValue.parser()).getValue();
+    return cause.isEmpty() ? null : Refusals.conflict(REFUSED, cause);
   }
 
   /** Fetches what isn't saved yet, and returns once the version is on three machines. */

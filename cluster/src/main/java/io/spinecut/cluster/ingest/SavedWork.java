@@ -52,7 +52,6 @@ final class SavedWork {
   private final Set<Integer> refuted = new HashSet<>();
   private final SliceChain chain;
   private final List<SavedSlice> proven = new ArrayList<>();
-  private final Set<Integer> provenRequests = new HashSet<>();
 
   /**
    * A prolog gives the bytes after it their meaning, so slices that were read with different ones
@@ -132,7 +131,6 @@ final class SavedWork {
     for (Link link : byStart.getOrDefault(chain.boundary().offset(), List.of())) {
       if (chain.add(link.report)) {
         proven.add(link.slice);
-        provenRequests.add(link.request);
         return true;
       }
       refuted.add(link.request);
@@ -216,11 +214,6 @@ final class SavedWork {
     return checksum.isPresent()
         ? Optional.of(new UploadStatus.Check(0, chain.boundary().offset(), checksum.getAsInt()))
         : Optional.empty();
-  }
-
-  /** Whether the chain is joined from requests that different clients may have sent. */
-  boolean mayMixSources() {
-    return attempts > 1 && provenRequests.size() > 1;
   }
 
   Optional<SavedProlog> prolog() {

@@ -270,7 +270,7 @@ public final class Uploads {
     OpenUpload upload = new OpenUpload(catalog, record);
     try {
       SavedWork work = receiveWhole(upload, record.getAttempt(), dtd, input);
-      request.delivery().requireAwaited(catalog, record);
+      request.delivery().requireAwaited();
       return Optional.of(finish(upload, work, skipped.get()));
     } catch (IOException | RuntimeException e) {
       if (request.key().isEmpty()) {
@@ -370,7 +370,7 @@ public final class Uploads {
             "BAD_REQUEST", "the upload was not begun with this condition");
       }
       services.peers().view().refresh();
-      delivery.requireAwaited(catalog, record);
+      delivery.requireAwaited();
       if (delivery.upload().isPresent()) {
         // It may be refused a place for longer than its lease.
         new OpenUpload(catalog, record).renew();
@@ -688,14 +688,11 @@ public final class Uploads {
     return Splitter.guess(input, prolog, offset, stop, most);
   }
 
-  /** Makes the version, once the status is complete. Repeating it returns the same version. */
-  public Version commit(String user, String id) {
-    return commit(user, id, OptionalLong.empty());
-  }
-
   /**
-   * The same, but it neither makes nor returns a version of a source with another CRC-32C than the
-   * one given. Nothing else can show that several clients' ranges are of one source.
+   * Makes the version, once the status is complete. Repeating it returns the same version.
+   *
+   * @param checksum the source's CRC-32C, since nothing else shows that the ranges are of one
+   *     source. Only a malformed source, or a version of the first release, needs none
    */
   public Version commit(String user, String id, OptionalLong checksum) {
     return commit(user, id, checksum, "");
@@ -714,6 +711,9 @@ public final class Uploads {
         record.hasVersion() ? record.getVersion() : commit(record, checksum, digest, skipped);
     VersionInfo info = VersionInfo.of(version);
     OptionalInt stored = info.sourceChecksum();
+    if (checksum.isEmpty() && stored.isPresent()) {
+      throw checksumRequired();
+    }
     if (checksum.isPresent() && stored.isEmpty()) {
       throw new SpinecutException(
           Kind.CONFLICT,
@@ -740,17 +740,21 @@ public final class Uploads {
               .isPresent()) {
         throw sourceChanged("other bytes were saved under this ID");
       }
-      if (checksum.isEmpty() && work.whole().isPresent() && work.mayMixSources()) {
-        throw new SpinecutException(
-            Kind.CONFLICT,
-            "CHECKSUM_REQUIRED",
-            "this upload was begun more than once, so its ranges may be of different sources;"
-                + " commit with your source's 'sourceCrc32c'");
+      if (checksum.isEmpty() && work.whole().isPresent()) {
+        throw checksumRequired();
       }
       return finish(upload, work, skipped);
     } catch (SpinecutException e) {
       return settle(upload, e).getVersion();
     }
+  }
+
+  private static SpinecutException checksumRequired() {
+    return new SpinecutException(
+        Kind.CONFLICT,
+        "CHECKSUM_REQUIRED",
+        "ranges may be of different sources, so commit with '?sourceCrc32c=N', where N is the"
+            + " CRC-32C of your whole source as an unsigned decimal number");
   }
 
   /** Gives up an open upload and frees its drafts. Its key can then start afresh. */

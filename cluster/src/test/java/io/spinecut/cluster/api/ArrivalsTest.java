@@ -40,15 +40,14 @@ class ArrivalsTest {
   @Test
   void aWriteIsLateAfterAShortStallToo() {
     run(Duration.ofSeconds(1));
-    assertThat(arrivals.lateSince(nanos)).isEmpty();
+    assertThat(arrivals.mayBeLate(nanos)).isFalse();
     nanos += Duration.ofMillis(700).toNanos();
-    revision = 2;
     for (int ticks = 0; ticks < 3; ticks++) {
-      assertThat(arrivals.lateSince(nanos)).hasValue(1);
+      assertThat(arrivals.mayBeLate(nanos)).isTrue();
       run(Arrivals.TICK);
     }
     run(Duration.ofSeconds(2));
-    assertThat(arrivals.lateSince(nanos)).isEmpty();
+    assertThat(arrivals.mayBeLate(nanos)).isFalse();
   }
 
   private void run(Duration time) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.spinecut.cluster.storage.Concurrency;
+import io.spinecut.cluster.storage.Envelope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Calls the HTTP API with one token, and checks every reply against the OpenAPI description. */
 record ApiUser(HttpClient http, URI url, String token) {
@@ -75,6 +77,21 @@ record ApiUser(HttpClient http, URI url, String token) {
     return send("DELETE", path, "");
   }
 
+  /** Removes a document or a version, under a new ticket. */
+  Reply remove(String path) {
+    return delete(ticketed(path));
+  }
+
+  Reply keep(String document, int versions) {
+    return put(
+        ticketed("/v1/documents/" + document + "/retention"), Map.of("keepVersions", versions));
+  }
+
+  String ticketed(String path) {
+    String ticket = get("/v1/ticket").expect(200).path("ticket").asText();
+    return path + (path.contains("?") ? "&" : "?") + "ticket=" + ticket;
+  }
+
   Reply put(String path, Map<String, ?> body) {
     return send("PUT", path, MAPPER.valueToTree(body).toString());
   }
@@ -85,6 +102,12 @@ record ApiUser(HttpClient http, URI url, String token) {
 
   JsonNode ingest(String document, String xml) {
     return send("PUT", "/v1/documents/" + document, xml).expect(201);
+  }
+
+  Reply commit(String uploadPath, String source, String... headers) {
+    int checksum = Envelope.checksum(source.getBytes(StandardCharsets.UTF_8));
+    String path = uploadPath + "/commit?sourceCrc32c=" + Integer.toUnsignedLong(checksum);
+    return send("POST", path, "", headers);
   }
 
   /** Waits for the answer. */
@@ -98,11 +121,12 @@ record ApiUser(HttpClient http, URI url, String token) {
   }
 
   /** Sends a request in ASCII, and leaves the connection to the caller. */
-  Socket begin(String method, String path, String body) throws IOException {
+  Socket begin(String method, String path, String body, String... headerLines) throws IOException {
     Socket socket = new Socket(url.getHost(), url.getPort());
+    String headers = Stream.of(headerLines).map(it -> it + "\r\n").collect(Collectors.joining());
     String request =
-        "%s %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
-            .formatted(method, path, url.getAuthority(), token, body.length(), body);
+        "%s %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n%sContent-Length: %d\r\n\r\n%s"
+            .formatted(method, path, url.getAuthority(), token, headers, body.length(), body);
     socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
     return socket;
   }
@@ -124,16 +148,6 @@ record ApiUser(HttpClient http, URI url, String token) {
 
   /** {@code headers} has names and values in turn. */
   Reply send(String method, String path, String body, String... headers) {
-    Reply reply = sendOnce(method, path, body, headers);
-    if (reply.status() != 503 || !reply.body().contains("This request was held up")) {
-      return reply;
-    }
-    // A busy machine stalls a coordinator just as a pause does, and it is wary for 2 s afterwards.
-    Concurrency.system().sleep(Duration.ofSeconds(3));
-    return sendOnce(method, path, body, headers);
-  }
-
-  private Reply sendOnce(String method, String path, String body, String... headers) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(url.resolve(withTasksForRepeats(method, path, body)))
             .timeout(Duration.ofMinutes(2))

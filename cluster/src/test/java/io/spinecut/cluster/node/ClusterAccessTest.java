@@ -49,7 +49,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who may do what, and what operators see, on real nodes. */
 class ClusterAccessTest {
@@ -164,7 +163,7 @@ class ClusterAccessTest {
     assertThat(narrow.get("/v1/documents").expect(200).findValuesAsText("document"))
         .containsExactly("cy-1");
     assertThat(narrow.get("/v1/whoami").expect(200).path("user").asText()).isEqualTo("cy");
-    narrow.delete("/v1/documents/cy-1").expect(200);
+    narrow.remove("/v1/documents/cy-1").expect(200);
     admin
         .post("/v1/admin/tokens", Map.of("user", "cy", "role", "admin", "documents", "a"))
         .expect(400);
@@ -215,7 +214,7 @@ class ClusterAccessTest {
         .contains("spinecut_data_at_risk", "spinecut_workers_up")
         .doesNotContain("spinecut_chunks", "spinecut_quer", "jvm_");
     assertThat(admin.get("/metrics").body()).contains("spinecut_chunks", "spinecut_quer");
-    admin.delete("/v1/documents/fay-1").expect(200);
+    admin.remove("/v1/documents/fay-1").expect(200);
   }
 
   @Test
@@ -298,7 +297,7 @@ class ClusterAccessTest {
     eve.get("/v1/queries/failed").expect(400);
     eve.get("/v1/queries/failed/rows").expect(400);
     eve.send("PATCH", "/v1/documents/audited", "").expect(404);
-    eve.delete("/v1/documents/audited").expect(200);
+    eve.remove("/v1/documents/audited").expect(200);
 
     List<JsonNode> events = new ArrayList<>();
     try (Stream<Path> files = Files.list(cluster.dir.resolve("c1/audit"))) {
@@ -494,7 +493,9 @@ class ClusterAccessTest {
     String reply = "";
     for (int tries = 0; tries < 20 && !reply.contains("REQUEST_OVERTAKEN"); tries++) {
       admin.ingest("left", "<r/>");
-      try (Socket socket = admin.begin("DELETE", "/v1/documents/left", " ".repeat(unreadBytes))) {
+      String latest = "If-Match: " + admin.get("/v1/documents/left").json().path("version");
+      try (Socket socket =
+          admin.begin("DELETE", "/v1/documents/left", " ".repeat(unreadBytes), latest)) {
         socket.shutdownOutput();
         reply = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
       }
@@ -505,7 +506,6 @@ class ClusterAccessTest {
   }
 
   @Test
-  @ExpectedToFail("clients/01: a removal without a ticket acts late if a proxy holds it back")
   void aRemovalThatAProxyHeldBackSparesALaterVersion() throws IOException {
     admin.ingest("held", "<r/>");
     try (Socket proxy = new Socket(admin.url().getHost(), admin.url().getPort())) {
@@ -514,7 +514,7 @@ class ClusterAccessTest {
               .formatted(admin.url().getAuthority(), admin.token());
       admin.ingest("held", "<r/>");
       proxy.getOutputStream().write(givenUp.getBytes(StandardCharsets.US_ASCII));
-      assertThat(proxy.getInputStream().read()).isNotNegative();
+      assertThat(proxy.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 428");
     }
 
     admin.get("/v1/documents/held").expect(200);
@@ -530,13 +530,13 @@ class ClusterAccessTest {
                 .path("upload")
                 .asText();
     admin.send("PUT", upload + "?offset=0", "<r/>").expect(200);
-    admin.send("POST", upload + "/commit", "").expect(201);
+    admin.commit(upload, "<r/>").expect(201);
     String givenUp = "/v1/documents/twice?ticket=" + ticket();
-    admin.send("POST", upload + "/commit", "").expect(201);
+    admin.commit(upload, "<r/>").expect(201);
     assertThat(admin.delete(givenUp).refusal(409)).isEqualTo("REQUEST_OVERTAKEN");
 
-    admin.delete("/v1/documents/twice").expect(200);
-    assertThat(admin.send("POST", upload + "/commit", "").refusal(409)).isEqualTo("UPLOAD_CLOSED");
+    admin.remove("/v1/documents/twice").expect(200);
+    assertThat(admin.commit(upload, "<r/>").refusal(409)).isEqualTo("UPLOAD_CLOSED");
   }
 
   private String ticket() {

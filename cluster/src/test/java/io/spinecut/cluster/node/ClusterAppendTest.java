@@ -121,7 +121,7 @@ class ClusterAppendTest {
     assertThat(content("once")).isEqualTo("<r><a/><b/></r>");
     admin.send("PUT", "/v1/documents/once?format=json", "[]").expect(201);
     assertThat(append("once", "", "<r><b/></r>", headers).expect(201)).isEqualTo(first);
-    admin.delete("/v1/documents/once").expect(200);
+    admin.remove("/v1/documents/once").expect(200);
     assertThat(append("once", "", "<r><b/></r>", headers).refusal(409)).isEqualTo("UPLOAD_CLOSED");
     append("once", "", "<r/>", "Idempotency-Key", "new").expect(404);
   }
@@ -147,7 +147,7 @@ class ClusterAppendTest {
   @Test
   void sharedChunksOutliveTheVersionThatStoredThem() {
     admin.ingest("shared", RECORDS);
-    admin.put("/v1/documents/shared/retention", Map.of("keepVersions", 1)).expect(200);
+    admin.keep("shared", 1).expect(200);
     for (int n = 0; n < 3; n++) {
       append("shared", "", RECORDS).expect(201);
     }

@@ -50,8 +50,31 @@ class ClusterConditionsTest {
     var begun = admin.send("POST", "/v1/uploads?document=u", "", "If-Match", "0").expect(200);
     String upload = "/v1/uploads/" + begun.path("upload").asText();
     admin.send("PUT", upload, "<r/>", "If-None-Match", "*").expect(200);
-    admin.send("POST", upload + "/commit", "", "If-Match", "7").expect(400);
-    admin.send("POST", upload + "/commit", "", "If-Match", "0").expect(201);
+    admin.commit(upload, "<r/>", "If-Match", "7").expect(400);
+    admin.commit(upload, "<r/>", "If-Match", "0").expect(201);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          all  | DELETE | ''         | ''                 | rm all             | ''
+          one  | DELETE | ?version=1 | ''                 | rm one --version 1 | [2]
+          some | PUT    | /retention | {"keepVersions":1} | keep some 1        | [2]
+          """)
+  void aRemovalNeedsATicketOrTheLatestVersion(
+      String name, String method, String rest, String body, String command, String left) {
+    String path = "/v1/documents/" + name;
+    admin.ingest(name, "<r/>");
+    admin.ingest(name, "<r/>");
+    ApiUser.Reply bare = admin.send(method, path + rest, body);
+    assertThat(bare.refusal(428)).isEqualTo("PRECONDITION_REQUIRED");
+    assertThat(bare.body()).contains("spinecut " + command);
+    assertThat(admin.get(path).json().path("versions")).hasToString("[1,2]");
+
+    admin.send(method, path + rest, body, "If-Match", "2").expect(200);
+    assertThat(admin.get(path).json().path("versions")).hasToString(left);
   }
 
   @Test
@@ -68,8 +91,11 @@ class ClusterConditionsTest {
           PUT    | documents/d           | <r/>               | If-None-Match       | "2"  | 400
           PUT    | documents/d           | <r/>               | If-Unmodified-Since | 0    | 400
           PUT    | documents/d           | <r/>               | If-Match            | *    | 400
-          DELETE | documents/d           | ''                 | if-match            | 1    | 400
-          PUT    | documents/d/retention | {"keepVersions":1} | If-Match            | 1    | 400
+          DELETE | documents/d           | ''                 | if-match            | 1    | 409
+          DELETE | documents/d?version=1 | ''                 | If-Match            | 1    | 409
+          DELETE | documents/d           | ''                 | If-Match            | *    | 400
+          DELETE | documents/d           | ''                 | If-None-Match       | *    | 400
+          PUT    | documents/d/retention | {"keepVersions":1} | If-Match            | 1    | 409
           GET    | documents/d/content   | ''                 | If-Match            | 1    | 400
           GET    | documents/d           | ''                 | If-None-Match       | *    | 400
           GET    | documents/d           | ''                 | If-None-Match       | "ab" | 200

@@ -43,7 +43,9 @@ class ClusterIdentityTest {
       cluster.start("c9", elsewhere);
 
       ApiUser drill = cluster.admin("c9").withToken(voters(spare, channels).newAdminToken());
-      TestCluster.await(() -> drill.delete("/v1/documents/doc").status() == 200);
+      TestCluster.await(() ->
+          drill.get("/v1/ticket").status() == 200
+              && drill.remove("/v1/documents/doc").status() == 200);
       // Its leader tells its witnesses twice a second, and its healer sweeps at each change.
       Thread.sleep(Duration.ofSeconds(4));
 

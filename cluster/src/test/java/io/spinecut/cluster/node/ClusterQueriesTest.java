@@ -96,7 +96,7 @@ class ClusterQueriesTest {
     first.ingest("shortened", SMALL);
     String path = "/v1/queries/shortened?wait=60000";
     JsonNode all = first.put(path, Map.of("document", "shortened", "query", "//a")).expect(200);
-    first.delete("/v1/documents/shortened").expect(200);
+    first.remove("/v1/documents/shortened").expect(200);
     JsonNode one =
         second.put(path, Map.of("document", "shortened", "query", "//a", "limit", 1)).expect(200);
     assertThat(one.at("/answer/rows")).containsExactly(all.at("/answer/rows/0"));
@@ -114,7 +114,11 @@ class ClusterQueriesTest {
     Map<String, ?> query = Map.of("document", "slipped", "query", "//a");
     first.put("/v1/queries/slipped?version=1", query).refusal(400);
     first.post("/v1/export?version=1", query).refusal(400);
-    assertThat(first.send("DELETE", "/v1/documents/slipped", "{}").expect(200).path("versions"))
+    assertThat(
+            first
+                .send("DELETE", first.ticketed("/v1/documents/slipped"), "{}")
+                .expect(200)
+                .path("versions"))
         .hasSize(2);
   }
 
@@ -184,7 +188,7 @@ class ClusterQueriesTest {
     }
     Map<String, ?> old = Map.of("document", "fresh", "query", "sum(//@w)", "version", 2);
     assertThat(first.put("/v1/queries/old?wait=60000", old).answer()).isEqualTo("2");
-    first.delete("/v1/documents/fresh").expect(200);
+    first.remove("/v1/documents/fresh").expect(200);
     assertThat(first.query("gone", "fresh", "sum(//@w)").refusal(404))
         .isEqualTo("NO_SUCH_DOCUMENT");
   }
@@ -270,7 +274,7 @@ class ClusterQueriesTest {
     JsonNode running = cluster.admin("q2").submit("orphan", "adopted", "sum(//@w)").expect(202);
     assertThat(running.path("state").asText()).isEqualTo("running");
     cluster.stop("q2");
-    first.delete("/v1/documents/adopted").expect(200);
+    first.remove("/v1/documents/adopted").expect(200);
     released.set(true);
     assertThat(second.get("/v1/queries/orphan?wait=60000").answer()).isEqualTo("3");
   }
@@ -346,12 +350,12 @@ class ClusterQueriesTest {
     assertThat(plan.path("plan").asText()).containsIgnoringCase("superstep");
 
     first.get("/v1/documents/kept/content?version=0").refusal(400);
-    first.delete("/v1/documents/kept?version=0").refusal(400);
-    first.delete("/v1/documents/kept?versions=2").refusal(400);
-    first.delete("/v1/documents/kept?version=2").expect(200);
+    first.remove("/v1/documents/kept?version=0").refusal(400);
+    first.remove("/v1/documents/kept?versions=2").refusal(400);
+    first.remove("/v1/documents/kept?version=2").expect(200);
     assertThat(first.get("/v1/documents/kept").expect(200).path("versions").toString())
         .isEqualTo("[1,3]");
-    first.put("/v1/documents/kept/retention", Map.of("keepVersions", 1)).expect(200);
+    first.keep("kept", 1).expect(200);
     assertThat(first.get("/v1/documents/kept").expect(200).path("versions").toString())
         .isEqualTo("[3]");
   }
@@ -367,7 +371,10 @@ class ClusterQueriesTest {
                 .asText();
     first.send("PUT", path, SMALL).expect(200);
     assertThat(second.get(path).expect(200).path("state").asText()).isEqualTo("complete");
-    assertThat(second.send("POST", path + "/commit", "").expect(201).path("version").asInt())
-        .isEqualTo(1);
+    assertThat(second.send("POST", path + "/commit", "").refusal(409))
+        .isEqualTo("CHECKSUM_REQUIRED");
+    assertThat(second.commit(path, SMALL).expect(201).path("version").asInt()).isEqualTo(1);
+    assertThat(second.send("POST", path + "/commit", "").refusal(409))
+        .isEqualTo("CHECKSUM_REQUIRED");
   }
 }

@@ -18,7 +18,7 @@ class ClusterReadersTest {
     try (var cluster = new TestCluster(dir)) {
       ApiUser admin = cluster.admin("c1");
       admin.ingest("d", "<r><a n='old'/></r>");
-      admin.put("/v1/documents/d/retention", Map.of("keepVersions", 1)).expect(200);
+      admin.keep("d", 1).expect(200);
       var body = Map.of("document", "d", "query", "//a/string(@n)");
       // An answer that is reused stores no rows, however slow this host is.
       Supplier<String> unstored =
@@ -38,7 +38,7 @@ class ClusterReadersTest {
 
       admin.ingest("d", "<r><a n='new'/></r>");
       assertThat(admin.get(first + "/rows?format=jsonl").body()).isEqualTo("\"old\"\n");
-      admin.delete("/v1/documents/d").expect(200);
+      admin.remove("/v1/documents/d").expect(200);
       assertThat(admin.get(second + "/rows").refusal(404)).isEqualTo("NO_SUCH_DOCUMENT");
     }
   }
@@ -48,7 +48,7 @@ class ClusterReadersTest {
     try (var cluster = new TestCluster(dir)) {
       ApiUser admin = cluster.admin("c1");
       IntStream.range(0, 30).forEach(at -> admin.ingest("d" + at, "<r/>"));
-      admin.put("/v1/documents/d0/retention", Map.of("keepVersions", 1)).expect(200);
+      admin.keep("d0", 1).expect(200);
       var writer =
           CompletableFuture.runAsync(
               () -> IntStream.range(0, 40).forEach(_ -> admin.ingest("d0", "<r/>")));

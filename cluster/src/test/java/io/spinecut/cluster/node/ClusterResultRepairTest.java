@@ -63,7 +63,7 @@ class ClusterResultRepairTest {
   @Test
   void itOutlivesTheDrainOfEveryWorker() {
     admin.get(RESULT + "?wait=60000").expect(200);
-    admin.delete("/v1/documents/d").expect(200);
+    admin.remove("/v1/documents/d").expect(200);
     for (String worker : TestCluster.WORKERS) {
       admin.put("/v1/admin/workers/" + worker + "/drain", Map.of()).expect(200);
     }
@@ -83,7 +83,7 @@ class ClusterResultRepairTest {
     cluster.stop("w1");
     cluster.stop("w2");
     await(() -> admin.get(RESULT + "?wait=60000").status() == 200);
-    admin.delete("/v1/documents/d").expect(200);
+    admin.remove("/v1/documents/d").expect(200);
     await(this::isResultAtRisk);
     cluster.start("w5", Map.of());
     await(() -> !isResultAtRisk());
@@ -97,7 +97,7 @@ class ClusterResultRepairTest {
     admin.get(RESULT + "?wait=60000").expect(200);
     cluster.admin("q1").delete(RESULT).expect(200);
     admin.get(RESULT + "?wait=60000").expect(200);
-    admin.delete("/v1/documents/d").expect(200);
+    admin.remove("/v1/documents/d").expect(200);
     assertDownloads("q1");
   }
 

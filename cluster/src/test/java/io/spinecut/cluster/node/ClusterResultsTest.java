@@ -159,7 +159,7 @@ class ClusterResultsTest {
     user.ingest("brief", COMB);
     user.query("kept", "brief", "//b/concat(@n, ' ', @n * 7919, ' ', @n * @n)").expect(200);
     user.get("/v1/queries/kept/result?wait=60000").expect(200);
-    user.delete("/v1/documents/brief").expect(200);
+    user.remove("/v1/documents/brief").expect(200);
     String page = "/v1/queries/kept?offset=1&limit=1&whole=true";
 
     Map<Path, byte[]> copies = new HashMap<>();

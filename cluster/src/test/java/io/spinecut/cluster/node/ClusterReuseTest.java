@@ -74,7 +74,7 @@ class ClusterReuseTest {
     assertThat(ask(first, "changing", SUM).answer()).isEqualTo("2");
 
     awaitReuse(first, "changing", SUM);
-    cluster.admin("q1").delete("/v1/documents/changing").expect(200);
+    cluster.admin("q1").remove("/v1/documents/changing").expect(200);
     assertThat(ask(first, "changing", SUM).refusal(404)).isEqualTo("NO_SUCH_DOCUMENT");
     first.ingest("changing", "<r w='3'/>");
     assertThat(ask(first, "changing", SUM).answer()).isEqualTo("3");

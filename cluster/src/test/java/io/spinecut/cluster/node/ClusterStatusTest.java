@@ -115,7 +115,7 @@ class ClusterStatusTest {
       JsonNode status = admin.get("/v1/status?names=true").expect(200);
       assertThat(status.path("unavailableVersions")).hasSize(100);
       assertThat(status.path("moreUnavailableVersions").asBoolean()).isTrue();
-      admin.delete("/v1/documents/d0").expect(200);
+      admin.remove("/v1/documents/d0").expect(200);
       status = admin.get("/v1/status?names=true").expect(200);
       assertThat(status.path("moreUnavailableVersions").asBoolean()).isFalse();
     }

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No deletion acts on what a user was shown as stored after the deletion was asked for. */
 class LateDeletionsTest {
@@ -38,16 +37,16 @@ class LateDeletionsTest {
   void aVersionThatAStatusOrARangesReplyShowedIsSpared() {
     String upload = begin("shown");
     user.send("PUT", upload + "?offset=0", "<r/>").expect(200);
-    user.send("POST", upload + "/commit", "").expect(201);
+    user.commit(upload, "<r/>").expect(201);
 
-    String givenUp = ticketed("/v1/documents/shown");
+    String givenUp = user.ticketed("/v1/documents/shown");
     user.get(upload).expect(200);
     assertThat(user.delete(givenUp).refusal(409)).isEqualTo(OVERTAKEN);
-    givenUp = ticketed("/v1/documents/shown") + "&version=1";
+    givenUp = user.ticketed("/v1/documents/shown") + "&version=1";
     user.send("PUT", upload + "?offset=0", "<r/>").expect(200);
     assertThat(user.delete(givenUp).refusal(409)).isEqualTo(OVERTAKEN);
 
-    String meant = ticketed("/v1/documents/shown");
+    String meant = user.ticketed("/v1/documents/shown");
     cluster.newUser("c1", "other", "write").get(upload).expect(404);
     user.delete(meant).expect(200);
     assertThat(user.get(upload).refusal(409)).isEqualTo("UPLOAD_CLOSED");
@@ -56,14 +55,14 @@ class LateDeletionsTest {
   @Test
   void anUploadThatWentOnIsNotAborted() {
     String upload = begin("resumed");
-    String givenUp = ticketed(upload);
+    String givenUp = user.ticketed(upload);
     user.send("PUT", upload + "?offset=0", "<r/>").expect(200);
     assertThat(user.delete(givenUp).refusal(409)).isEqualTo(OVERTAKEN);
-    givenUp = ticketed(upload);
+    givenUp = user.ticketed(upload);
     user.get(upload).expect(200);
     assertThat(user.delete(givenUp).refusal(409)).isEqualTo(OVERTAKEN);
 
-    user.delete(ticketed(upload)).expect(200);
+    user.delete(user.ticketed(upload)).expect(200);
     assertThat(user.get(upload).refusal(409)).isEqualTo("UPLOAD_CLOSED");
   }
 
@@ -72,14 +71,14 @@ class LateDeletionsTest {
     user.ingest("rows", "<r><a k='1'/><a k='2'/></r>");
     user.query("table", "rows", "//a/string(@k)").expect(200);
     String rows = user.get("/v1/queries/table/rows").body();
-    user.delete("/v1/documents/rows").expect(200);
+    user.remove("/v1/documents/rows").expect(200);
 
-    String givenUp = ticketed("/v1/queries/table/result");
+    String givenUp = user.ticketed("/v1/queries/table/result");
     user.get("/v1/queries/table/result").expect(200);
     assertThat(cluster.admin("q1").delete(givenUp).refusal(409)).isEqualTo(OVERTAKEN);
     assertThat(user.get("/v1/queries/table/rows").body()).isEqualTo(rows);
 
-    user.delete(ticketed("/v1/queries/table/result")).expect(200);
+    user.delete(user.ticketed("/v1/queries/table/result")).expect(200);
     user.get("/v1/queries/table/rows").expect(404);
   }
 
@@ -88,10 +87,10 @@ class LateDeletionsTest {
     user.ingest("again", "<r><a k='1'/><a k='2'/></r>");
     user.query("twice", "again", "//a/string(@k)").expect(200);
     String rows = user.get("/v1/queries/twice/rows").body();
-    String deletion = ticketed("/v1/queries/twice/result");
+    String deletion = user.ticketed("/v1/queries/twice/result");
     user.delete(deletion).expect(200);
     assertThat(user.get("/v1/queries/twice/rows").body()).isEqualTo(rows);
-    user.delete("/v1/documents/again").expect(200);
+    user.remove("/v1/documents/again").expect(200);
 
     cluster.admin("q1").delete(deletion).expect(200);
     assertThat(user.get("/v1/queries/twice/rows").body()).isEqualTo(rows);
@@ -143,7 +142,7 @@ class LateDeletionsTest {
               .expect(202)
               .path("upload")
               .asText();
-      user.delete(ticketed("/v1/admin/tokens/" + token.path("id").asText())).expect(200);
+      user.delete(user.ticketed("/v1/admin/tokens/" + token.path("id").asText())).expect(200);
     } finally {
       cluster.fault = TestCluster.Fault.NONE;
       revoked.complete(true);
@@ -152,7 +151,14 @@ class LateDeletionsTest {
         user.withToken(user.post("/v1/admin/tokens", grant).expect(201).path("token").asText());
     assertThat(awaitEnd(eve, upload).refusal(409)).isEqualTo("UPLOAD_CLOSED");
     assertThat(user.get("/v1/documents/kept").expect(200).path("version").asInt()).isOne();
-    eve.send("POST", path + 60_000, body, "Idempotency-Key", "k").expect(201);
+    assertThat(eve.send("POST", path + 60_000, body, "Idempotency-Key", "k").refusal(409))
+        .isEqualTo("UPLOAD_CLOSED");
+    var again =
+        eve.send("POST", "/v1/documents/kept/from-query/begin", body, "Idempotency-Key", "k");
+    String[] named = {
+      "Idempotency-Key", "k", "Spinecut-Upload", again.expect(200).path("upload").asText()
+    };
+    eve.send("POST", path + 60_000, body, named).expect(201);
   }
 
   @Test
@@ -167,7 +173,7 @@ class LateDeletionsTest {
             .asText();
     user.ingest("own", "<r><removed/></r>");
     var removal =
-        Suppliers.memoize(() -> user.delete(ticketed("/v1/documents/own") + "&version=2"));
+        Suppliers.memoize(() -> user.delete(user.ticketed("/v1/documents/own") + "&version=2"));
     cluster.fault = (_, _) -> removal.get().expect(200);
     try {
       var reply =
@@ -186,13 +192,27 @@ class LateDeletionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "races/10: a proxy's late copy of a write that names no upload looks like a rerun")
   void aCopyThatNamesNoUploadEndsWithItToo() {
     String[] key = {"Idempotency-Key", "k"};
     var begun = user.send("POST", "/v1/uploads?document=unnamed", "", key).expect(200);
-    user.delete(ticketed("/v1/uploads/" + begun.path("upload").asText())).expect(200);
+    user.delete(user.ticketed("/v1/uploads/" + begun.path("upload").asText())).expect(200);
     user.send("PUT", "/v1/documents/unnamed", "<r/>", key).expect(409);
+  }
+
+  @Test
+  void aRefusedKeyKeepsItsErrorUntilARequestNamesANewUpload() {
+    String path = "/v1/documents/mended";
+    String[] key = {"Idempotency-Key", "k"};
+    String code = user.send("PUT", path, "<r></s>", key).refusal(400);
+    for (String body : List.of("<r></s>", "<r/>")) {
+      ApiUser.Reply copy = cluster.admin("q1").send("PUT", path, body, key);
+      assertThat(copy.refusal(400)).isEqualTo(code);
+      assertThat(copy.body()).contains("Spinecut-Upload");
+    }
+    String upload =
+        user.send("POST", "/v1/uploads?document=mended", "", key).json().path("upload").asText();
+    assertThat(user.send("PUT", path, "<late/>", key).refusal(409)).isEqualTo("UPLOAD_CLOSED");
+    user.send("PUT", path, "<r/>", "Idempotency-Key", "k", "Spinecut-Upload", upload).expect(201);
   }
 
   private static ApiUser.Reply awaitEnd(ApiUser owner, String upload) {
@@ -207,9 +227,5 @@ class LateDeletionsTest {
   private String begin(String document) {
     var begun = user.send("POST", "/v1/uploads?format=xml&document=" + document, "").expect(200);
     return "/v1/uploads/" + begun.path("upload").asText();
-  }
-
-  private String ticketed(String path) {
-    return path + "?ticket=" + user.get("/v1/ticket").expect(200).path("ticket").asText();
   }
 }

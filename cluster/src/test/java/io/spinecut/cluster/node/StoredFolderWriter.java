@@ -72,12 +72,12 @@ final class StoredFolderWriter {
       ada.ingest("list", StoredFolder.xml(10));
       ada.query("answered", "list", StoredFolder.TOTAL).answer();
       ada.ingest("list", StoredFolder.xml(3_000));
-      ada.delete("/v1/documents/list?version=1").expect(200);
+      ada.remove("/v1/documents/list?version=1").expect(200);
       while (voter.status().getAppliedIndex() < SNAPSHOT_ENTRIES + 10) {
         catalog.members();
       }
       ada.send("PUT", "/v1/documents/object?format=json", StoredFolder.JSON).expect(201);
-      ada.put("/v1/documents/object/retention", Map.of("keepVersions", 2)).expect(200);
+      ada.keep("object", 2).expect(200);
       grow(ada);
       new CatalogAdmin(channels, c1.catalogAddresses()).backup(dir.resolve("backup"));
       catalog.removeMember("q1");
@@ -89,6 +89,6 @@ final class StoredFolderWriter {
     user.ingest("shared", StoredFolder.xml(3_000));
     user.send("POST", "/v1/documents/shared/append", StoredFolder.xml(3_001, 3_010)).expect(201);
     user.send("POST", "/v1/documents/shared/append", StoredFolder.xml(3_011, 4_000)).expect(201);
-    user.delete("/v1/documents/shared?version=1").expect(200);
+    user.remove("/v1/documents/shared?version=1").expect(200);
   }
 }

@@ -401,7 +401,10 @@ public final class CatalogState {
         if (!command.getShownTo().isEmpty()) {
           uploads.show(command.getGetUpload(), command.getShownTo());
         }
-        uploads.get(command.getGetUpload()).ifPresent(result::setUpload);
+        (command.hasOfKey()
+                ? uploads.ofKey(command.getOfKey())
+                : uploads.get(command.getGetUpload()))
+            .ifPresent(result::setUpload);
         result.addAllUploadIds(documents.sharedBy(command.getGetUpload()));
       }
       case GET_UPLOAD_STATES -> addUploadStates(command, result);

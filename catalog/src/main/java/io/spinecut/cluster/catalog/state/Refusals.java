@@ -32,6 +32,12 @@ public final class Refusals {
     return new SpinecutException(Kind.NOT_FOUND, code, message);
   }
 
+  public static SpinecutException versionMismatch(String document, long latest, long expected) {
+    return conflict(
+        "VERSION_MISMATCH",
+        "The latest version of '%s' is %s, not %s.".formatted(document, latest, expected));
+  }
+
   public static SpinecutException conflict(String code, String message) {
     return new SpinecutException(Kind.CONFLICT, code, message);
   }

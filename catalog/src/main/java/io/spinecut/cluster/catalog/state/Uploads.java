@@ -47,6 +47,15 @@ final class Uploads {
     return uploads.get(id);
   }
 
+  Optional<Upload> ofKey(Command.BeginUpload request) {
+    return keys.get(key(request)).flatMap(id -> get(id.getValue()));
+  }
+
+  private static String[] key(Command.BeginUpload request) {
+    Upload wanted = request.getUpload();
+    return new String[] {wanted.getUser(), wanted.getDocument(), request.getKey()};
+  }
+
   /** What a user is shown as stored overtakes every deletion of it that was asked for before. */
   void show(String id, String user) {
     Upload upload = get(id).filter(found -> found.getUser().equals(user)).orElse(null);
@@ -100,8 +109,7 @@ final class Uploads {
     if (repeated.isPresent()) {
       return lengthened(repeated.get(), wanted);
     }
-    String[] key = {wanted.getUser(), wanted.getDocument(), request.getKey()};
-    Optional<Upload> former = keys.get(key).flatMap(id -> get(id.getValue()));
+    Optional<Upload> former = ofKey(request);
     if (former.isPresent() && former.get().hasVersion()) {
       reaffirm(former.get().getVersion());
       return former.get();
@@ -121,7 +129,7 @@ final class Uploads {
     }
     Upload fresh = former.map(ended -> boundBy(ended, wanted)).orElse(wanted);
     if (!request.getKey().isEmpty() && (matches(fresh) || bindsByFailing(wanted))) {
-      keys.put(StringValue.of(wanted.getId()), key);
+      keys.put(StringValue.of(wanted.getId()), key(request));
       if (!matches(fresh)) {
         uploads.put(closed(fresh, Upload.State.ABORTED).setOutrun(true).build(), fresh.getId());
       }
@@ -365,12 +373,11 @@ final class Uploads {
   private void checkMatch(Upload upload) {
     if (!matches(upload)) {
       long latest = documents.latestNumber(upload.getDocument());
-      throw Refusals.conflict(
-          "VERSION_MISMATCH",
-          timeline.isTallied() && upload.getIfMatch() == 0
-              ? "'%s' exists already, in version %s.".formatted(upload.getDocument(), latest)
-              : "The latest version of '%s' is %s, not %s."
-                  .formatted(upload.getDocument(), latest, upload.getIfMatch()));
+      throw timeline.isTallied() && upload.getIfMatch() == 0
+          ? Refusals.conflict(
+              "VERSION_MISMATCH",
+              "'%s' exists already, in version %s.".formatted(upload.getDocument(), latest))
+          : Refusals.versionMismatch(upload.getDocument(), latest, upload.getIfMatch());
     }
   }
 

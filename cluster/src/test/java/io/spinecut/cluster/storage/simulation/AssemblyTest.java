@@ -25,8 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class AssemblyTest {
   private static final int TASKS = 40;
 
-  private final Delivery direct =
-      new Delivery(Optional.empty(), OptionalLong::empty, () -> false, true);
+  private final Delivery direct = new Delivery(Optional.empty(), () -> false, () -> false, true);
   private final Stage stage = new Stage();
   private final AtomicInteger begun = new AtomicInteger();
   private final AtomicInteger ended = new AtomicInteger();

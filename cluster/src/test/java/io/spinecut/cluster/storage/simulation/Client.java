@@ -3,7 +3,6 @@ package io.spinecut.cluster.storage.simulation;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.UploadStatus;
 import io.spinecut.cluster.ingest.Uploads;
-import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -106,8 +105,7 @@ final class Client {
           saved.stream().mapToLong(UploadStatus.Range::start).filter(at -> at > from).findFirst();
       status = send(id, from, next);
     }
-    OptionalLong checksum = OptionalLong.of(Envelope.checksum(sample.source()));
-    return call(uploads -> uploads.commit(USER, id, checksum));
+    return call(uploads -> uploads.commit(USER, id, sample.checksum()));
   }
 
   private UploadStatus send(String id, long offset, OptionalLong stop) {

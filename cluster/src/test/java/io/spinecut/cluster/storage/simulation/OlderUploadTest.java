@@ -47,7 +47,8 @@ final class OlderUploadTest {
 
     assertThat(coordinator.run(() -> uploads.begin(REQUEST, 0)).saved()).isEmpty();
     assertThat(coordinator.run(() -> sendAll(uploads, id))).isTrue();
-    new Invariants(cluster).exact(coordinator.run(() -> uploads.commit("ada", id)), SAMPLE);
+    new Invariants(cluster)
+        .exact(coordinator.run(() -> uploads.commit("ada", id, SAMPLE.checksum())), SAMPLE);
   }
 
   private static boolean sendAll(Uploads uploads, String id) {

@@ -144,7 +144,7 @@ final class RestoredCatalogTest {
         List.of(
             () -> document.coordinator.uploads().begin(request, 0),
             () -> document.coordinator.uploads().status("ada", id),
-            () -> document.coordinator.uploads().commit("ada", id));
+            () -> document.coordinator.uploads().commit("ada", id, Sample.xml("<r/>").checksum()));
     Runnable restore = document.backUp();
     restore.run();
     repeats.forEach(document.coordinator::run);

@@ -37,7 +37,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What happens between the status "complete" and the commit changes nothing of the version. */
 final class RivalRequestsTest {
@@ -72,14 +71,14 @@ final class RivalRequestsTest {
     int checksum = send(SECOND, 0).whole().orElseThrow().checksum();
     Sample chosen = checksum == Envelope.checksum(FIRST.source()) ? FIRST : SECOND;
     assertThat(checksum).isEqualTo(Envelope.checksum(chosen.source()));
-    invariants.exact(commit(), chosen);
+    invariants.exact(commit(chosen), chosen);
   }
 
   @Test
   void aWholeBodyThatArrivesLateAndBreaksOffDoesNotFailTheCommit() {
     assertThat(send(FIRST, 0).complete()).isTrue();
     breakOff(FIRST);
-    invariants.exact(commit(), FIRST);
+    invariants.exact(commit(FIRST), FIRST);
   }
 
   @Test
@@ -97,7 +96,7 @@ final class RivalRequestsTest {
     List.of("m3", "m4", "m5").forEach(machine -> cluster.addWorker(machine, ""));
     assertRetryable("START_NOT_SAVED", () -> send(FIRST, 50_000));
     cluster.workers.forEach(worker -> worker.setState(Member.State.ACTIVE));
-    invariants.exact(commit(), FIRST);
+    invariants.exact(commit(FIRST), FIRST);
   }
 
   @Test
@@ -138,11 +137,12 @@ final class RivalRequestsTest {
   }
 
   @Test
-  @ExpectedToFail("known/11: one client that names no checksum can join two files")
   void rangesOfTwoFilesAfterOneBeginningAreNotCommitted() {
     int saved = (int) send(FIRST, 0, OptionalLong.of(50_000)).saved().getFirst().end();
     send(withOddValueAt(19_000), saved);
-    assertThatThrownBy(this::commit).isInstanceOf(SpinecutException.class);
+    assertFinal("CHECKSUM_REQUIRED", this::commit);
+    assertFinal("SOURCE_CHANGED", () -> commit(FIRST));
+    assertThat(cluster.catalog.documents()).isEmpty();
   }
 
   @Test
@@ -232,17 +232,19 @@ final class RivalRequestsTest {
   void aCommitThatAnAbortOvertakesIsToldSo() {
     assertThat(send(FIRST, 0).complete()).isTrue();
     cluster.workers.forEach(worker -> worker.process.pause(Duration.ofHours(1)));
-    var committing = coordinator.process.fork(() -> coordinator.uploads().commit("ada", id));
+    var committing =
+        coordinator.process.fork(() -> coordinator.uploads().commit("ada", id, FIRST.checksum()));
     cluster.sleep(Duration.ofSeconds(1));
     cluster.catalog.abortUpload(id, 1, ByteString.EMPTY);
     assertFinal("UPLOAD_CLOSED", committing::join);
   }
 
-  @Test
-  void afterAnAbortOnlyABodyThatWasHeldUpIsRefused() {
-    Function<OptionalLong, Version> sending =
-        lateSince -> {
-          var delivery = new Delivery(Optional.empty(), () -> lateSince, () -> false, true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterAnAbortOnlyABodyThatNamesANewUploadIsStored(boolean isLate) {
+    var unnamed = new Delivery(Optional.empty(), () -> isLate, () -> false, true);
+    Function<Delivery, Version> sending =
+        delivery -> {
           var request =
               new Uploads.Request(
                   "ada",
@@ -256,8 +258,9 @@ final class RivalRequestsTest {
           return coordinator.run(() -> put(request, new ByteArrayInputStream(FIRST.source())));
         };
     cluster.catalog.abortUpload(id, 1, ByteString.EMPTY);
-    assertRetryable("REQUEST_OVERTAKEN", () -> sending.apply(OptionalLong.of(0)));
-    invariants.exact(sending.apply(OptionalLong.empty()), FIRST);
+    assertFinal("UPLOAD_CLOSED", () -> sending.apply(unnamed));
+    String next = coordinator.run(() -> coordinator.uploads().begin(REQUEST, 0)).upload();
+    invariants.exact(sending.apply(unnamed.naming(next)), FIRST);
   }
 
   private Version put(ByteArrayInputStream body) {
@@ -309,7 +312,7 @@ final class RivalRequestsTest {
                 .forEach(at ->
                     send(FIRST, saved + 7_000 * at, OptionalLong.of(saved + 7_000L * at + 6_000))));
     assertThat(send(FIRST, saved).complete()).isTrue();
-    invariants.exact(commit(), FIRST);
+    invariants.exact(commit(FIRST), FIRST);
   }
 
   /** An earlier attempt must not commit under a later one's condition, nor its drafts linger. */
@@ -424,12 +427,11 @@ final class RivalRequestsTest {
   }
 
   private Version commit() {
-    return coordinator.run(() -> coordinator.uploads().commit("ada", id));
+    return coordinator.run(() -> coordinator.uploads().commit("ada", id, OptionalLong.empty()));
   }
 
   private Version commit(Sample sample) {
-    OptionalLong checksum = OptionalLong.of(Envelope.checksum(sample.source()));
-    return coordinator.run(() -> coordinator.uploads().commit("ada", id, checksum));
+    return coordinator.run(() -> coordinator.uploads().commit("ada", id, sample.checksum()));
   }
 
   private static void assertRetryable(String code, ThrowingCallable call) {

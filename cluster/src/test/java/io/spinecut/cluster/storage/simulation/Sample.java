@@ -2,6 +2,7 @@ package io.spinecut.cluster.storage.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.formats.Exporter;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.IngestOptions;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * A small source, and what one process makes of it in one slice.
@@ -56,6 +58,10 @@ public record Sample(Format format, byte[] source, boolean malformed, String out
     samples.add(xml("<r><s>" + items.repeat(2) + "</t>" + items + "<</r>"));
     samples.add(xml("<r>" + items.repeat(3)));
     return samples;
+  }
+
+  OptionalLong checksum() {
+    return OptionalLong.of(Envelope.checksum(source()));
   }
 
   public static Sample xml(String text) {

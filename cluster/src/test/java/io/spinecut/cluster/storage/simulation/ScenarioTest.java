@@ -10,7 +10,6 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.ingest.UploadStatus;
 import io.spinecut.cluster.ingest.Uploads;
-import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.cluster.storage.Holdings;
 import io.spinecut.cluster.storage.proto.Holding;
@@ -257,9 +256,9 @@ final class ScenarioTest {
     assertThat(call(() -> coordinator.uploads().begin(REQUEST, 0)).saved())
         .isEqualTo(before.saved());
     send(before.upload(), (int) before.saved().getFirst().end(), SAMPLE.source().length);
-    OptionalLong checksum = OptionalLong.of(Envelope.checksum(SAMPLE.source()));
     invariants.exact(
-        call(() -> coordinator.uploads().commit("ada", before.upload(), checksum)), SAMPLE);
+        call(() -> coordinator.uploads().commit("ada", before.upload(), SAMPLE.checksum())),
+        SAMPLE);
   }
 
   /**
@@ -282,7 +281,7 @@ final class ScenarioTest {
               switch (request) {
                 case "status" -> coordinator.uploads().status("ada", id);
                 case "range" -> send(id, end, SAMPLE.source().length);
-                default -> coordinator.uploads().commit("ada", id);
+                default -> coordinator.uploads().commit("ada", id, SAMPLE.checksum());
               });
       while (catalogReads() < moment) {
         cluster.sleep(Duration.ofNanos(1_000));
@@ -335,12 +334,16 @@ final class ScenarioTest {
             () -> cluster.sleep(Duration.ofMinutes(2)),
             () -> cluster.catalog.removeDocument("d"))) {
       String id = sendHalf().upload();
-      assertRefused("UPLOAD_INCOMPLETE", () -> call(() -> coordinator.uploads().commit("ada", id)));
+      assertRefused(
+          "UPLOAD_INCOMPLETE",
+          () -> call(() -> coordinator.uploads().commit("ada", id, SAMPLE.checksum())));
       send(id, 0, SAMPLE.source().length);
       stage.heal();
       assertThat(files(workers.getFirst(), "draft-")).isPositive();
       ending.run();
-      assertRefused("UPLOAD_CLOSED", () -> call(() -> coordinator.uploads().commit("ada", id)));
+      assertRefused(
+          "UPLOAD_CLOSED",
+          () -> call(() -> coordinator.uploads().commit("ada", id, SAMPLE.checksum())));
       stage.heal();
       invariants.healed(workers);
     }
@@ -378,7 +381,7 @@ final class ScenarioTest {
           }
         };
     call(() -> assertThatThrownBy(() -> uploads.put(REQUEST, null, late)).hasMessage("broken"));
-    invariants.exact(call(() -> uploads.commit("ada", ids.getFirst())), SAMPLE);
+    invariants.exact(call(() -> uploads.commit("ada", ids.getFirst(), SAMPLE.checksum())), SAMPLE);
   }
 
   @Test
@@ -414,7 +417,7 @@ final class ScenarioTest {
                 null,
                 new ByteArrayInputStream(malformed.source()));
     assertThat(call(range).complete()).isTrue();
-    Io<Version> commit = () -> uploads.commit("ada", id);
+    Io<Version> commit = () -> uploads.commit("ada", id, OptionalLong.empty());
     for (Io<?> request : List.<Io<?>>of(commit, commit, () -> uploads.status("ada", id), range)) {
       assertThatThrownBy(() -> call(request)).hasMessage(malformed.outcome());
       stage.heal();

@@ -42,7 +42,9 @@ final class Stage {
   }
 
   Version commit(UploadStatus upload) {
-    return coordinator.run(() -> coordinator.uploads().commit("ada", upload.upload()));
+    OptionalLong checksum =
+        upload.whole().stream().mapToLong(UploadStatus.Check::checksum).findAny();
+    return coordinator.run(() -> coordinator.uploads().commit("ada", upload.upload(), checksum));
   }
 
   Version ingest(Sample sample) {
