@@ -65,6 +65,9 @@ class ArrayChecksTest {
       textBlock =
           """
           count(//orders/_[at[2] > 50]) ~ at/_[2]
+          sum(/json/grid/_/cell) ~ /json/_/_/cell
+          count(//grid/_[cell > 0]) ~ /json/_/_/cell
+          sum(/json/grid/_/_/deep) ~ add a step /_
           string(//orders/_[1]/at[1]) ~ at/_[1]
           count(//geo/at[last()]) ~ at/_[last()]
           count(//at[position() > 1]) ~ at/_[
@@ -155,6 +158,7 @@ class ArrayChecksTest {
           sum(//line[json-type(.) = 'object']/qty), sum(//orders/_[id != 2]/line/qty) ~ 108; 8
           sum(/json/other/line/qty), count(//line/note) ~ 100; 1
           sum(//orders/_/(at | place)[1]/_[1]), sum(//orders/_/(line/qty, line/_[1]/qty)[1]) ~ 23; 12
+          sum(/json/grid/_/_/cell), sum(//grid//_/cell), sum(//grid/_/_/_/deep) ~ 1; 1; 2
           count(//*[qty]), sum(//orders/_/*/qty) ~ 5; 8
           """)
   void aSoundQueryIsAnswered(String query, String answer) {
@@ -175,6 +179,16 @@ class ArrayChecksTest {
       assertThat(Answers.of("sum(//line/qty)", ingest(json, Format.JSON, 3)))
           .isEqualTo("error MISLEADING_PATH");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"sum(/json/_/id)", "count(/json/_[id > 9])", "sum(/json/_[id > 9]/xs/_/zip)"})
+  void arraysOfArraysInsideRecordsTakeNoPass(String text) {
+    LocalDocument rings = ingest(RECORDS.replace("]}", "],\"ring\":[[1,2]]}"), Format.JSONL, 9);
+    assertThat(Answers.of(text, rings)).isEqualTo(Answers.of(text, REGULAR));
+    assertThat(Answers.run(text, rings).supersteps())
+        .isEqualTo(Answers.run(text, REGULAR).supersteps());
   }
 
   @ParameterizedTest

@@ -24,7 +24,7 @@ class TypeChecksTest {
       """
       {"n": 1, "p": 5, "q": 1, "ok": true}
       {"n": 2, "p": "n/a", "q": 2, "ok": false, "xs": [1], "v": {}}
-      {"n": 3, "p": "$3", "q": "none", "ok": false, "xs": [2], "v": {}}
+      {"n": 3, "p": "$3", "q": "none", "ok": false, "xs": [2], "v": {}, "z": null}
       """;
 
   /** With enough names before them, the census lists none of the records' own. */
@@ -61,6 +61,10 @@ class TypeChecksTest {
           sum(//q) + sum(//xs) ~ write xs/_ (at 'xs', position 1521
           count(//_[v > 1]) ~ as in v/key (at 'v', position 1524
           count(//_[ok]) ~ ok = true(), ok = false() or exists(ok) (at 'ok', position 1519
+          count(//_[contains(xs, q)]) ~ string-join(xs/_, ',') (at 'xs', position 1521
+          string-join(//v) ~ string(v) for all its values run together (at 'v', position 1524
+          count(//_[not(z)]) ~ or exists(z) for either (at 'z', position 1538
+          sum(//_/(z, 0)[1]) ~ then z else 0 to keep it (at 'z', position 1538
           """)
   void namesTheEarliestNodeHoweverTheDocumentIsCutOrNamed(String query, String message) {
     for (LocalDocument document : DOCUMENTS) {
@@ -74,7 +78,10 @@ class TypeChecksTest {
     "count(//_[n != 1 and ok = true()]), 2",
     "count(//_[n > //n]), 4",
     "count(//_[not(xs)][v]), 2",
-    "count(//_[n = n]), 6"
+    "count(//_[n = n]), 6",
+    "'count(//_[contains(p, q)])', 4",
+    "'sum(/json/_/(n, 0)[1])', 2",
+    "sum(/json/_/(n otherwise 0)), 2"
   })
   void aCheckThatCannotFailIsLeftOut(String query, int supersteps) {
     LocalDocument document = DOCUMENTS.getFirst();
