@@ -54,11 +54,11 @@ final class TextCounts {
                     .formatted(FEWEST_WORDS + variant % WORD_COUNTS, variant),
             variant -> Long.toString(textsWithMoreWords[variant % WORD_COUNTS] + variant)),
         QueryClass.MIXED_CONTAINS,
-        below(word -> "contains(., ' " + word + " ')"),
+        below(word -> "contains(string(.), ' " + word + " ')"),
         QueryClass.MIXED_REGEX,
-        below(word -> "matches(., '\\s+" + word + "\\s+')"),
+        below(word -> "matches(string(.), '\\s+" + word + "\\s+')"),
         QueryClass.MIXED_LOWER_CASE,
-        below(word -> "contains(lower-case(.), ' " + word + " ')"));
+        below(word -> "contains(lower-case(string(.)), ' " + word + " ')"));
   }
 
   private Family below(UnaryOperator<String> test) {
