@@ -25,13 +25,17 @@ Entries below `<feed xml:lang="de">` became English when they were appended or j
 So such a root now gets `DIFFERENT_ROOTS`, unless the target has or inherits the same value. The first check passed over the ancestors between the root and the target (queries12/03), so a query now finds the nearest. That costs such an append one more query.
 The tests are `ClusterDerivationTest.anAppendKeepsTheLanguageThatItsRootPassesOn` and `JoinTest`.
 
-## Still open
+## The other attributes of a root
 
-The interface prescribes both of these, so no fix can keep it.
+An append or a later file lost the `day` of `<feed day="2">`. The target may have another value for the name, and the children would change if they got it, so nothing can keep it. Release 0.5.0 left that open, lest a refusal stop daily files. That was wrong: nobody was told of the loss.
 
-| What is left out | Why |
-|---|---|
-| The other attributes of an append's root | The root is a wrapper. The target may have other values for the same names, and its children would change if they got them. A refusal would stop daily files such as `<feed day="2">`, which 0.4.0 takes, and the interface refuses only roots of another name or kind |
-| A whole record after the damage on a line, which is reported as skipped | `--skip-bad-lines` promises to leave out just the malformed lines, whole, so a program that mends the reported lines would store such a record twice. And in `{"a":{"a":2}` nothing tells a second record from a member of the cut one |
+**Fix.** Each attribute must be on the root that is kept with the same value, or the source gets `DIFFERENT_ROOTS`. Below the root, the target's attributes count first and then the document root's, as namespaces do. `--drop-root-attributes` asks for the loss, and is recorded with the upload, since any coordinator may commit it.
+It doesn't cover the three inherited ones, which would change what the children mean. Joined files compare values as they are written, which can only refuse too much.
+A worker of 0.5.0 reports only inherited attributes, so the append compares their count with the census of what it leaves out, and waits for the upgrade if some are missing.
 
-**Tests.** Two in `TablesTest`, which are expected to fail.
+**Tests.** `JoinTest.aLaterRootLosesNoAttributeUnasked`, `TableOptionsTest.aRootLosesItsAttributesOnlyIfAsked`, `TablesTest.anAppendBelowTheRootComparesItsAttributesWithTheTargets` and `ObjectStoreTest.optionsAndStoredTypesReachEveryWorker`.
+
+## No bug: a whole record after the damage on a line
+
+`--skip-bad-lines` promises to leave out just the malformed lines, whole, and reports them, so a program that mends the reported lines would store such a record twice. And in `{"a":{"a":2}` nothing tells a second record from a member of the cut one.
+Its test in `TablesTest` is expected to fail.

@@ -120,6 +120,8 @@ class Version:
     orphans: int | None = None
     # Advice on the query that has just made it.
     hints: tuple[str, ...] = field(default=(), compare=False)
+    # From an ingest of CSV: each column's type, unless it has only nulls.
+    columns: dict[str, str] = field(default_factory=dict, compare=False)
 
 
 def read_version(reply: Json) -> Version:
@@ -131,6 +133,7 @@ def read_version(reply: Json) -> Version:
         same["skipped_lines"] = SkippedLines(skipped["count"], skipped["cause"], first)
     same |= {key: reply.get(key) for key in ("rows", "orphans")}
     same |= {"source_version": reply.get("sourceVersion"), "hints": tuple(reply.get("hints", ()))}
+    same["columns"] = reply.get("columns", {})
     return Version(**same, source_bytes=reply["sourceBytes"], stored_bytes=reply["storedBytes"])
 
 

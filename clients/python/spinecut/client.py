@@ -11,7 +11,7 @@ import ssl
 import time
 import uuid
 import warnings
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
 from http.client import HTTPResponse
@@ -95,6 +95,14 @@ class Client:
         skip_bad_lines: bool = False,
         append: bool = False,
         under: str | None = None,
+        drop_root_attributes: bool = False,
+        header: bool | None = None,
+        skip: int | None = None,
+        skip_last: int | None = None,
+        delimiter: str | None = None,
+        decimal: str | None = None,
+        null: str | Sequence[str] = (),
+        types: Mapping[str, str] | None = None,
     ) -> Version:
         """Stores a path's file, bytes, a binary file, a DataFrame or a list of them as a version.
 
@@ -102,11 +110,27 @@ class Client:
         CSV, which the version's `skipped_lines` then reports. `append` adds what is in the
         source's root to the latest version: to its root, or to what the query `under` selects.
         Strings that start with s3:// or https:// are fetched by the cluster's workers.
+        `drop_root_attributes` lets an XML root that is left out lose its attributes.
+
+        The rest is for CSV: whether it has a `header`, lines to `skip` at its start and end, words
+        for `null`, and `types` of columns, each "string", "number" or "boolean".
         """
         if under is not None and not append:
             raise ValueError("under needs append=True")
+        given: Json = {
+            "skipBadLines": skip_bad_lines or None,
+            "dropRootAttributes": drop_root_attributes or None,
+            "header": header,
+            "skip": skip,
+            "skipLast": skip_last,
+            "delimiter": delimiter,
+            "decimal": decimal,
+            "null": [null] if isinstance(null, str) else list(null) or None,
+            "type": [f"{column}={kind}" for column, kind in (types or {}).items()] or None,
+        }
+        options = {name: value for name, value in given.items() if value is not None}
         if urls := remote_urls(source):
-            order: Json = {"sources": urls, "format": format, "skipBadLines": skip_bad_lines}
+            order: Json = {"sources": urls, "format": format} | options
             order |= {"append": append, "under": under}
             if dtd is not None:
                 order["dtd"] = base64.b64encode(dtd).decode()
@@ -116,7 +140,7 @@ class Client:
             format = format or content.format
             prefix = dtd or b""
             version = self._ingest(
-                document, content, format, prefix, id, if_version, skip_bad_lines, append, under
+                document, content, format, prefix, id, if_version, options, append, under
             )
         return version
 
@@ -154,11 +178,11 @@ class Client:
         prefix: bytes,
         id: str | None,
         if_version: int | None,
-        skip_bad_lines: bool,
+        options: Json,
         append: bool,
         under: str | None,
     ) -> Version:
-        skip = "true" if skip_bad_lines else None
+        in_url: Json = {k: json.dumps(v) if isinstance(v, bool) else v for k, v in options.items()}
         action = ["append"] if append else []
         path = _path(
             "documents",
@@ -166,8 +190,8 @@ class Client:
             *action,
             format=format,
             dtdBytes=len(prefix) or None,
-            skipBadLines=skip,
             under=under,
+            **in_url,
         )
         identity = {} if if_version is None else {"If-Match": str(if_version)}
         stored = "jsonl" if format.lower() in _TABLES else format
@@ -176,6 +200,8 @@ class Client:
             upload["dtdSha256"] = hashlib.sha256(prefix).hexdigest()
         if under is not None:
             upload["under"] = under
+        if "dropRootAttributes" in options:
+            upload["dropRootAttributes"] = "true"
 
         def begin(key: str) -> Json:
             identity["Idempotency-Key"] = _checked_id(key)
@@ -654,7 +680,7 @@ def _path(collection: str, name: str, *below: str, **parameters: str | int | Non
     if not name.strip("."):
         raise ValueError(f"{name!r} is not a name")
     given = {key: value for key, value in parameters.items() if value is not None}
-    return "/".join(["/v1", collection, quote(name, safe=""), *below]) + f"?{urlencode(given)}"
+    return "/".join(["/v1", collection, quote(name, safe=""), *below]) + f"?{urlencode(given, doseq=True)}"
 
 
 def _with_timeout(request: Request, seconds: float) -> Request:

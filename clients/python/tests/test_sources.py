@@ -48,6 +48,34 @@ class SourcesTest(unittest.TestCase):
             )
             self.assertEqual(ended.returncode, 0, ended.stderr)
 
+    def test_a_table_takes_options_and_tells_its_types(self) -> None:
+        table = b"Report\n7|1,5|?\n8|2,5|1\nend\n"
+        version = self.client.ingest(
+            "options",
+            table,
+            format="csv",
+            header=False,
+            skip=1,
+            skip_last=1,
+            delimiter="|",
+            decimal=",",
+            null="?",
+            types={"column1": "string"},
+        )
+        expected = {"column1": "string", "column2": "number", "column3": "number"}
+        self.assertEqual(version.columns, expected)
+        self.assertEqual(self.client.scalar("options", "sum(//column2 | //column3)"), 5)
+        with self.assertRaisesRegex(SpinecutError, "WRONG_FORMAT|for csv"):
+            self.client.ingest("options", b"<r/>", skip=1)
+
+    def test_a_root_drops_its_attributes_only_if_asked(self) -> None:
+        self.client.ingest("days", b"<r day='1'/>")
+        later = b"<r day='2'><a/></r>"
+        with self.assertRaisesRegex(SpinecutError, "--drop-root-attributes"):
+            self.client.ingest("days", later, append=True)
+        self.client.ingest("days", later, append=True, drop_root_attributes=True)
+        self.assertEqual(self.client.scalar("days", "count(/r[@day = 1]/a)"), 1)
+
     def test_a_file_object(self) -> None:
         self.client.ingest("objects", [io.BytesIO(b"<r><a/></r>"), b"<r><a/></r>"])
         self.assertEqual(self.client.scalar("objects", "count(/r/a)"), 2)

@@ -169,7 +169,7 @@ final class ObjectStoreTest {
     try (var trial = new Trial()) {
       trial.assertSame(
           "c/", putAll("c/%d.csv", table, table + "3\n", "s;n\nx;2\n"), "--skip-bad-lines");
-      // Only the last run shows that n holds codes.
+      // Only the last run shows that n holds strings.
       trial.assertSame("codes/", putAll("codes/%d.csv", table, table, "n,s\nk7,x\n"));
       trial.assertSame(
           "b/",
@@ -181,6 +181,36 @@ final class ObjectStoreTest {
           List.of(
               put("p/1.parquet", Files.readAllBytes(parquet)),
               put("p/2.parquet", Files.readAllBytes(parquet))));
+    }
+  }
+
+  @Test
+  void optionsAndStoredTypesReachEveryWorker() throws IOException {
+    String table = "Report\n" + "7|1,5|?\n".repeat(20_000) + "end\n";
+    List<String> files = putAll("o/%d.csv", table, table, table.replace("?", "true"));
+    String options = "--no-header --skip=1 --skip-last=1 --delimiter=| --decimal=, --null=? ";
+    String[] first = (options + "--type=column1=string --id=k").split(" ");
+    try (var trial = new Trial()) {
+      trial.assertSame("o/", files, first);
+      assertThat(trial.ingest("d", URL + "o/", first).err())
+          .contains("column1=string, column2=number, column3=boolean");
+      assertThat(trial.refusal(URL + "o/", (options + "--id=k").split(" ")))
+          .contains("other sources or options");
+      trial.assertSame("o/", files, (options + "--append").split(" "));
+      assertThat(trial.text("d").lines().distinct())
+          .containsExactly(
+              "{\"column1\":\"7\",\"column2\":1.5,\"column3\":null}",
+              "{\"column1\":\"7\",\"column2\":1.5,\"column3\":true}");
+      List<String> words = putAll("w/%d.csv", table, table.replace("1,5", "free"));
+      assertThat(trial.sameRefusal("w/", words, (options + "--append").split(" ")))
+          .contains("w/1.csv", "free");
+
+      String many = elements(0, 9_000) + "</r>";
+      List<String> days = putAll("days/%d.xml", "<r day='1'>" + many, "<r day='2'>" + many);
+      assertThat(trial.sameRefusal("days/", days)).contains("--drop-root-attributes");
+      trial.assertSame("days/", days, "--drop-root-attributes");
+      trial.assertSame("days/1.xml", days.subList(1, 2), "--append", "--drop-root-attributes");
+      assertThat(trial.refusal(URL + "days/", "--skip=1")).contains("the format is xml");
     }
   }
 

@@ -31,6 +31,7 @@ import io.spinecut.cluster.security.Tokens;
 import io.spinecut.cluster.storage.Backlog;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.StorageSettings;
+import io.spinecut.tree.JsonType;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -182,6 +183,11 @@ final class StorageRig implements AutoCloseable {
   private static final class NoQueries implements Targets {
     @Override
     public Element select(String user, Version version, String query) {
+      throw new UnsupportedOperationException("this rig runs no queries");
+    }
+
+    @Override
+    public Map<String, Set<JsonType>> memberTypes(String user, Version version, String query) {
       throw new UnsupportedOperationException("this rig runs no queries");
     }
 

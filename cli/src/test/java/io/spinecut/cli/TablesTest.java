@@ -1,6 +1,7 @@
 package io.spinecut.cli;
 
 import static io.spinecut.cli.command.Execution.WRONG_INPUT;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.spinecut.cli.launch.NodeGroup;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -45,24 +47,59 @@ class TablesTest {
   }
 
   @Test
-  void aColumnHoldsCodesWhicheverAppendBringsItsText() throws IOException {
+  void theFirstVersionFixesTheTypes() throws IOException {
     String numbers = file("a.csv", "k,n\n2.1,1\n2.10,2\n");
     String text = file("b.csv", "k,n\n2.x,3\n10,4\n");
     String keys = "string-join(distinct-values(//k), ' ')";
-    for (List<String> order : List.of(List.of(numbers, text), List.of(text, numbers))) {
-      shell().output("ingest", "grown", order.getFirst());
-      shell().output("ingest", "grown", order.getLast(), "--append");
-      assertThat(shell().output("query", "grown", keys).strip()).isEqualTo("2.1 2.10 10 2.x");
-    }
-    assertThat(shell().output("query", "grown", keys, "--version", "1").strip()).isEqualTo("2.1");
+    shell().output("ingest", "grown", text);
+    shell().output("ingest", "grown", numbers, "--append");
+    assertThat(shell().output("query", "grown", keys).strip()).isEqualTo("10 2.1 2.10 2.x");
+    shell().output("ingest", "grown", numbers);
+    assertThat(shell().error(WRONG_INPUT, "ingest", "grown", text, "--append")).contains("2.x");
+    assertThat(shell().output("query", "grown", keys).strip()).isEqualTo("2.1");
   }
 
   @Test
-  void amountsBesideARemarkStillSortAsNumbersInAStoredAnswer() throws IOException {
+  void itDoesSoForAnyNumberOfColumns() throws IOException {
+    int count = 12_000;
+    String heading =
+        IntStream.range(0, count).mapToObj(it -> "c " + it + ",").collect(joining())
+            + "n".repeat(300)
+            + "\n";
+    shell()
+        .output("ingest", "wide", file("a.csv", heading + "x,".repeat(count) + "1\n"), "--header");
+    shell()
+        .output(
+            "ingest",
+            "wide",
+            file("b.csv", heading + "7,".repeat(count) + "2\n"),
+            "--header",
+            "--append");
+    assertThat(shell().output("query", "wide", "count(/json/_/*[json-type(.) = 'number'])").strip())
+        .isEqualTo("2");
+    String word = file("c.csv", heading + "x,".repeat(count) + "plenty\n");
+    assertThat(shell().error(WRONG_INPUT, "ingest", "wide", word, "--header", "--append"))
+        .contains("plenty");
+  }
+
+  @Test
+  void onlyTheTargetsOwnRowsFixTheTypes() throws IOException {
+    String shop =
+        "{'goods':[{'k':'x','offer':{'k':1,'p':2}}],'sales':[{'k':1}]}".replace('\'', '"');
+    String rows = file("b.csv", "k,p\n7,free\n");
+    shell().output("ingest", "shop", file("a.json", shop));
+    shell().output("ingest", "shop", rows, "--header", "--append", "--under", "//goods");
+    shell().output("ingest", "shop", rows, "--header", "--append", "--under", "//sales");
+    assertThat(shell().output("export", "shop"))
+        .contains("{\"k\":\"7\",\"p\":\"free\"}],\"sales\"", "{\"k\":7,\"p\":\"free\"}]}");
+  }
+
+  @Test
+  void amountsBesideARemarkAreStringsInAStoredAnswerToo() throws IOException {
     shell().output("ingest", "fees", file("a.csv", "k,fee\na,100\nb,waived\nc,9.50\n"));
     shell().output("query", "fees", "/json/_", "--into", "copy");
     assertThat(shell().output("query", "copy", "string-join(sort(//fee), ' ')").strip())
-        .isEqualTo("9.50 100 waived");
+        .isEqualTo("100 9.50 waived");
     shell()
         .output(
             "query",
@@ -71,31 +108,32 @@ class TablesTest {
             "--into",
             "counts");
     assertThat(shell().output("query", "counts", "string-join(sort(//f), ' ')").strip())
-        .isEqualTo("9.50 100 waived");
+        .isEqualTo("100 9.50 waived");
   }
 
   @Test
-  void anAppendLeavesTheNumbersOfJsonAlone() throws IOException {
+  void theNumbersOfJsonFixATypeToo() throws IOException {
     shell().output("ingest", "typed", file("a.jsonl", "{\"k\":1}"));
-    shell().output("ingest", "typed", file("b.csv", "k\nx\n2\n"), "--append");
-    assertThat(shell().output("export", "typed")).startsWith("{\"k\":1}");
-  }
-
-  @Test
-  void anAppendOfJsonLeavesOlderCodesAlone() throws IOException {
-    shell().output("ingest", "coded", file("a.csv", "k\n3.10\nx\n"));
     assertThat(
-            shell().error(WRONG_INPUT, "ingest", "coded", file("b.jsonl", "{\"k\":7}"), "--append"))
-        .contains("write them as strings");
-    shell().output("ingest", "coded", file("b.jsonl", "{\"k\":\"7\",\"n\":1}"), "--append");
-    assertThat(shell().output("export", "coded")).startsWith("{\"k\":\"3.10\"}");
+            shell().error(WRONG_INPUT, "ingest", "typed", file("b.csv", "k\nxyz\n2\n"), "--append"))
+        .contains("xyz");
+    assertThat(shell().output("export", "typed")).isEqualTo("{\"k\":1}\n");
   }
 
   @Test
-  void aStoredAnswerCanStillGetCodes() throws IOException {
-    shell().output("ingest", "plain", file("a.csv", "k\n1\n"));
+  void jsonKeepsItsOwnTypesBesideAColumnOfStrings() throws IOException {
+    shell().output("ingest", "coded", file("a.csv", "k\n3.10\nx\n"));
+    shell().output("ingest", "coded", file("b.jsonl", "{\"k\":7}"), "--append");
+    assertThat(shell().output("export", "coded"))
+        .startsWith("{\"k\":\"3.10\"}")
+        .endsWith("{\"k\":7}\n");
+  }
+
+  @Test
+  void aStoredAnswerHasTypesToo() throws IOException {
+    shell().output("ingest", "plain", file("a.csv", "k\n1\nx\n"));
     shell().output("query", "plain", "/json/_", "--into", "kept");
-    shell().output("ingest", "kept", file("b.csv", "k\n3.1\n3.10\nx\n"), "--append");
+    shell().output("ingest", "kept", file("b.csv", "k\n3.1\n3.10\n"), "--append");
     assertThat(shell().output("query", "kept", "count(distinct-values(//k))").strip())
         .isEqualTo("4");
   }
@@ -133,8 +171,7 @@ class TablesTest {
   }
 
   @Test
-  @ExpectedToFail("queries10/08: codes go by name, so numbers of that name can't be appended")
-  void aNestedNumberIsAppendedBesideCodesOfItsName() throws IOException {
+  void aNestedNumberIsAppendedBesideStringsOfItsName() throws IOException {
     shell().output("ingest", "goods", file("a.csv", "id,price\n1,5\n2,on request\n"));
     shell().output("ingest", "goods", file("b.jsonl", "{\"offer\":{\"price\":1.50}}"), "--append");
     assertThat(shell().output("export", "goods")).contains("\"price\":\"5\"", "\"price\":1.50");
@@ -161,7 +198,10 @@ class TablesTest {
             "for $a in /json/_, $b in doc('records')/json/_ where $a/k = $b/k return $b",
             "--into",
             "both");
-    shell().output("ingest", "both", file("b.csv", "k,p\n2,free\n"), "--append");
+    assertThat(
+            shell()
+                .error(WRONG_INPUT, "ingest", "both", file("b.csv", "k,p\n2,free\n"), "--append"))
+        .contains("free");
     assertThat(shell().output("export", "both")).contains("\"p\":2.50");
   }
 
@@ -203,11 +243,13 @@ class TablesTest {
   }
 
   @Test
-  @ExpectedToFail("k/10: an append leaves out the attributes of its source's root")
-  void anAppendKeepsTheAttributesOfItsRoot() throws IOException {
-    shell().output("ingest", "wrapped", file("a.xml", "<r><a/></r>"));
-    shell().output("ingest", "wrapped", file("b.xml", "<r day='2'><a/></r>"), "--append");
-    assertThat(shell().run("query", "wrapped", "count(//@day)").out()).isEqualTo("1\n");
+  void anAppendBelowTheRootComparesItsAttributesWithTheTargets() throws IOException {
+    shell().output("ingest", "wrapped", file("a.xml", "<r v='1' day='1'><a day='2'/></r>"));
+    String later = file("b.xml", "<r v='1' day='2'><b/></r>");
+    assertThat(shell().error(WRONG_INPUT, "ingest", "wrapped", later, "--append"))
+        .contains("'day'", "--drop-root-attributes");
+    shell().output("ingest", "wrapped", later, "--append", "--under", "/r/a");
+    assertThat(shell().output("query", "wrapped", "count(//*[@day = 2]/b)")).isEqualTo("1\n");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.spinecut.client;
 
+import java.util.Map;
+
 /** One saved version of a document. {@code json} has every member of the reply. */
 public record DocumentVersion(JsonObject json) {
   public String document() {
@@ -23,6 +25,11 @@ public record DocumentVersion(JsonObject json) {
    */
   public JsonObject skippedLines() {
     return json.has("skippedLines") ? json.object("skippedLines") : JsonObject.EMPTY;
+  }
+
+  /** In the reply to an ingest of CSV: each column's type, unless it has only nulls. */
+  public Map<String, String> columns() {
+    return json.object("columns").asTexts();
   }
 
   /** How many rows of another document it was made from, or 0. */

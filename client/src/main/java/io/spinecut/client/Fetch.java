@@ -56,6 +56,10 @@ final class Fetch {
     body.put("sources", source.urls());
     body.put("skipBadLines", upload.skipBadLines());
     body.put("append", upload.under() != null);
+    if (upload.dropRootAttributes()) {
+      body.put("dropRootAttributes", true);
+    }
+    upload.csv().addTo(body);
     if (!upload.format().isEmpty()) {
       body.put("format", upload.format());
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.jr.ob.JSON;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -122,6 +123,12 @@ public record JsonObject(Map<String, ?> members) {
 
   public List<String> texts(String name) {
     return list(name).stream().map(String::valueOf).toList();
+  }
+
+  Map<String, String> asTexts() {
+    Map<String, String> texts = new LinkedHashMap<>();
+    members.keySet().forEach(name -> texts.put(name, text(name)));
+    return texts;
   }
 
   public String toIndentedString() {

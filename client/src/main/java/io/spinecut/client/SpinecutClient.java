@@ -167,6 +167,21 @@ public final class SpinecutClient {
         : Uploader.send(transport, patience, upload, sentBytes);
   }
 
+  /**
+   * For a program that converts a table by itself: the types that an append's columns must have.
+   *
+   * @param format csv or parquet
+   * @param under the query that selects the append's target, or empty for the root
+   */
+  public Map<String, String> columnsToAppend(String document, String format, String under) {
+    Request request =
+        new Request("GET", "documents", document, "columns")
+            .parameter("format", format)
+            .parameter("under", under.isEmpty() ? null : under);
+    request.worksUnseen = true;
+    return transport.call(request).object("columns").asTexts();
+  }
+
   /** Has the workers store the tree that flat rows describe. Returns once it is saved. */
   public DocumentVersion nest(NestRequest nest) {
     return nest(nest, _ -> {});

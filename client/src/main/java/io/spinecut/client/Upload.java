@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param skipBadLines leave out malformed lines of JSON Lines or CSV, and report them
  * @param under null unless it is appended to the latest version: the query that selects its target,
  *     or empty for the root
+ * @param dropRootAttributes let an XML root that is left out take its attributes with it
  */
 public record Upload(
     String id,
@@ -22,7 +23,9 @@ public record Upload(
     @Nullable Long ifVersion,
     Parts parts,
     boolean skipBadLines,
-    @Nullable String under) {
+    @Nullable String under,
+    CsvOptions csv,
+    boolean dropRootAttributes) {
 
   public Upload(
       String id,
@@ -33,7 +36,9 @@ public record Upload(
       @Nullable Long ifVersion,
       Parts parts,
       boolean skipBadLines,
-      @Nullable String under) {
+      @Nullable String under,
+      CsvOptions csv,
+      boolean dropRootAttributes) {
     this.id = id;
     this.document = document;
     this.format = format;
@@ -43,6 +48,8 @@ public record Upload(
     this.parts = parts;
     this.skipBadLines = skipBadLines;
     this.under = under;
+    this.csv = csv;
+    this.dropRootAttributes = dropRootAttributes;
   }
 
   /** An upload that a malformed line refuses. */
@@ -54,7 +61,7 @@ public record Upload(
       byte @Nullable [] dtd,
       @Nullable Long ifVersion,
       Parts parts) {
-    this(id, document, format, source, dtd, ifVersion, parts, false, null);
+    this(id, document, format, source, dtd, ifVersion, parts, false, null, CsvOptions.NONE, false);
   }
 
   /** An upload by one connection. */
@@ -74,16 +81,62 @@ public record Upload(
   }
 
   public Upload withId(String newId) {
-    return new Upload(newId, document, format, source, dtd, ifVersion, parts, skipBadLines, under);
+    return new Upload(
+        newId,
+        document,
+        format,
+        source,
+        dtd,
+        ifVersion,
+        parts,
+        skipBadLines,
+        under,
+        csv,
+        dropRootAttributes);
   }
 
   public Upload skippingBadLines() {
-    return new Upload(id, document, format, source, dtd, ifVersion, parts, true, under);
+    return new Upload(
+        id, document, format, source, dtd, ifVersion, parts, true, under, csv, dropRootAttributes);
+  }
+
+  public Upload withCsv(CsvOptions options) {
+    return new Upload(
+        id,
+        document,
+        format,
+        source,
+        dtd,
+        ifVersion,
+        parts,
+        skipBadLines,
+        under,
+        options,
+        dropRootAttributes);
+  }
+
+  /**
+   * Without this, an append or a later source is refused if its root's attributes would be lost.
+   */
+  public Upload droppingRootAttributes() {
+    return new Upload(
+        id, document, format, source, dtd, ifVersion, parts, skipBadLines, under, csv, true);
   }
 
   /** Adds the children or items of the source's root to the root of the latest version. */
   public Upload appending() {
-    return new Upload(id, document, format, source, dtd, ifVersion, parts, skipBadLines, "");
+    return new Upload(
+        id,
+        document,
+        format,
+        source,
+        dtd,
+        ifVersion,
+        parts,
+        skipBadLines,
+        "",
+        csv,
+        dropRootAttributes);
   }
 
   /** The same for the one element or array that the query selects there. */
@@ -91,12 +144,23 @@ public record Upload(
     if (query.isEmpty()) {
       throw new IllegalArgumentException("the query that selects the target is empty");
     }
-    return new Upload(id, document, format, source, dtd, ifVersion, parts, skipBadLines, query);
+    return new Upload(
+        id,
+        document,
+        format,
+        source,
+        dtd,
+        ifVersion,
+        parts,
+        skipBadLines,
+        query,
+        csv,
+        dropRootAttributes);
   }
 
   /** Whether the cluster makes another text of it, in which the source's offsets mean nothing. */
   boolean isConverted() {
-    return skipBadLines || source instanceof FormSource || isTable(format);
+    return skipBadLines || !csv.isEmpty() || source instanceof FormSource || isTable(format);
   }
 
   String storedFormat() {
@@ -108,10 +172,32 @@ public record Upload(
   }
 
   Upload withSource(Source newSource) {
-    return new Upload(id, document, format, newSource, dtd, ifVersion, parts, skipBadLines, under);
+    return new Upload(
+        id,
+        document,
+        format,
+        newSource,
+        dtd,
+        ifVersion,
+        parts,
+        skipBadLines,
+        under,
+        csv,
+        dropRootAttributes);
   }
 
   public Upload withParts(Parts newParts) {
-    return new Upload(id, document, format, source, dtd, ifVersion, newParts, skipBadLines, under);
+    return new Upload(
+        id,
+        document,
+        format,
+        source,
+        dtd,
+        ifVersion,
+        newParts,
+        skipBadLines,
+        under,
+        csv,
+        dropRootAttributes);
   }
 }

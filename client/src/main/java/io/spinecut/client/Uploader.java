@@ -246,6 +246,7 @@ final class Uploader {
     return request
         .parameter("format", format)
         .parameter("under", "".equals(upload.under()) ? null : upload.under())
+        .parameter("dropRootAttributes", upload.dropRootAttributes() ? true : null)
         .parameter("size", upload.source().size().orElse(0))
         .header("Idempotency-Key", upload.id())
         .header("If-Match", upload.ifVersion());
@@ -264,6 +265,7 @@ final class Uploader {
             upload.format());
     withBody(
         request.parameter("skipBadLines", upload.skipBadLines() ? true : null), 0, END, sentBytes);
+    upload.csv().addTo(request);
     request.header(Request.UPLOAD, begun.upload());
     if (upload.source() instanceof FormSource form) {
       request.header("Content-Type", form.contentType());

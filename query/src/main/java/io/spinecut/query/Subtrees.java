@@ -97,6 +97,21 @@ public final class Subtrees implements PrimitiveIterator.OfLong {
     });
   }
 
+  /** For the objects in the query's array: each JSON type and key, with a space between them. */
+  public static Query memberTypes(Query query) {
+    return query.within(it -> {
+      int at = it.position();
+      var items = new Expr.Step(at, Axis.CHILD, new NodeTest(NodeKind.ELEMENT, "_"), List.of());
+      var members = new Expr.Step(at, Axis.CHILD, new NodeTest(NodeKind.ELEMENT, null), List.of());
+      Expr self = new Expr.ContextItem(at);
+      List<Expr> parts =
+          List.of(call("json-type", self), new Expr.StringLiteral(at, " "), call("name", self));
+      Expr all = new Expr.Path(at, new Expr.Path(at, it, items), members);
+      return call(
+          "distinct-values", new Expr.SimpleMap(at, all, new Expr.Call(at, "concat", parts)));
+    });
+  }
+
   /** A function of each of the query's items, in the query's own order. */
   public static Query mapped(Query query, String function) {
     return query.within(it ->

@@ -3,19 +3,21 @@ package io.spinecut.cli.command;
 import io.spinecut.client.JsonObject;
 import io.spinecut.client.Source;
 import io.spinecut.cluster.api.SkippedJson;
+import io.spinecut.formats.input.ColumnSurvey;
 import io.spinecut.formats.input.ConvertedText;
 import io.spinecut.formats.input.Inputs;
 import io.spinecut.formats.input.ReadAhead;
 import io.spinecut.formats.input.Reading;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.formats.source.Compression;
-import io.spinecut.tree.CsvColumns;
+import io.spinecut.tree.ColumnType;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.apache.commons.io.input.ProxyInputStream;
@@ -40,13 +42,23 @@ final class ConvertedSource implements Source {
   private long farthestBytes = -1;
   private volatile SkippedLines skipped = SkippedLines.NONE;
 
-  /** {@code position} is told how far into the files the conversion has come. */
-  ConvertedSource(
-      List<Named> files, Reading reading, byte @Nullable [] dtd, LongConsumer position) {
+  /**
+   * It reads a table through once, for its columns' types.
+   *
+   * @param position is told how far into the files that, and then the conversion, has come
+   */
+  ConvertedSource(List<Named> files, Reading reading, byte @Nullable [] dtd, LongConsumer position)
+      throws IOException {
     this.files = files;
-    this.reading = reading;
     this.dtd = dtd;
     this.position = position;
+    this.reading = reading.needsSurvey() && repeatable() ? surveyed(reading) : reading;
+  }
+
+  private Reading surveyed(Reading given) throws IOException {
+    try (var ahead = new ReadAhead(inputs(), readAheadWidth())) {
+      return given.with(ColumnSurvey.of(readsAhead() ? ahead : inputs(), given, null, _ -> {}));
+    }
   }
 
   @Override
@@ -62,7 +74,7 @@ final class ConvertedSource implements Source {
             read += Math.max(0, count);
             reached(text, read);
             if (count < 0) {
-              skipped = text.skipped();
+              skipped = text.skipped().withTypes(text.columnTypes());
             }
           }
 
@@ -144,8 +156,8 @@ final class ConvertedSource implements Source {
   }
 
   /** Once it has been read to its end. */
-  CsvColumns columns() {
-    return skipped.columns();
+  Map<String, ColumnType> columnTypes() {
+    return skipped.types();
   }
 
   @Override

@@ -131,7 +131,7 @@ final class EvalCommand extends BaseCommand {
     try {
       LocalDocument document = LocalIngest.onDisk(converted.open(0), options, folder);
       SkippedReport.of(converted.skippedLines()).forEach(terminal.err()::println);
-      return document.with(converted.columns());
+      return document;
     } catch (SpinecutException e) {
       throw converted.explain(e);
     }

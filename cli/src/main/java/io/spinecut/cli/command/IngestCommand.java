@@ -5,28 +5,36 @@ import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import io.spinecut.cli.option.UsageException;
 import io.spinecut.cli.output.Counts;
 import io.spinecut.cli.output.Meter;
+import io.spinecut.cli.output.Printable;
 import io.spinecut.cli.output.SkippedReport;
 import io.spinecut.cli.output.Terminal;
 import io.spinecut.client.ApiException;
+import io.spinecut.client.CsvOptions;
 import io.spinecut.client.DocumentVersion;
 import io.spinecut.client.Ids;
+import io.spinecut.client.JsonObject;
 import io.spinecut.client.Parts;
 import io.spinecut.client.Source;
 import io.spinecut.client.SpinecutClient;
 import io.spinecut.client.Upload;
+import io.spinecut.cluster.api.SkippedJson;
 import io.spinecut.formats.input.Reading;
+import io.spinecut.tree.ColumnType;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,6 +46,7 @@ import picocli.CommandLine.Parameters;
     footer = {
       "  spinecut ingest forum forum.xml",
       "  spinecut ingest dblp dblp.xml.gz --dtd dblp.dtd --id dblp-january",
+      "  spinecut ingest sales sales.csv --skip 2 --decimal , --type zip=string",
       "  spinecut ingest events day-*.jsonl.gz --skip-bad-lines",
       "  spinecut ingest events 's3://dumps/2026/*.jsonl.gz'",
       "  spinecut ingest forum replies.xml --append --under '//post[@id = 7]'",
@@ -115,7 +124,16 @@ final class IngestCommand extends ClientCommand {
       saved = isFetched() ? fetch(meter) : sendFiles(given.stream().map(Path::of).toList(), meter);
     }
     SkippedReport.of(saved.skippedLines()).forEach(terminal.err()::println);
+    if (!saved.columns().isEmpty()) {
+      terminal.err().println(Printable.of(types(saved.columns())));
+    }
     terminal.println(json ? saved.json().toString() : summary(saved));
+  }
+
+  private static String types(Map<String, String> columns) {
+    return columns.entrySet().stream()
+        .map(it -> it.getKey() + "=" + it.getValue())
+        .collect(Collectors.joining(", ", "column types: ", ""));
   }
 
   private boolean isFetched() {
@@ -174,15 +192,39 @@ final class IngestCommand extends ClientCommand {
             ? sources.stream().mapToLong(each -> each.source().size().getAsLong()).sum()
             : Meter.UNKNOWN;
     byte[] dtd = input.dtd();
+    Parts parts = parts(0);
     var converted =
-        new ConvertedSource(sources, reading, dtd, read -> meter.update(read, size, ""));
+        new ConvertedSource(
+            sources, withStoredTypes(reading), dtd, read -> meter.update(read, size, ""));
     try {
-      return send(converted, reading.stored().toString(), dtd, parts(0), _ -> {});
+      DocumentVersion saved = send(converted, reading.stored().toString(), dtd, parts, _ -> {});
+      return withColumns(saved, converted.columnTypes());
     } catch (ApiException e) {
       throw e.status() == HTTP_BAD_REQUEST
           ? converted.explain(SpinecutException.invalid(e.code(), String.valueOf(e.getMessage())))
           : e;
     }
+  }
+
+  private Reading withStoredTypes(Reading reading) throws IOException {
+    if (!append || !reading.format().isTable()) {
+      return reading;
+    }
+    Map<String, ColumnType> stored = new LinkedHashMap<>();
+    client()
+        .columnsToAppend(
+            document, reading.format().toString(), under == null ? "" : QueryText.decoded(under))
+        .forEach((name, type) -> stored.put(name, ColumnType.parse(type)));
+    return reading.withStoredTypes(stored);
+  }
+
+  /** The reply that the cluster would have given, had it converted the files. */
+  private static DocumentVersion withColumns(DocumentVersion saved, Map<String, ColumnType> types) {
+    Map<String, Object> reply = new LinkedHashMap<>(saved.json().members());
+    if (!types.isEmpty()) {
+      reply.put("columns", SkippedJson.names(types));
+    }
+    return new DocumentVersion(new JsonObject(reply));
   }
 
   private DocumentVersion send(
@@ -193,8 +235,19 @@ final class IngestCommand extends ClientCommand {
     Function<String, DocumentVersion> send =
         key -> {
           uploadId.set(key);
-          boolean skips = input.skipBadLines && isFetched();
-          var whole = new Upload(key, document, format, source, dtd, ifVersion, parts, skips, null);
+          var whole =
+              new Upload(
+                  key,
+                  document,
+                  format,
+                  source,
+                  dtd,
+                  ifVersion,
+                  parts,
+                  input.skipBadLines && isFetched(),
+                  null,
+                  isFetched() ? input.table.forCluster() : CsvOptions.NONE,
+                  input.dropRootAttributes);
           return client.ingest(
               under != null
                   ? whole.appendingUnder(QueryText.decoded(under))

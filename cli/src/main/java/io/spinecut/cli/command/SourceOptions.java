@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** How to read a FILE argument. */
@@ -44,6 +45,13 @@ final class SourceOptions {
       names = "--skip-bad-lines",
       description = "Leave out malformed lines of JSON Lines or CSV, and report them.")
   boolean skipBadLines;
+
+  @Option(
+      names = "--drop-root-attributes",
+      description = "XML: a root that is left out, as a later file's is, may lose its attributes.")
+  boolean dropRootAttributes;
+
+  @Mixin TableFlags table = new TableFlags();
 
   static final Path STANDARD_INPUT = Path.of("-");
 
@@ -75,7 +83,11 @@ final class SourceOptions {
   Reading reading(List<Path> files) {
     List<String> names =
         files.stream().filter(file -> !file.equals(STANDARD_INPUT)).map(Path::toString).toList();
-    return new Reading(format != null ? format : formatOf(names), skipBadLines);
+    return new Reading(
+        format != null ? format : formatOf(names),
+        skipBadLines,
+        table.options(),
+        dropRootAttributes);
   }
 
   /** Dumps are often named like RC_2023-01.zst, so the first lines decide if the name doesn't. */

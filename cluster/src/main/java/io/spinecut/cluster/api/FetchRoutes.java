@@ -49,12 +49,23 @@ public final class FetchRoutes {
 
   private Fetches.Order order(Context context, Caller caller) throws IOException {
     JsonNode body =
-        Requests.body(context, "sources", "format", "skipBadLines", "append", "under", "dtd");
+        Requests.body(
+            context,
+            TableParameters.after(
+                "sources",
+                "format",
+                "skipBadLines",
+                "dropRootAttributes",
+                "append",
+                "under",
+                "dtd"));
     if (!Objects.requireNonNullElse(context.queryString(), "").isEmpty()) {
       throw bad("this request's parameters go in its body");
     }
     Uploads.Request asked =
-        uploads.request(context, caller, context.pathParam("name"), Format.XML, 0, under(body));
+        uploads
+            .request(context, caller, context.pathParam("name"), Format.XML, 0, under(body))
+            .droppingRootAttributes(Requests.flag(body, "dropRootAttributes"));
     List<String> sources = sources(body);
     Optional<InputFormat> format =
         body.hasNonNull("format")
@@ -65,7 +76,8 @@ public final class FetchRoutes {
         caller.documents(),
         sources,
         format,
-        flag(body, "skipBadLines"),
+        Requests.flag(body, "skipBadLines"),
+        TableParameters.inBody(body),
         dtd(body),
         () -> audit(context, sources));
   }
@@ -88,21 +100,14 @@ public final class FetchRoutes {
 
   private static Optional<String> under(JsonNode body) {
     if (!body.hasNonNull("under")) {
-      return flag(body, "append") ? Optional.of("") : Optional.empty();
+      return Requests.flag(body, "append") ? Optional.of("") : Optional.empty();
     }
-    if (!flag(body, "append")) {
+    if (!Requests.flag(body, "append")) {
       throw bad("'under' needs 'append'");
     }
     Optional<String> query = Optional.of(Requests.text(body, "under"));
     query.ifPresent(QueryTargets::parse);
     return query;
-  }
-
-  private static boolean flag(JsonNode body, String field) {
-    if (body.hasNonNull(field) && !body.path(field).isBoolean()) {
-      throw bad("'" + field + "' is true or false");
-    }
-    return body.path(field).booleanValue();
   }
 
   private static byte @Nullable [] dtd(JsonNode body) {

@@ -7,11 +7,21 @@ import io.spinecut.query.Query;
 import io.spinecut.query.Subtrees;
 import io.spinecut.query.model.Answer;
 import io.spinecut.query.model.Page;
+import io.spinecut.tree.JsonType;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
-/** Runs the query of {@code ingest --append --under}. */
+/** Runs the query of {@code ingest --append --under}, and those about what it selects. */
 public record QueryTargets(Supplier<QueryService> queries) implements Targets {
+  /** Twice the columns that one ingest may have, with a null in each. */
+  private static final int MOST_MEMBERS = 1 << 18;
+
   /** Throws if the text is no query, or can select no node. */
   static Query parse(String text) {
     Query query = Query.parse(text);
@@ -50,6 +60,31 @@ public record QueryTargets(Supplier<QueryService> queries) implements Targets {
     Answer answer =
         queries.get().answerUnrecorded(user, version, nearest, Page.FIRST, () -> false).answer();
     return ((Answer.Scalar) answer).value().text();
+  }
+
+  @Override
+  public Map<String, Set<JsonType>> memberTypes(String user, Version version, String query) {
+    Query listing = Subtrees.memberTypes(parse(query));
+    Map<String, Set<JsonType>> types = new HashMap<>();
+    for (long offset = 0, total = 1; offset < total; ) {
+      var page = new Page(offset, Page.MAX_LIMIT);
+      var table =
+          (Answer.Table)
+              queries.get().answerUnrecorded(user, version, listing, page, () -> false).answer();
+      if (table.total() > MOST_MEMBERS) {
+        throw SpinecutException.invalid(
+            "TOO_LONG", "the document's rows have too many keys for a table: append JSON Lines");
+      }
+      for (List<Answer.Cell> row : table.rows()) {
+        String[] typeAndKey = ((Answer.Atom) row.getFirst()).text().split(" ", 2);
+        types
+            .computeIfAbsent(typeAndKey[1], _ -> EnumSet.noneOf(JsonType.class))
+            .add(JsonType.valueOf(typeAndKey[0].toUpperCase(Locale.ROOT)));
+      }
+      offset += table.rows().size();
+      total = table.total();
+    }
+    return types;
   }
 
   private static SpinecutException bad(String found) {

@@ -98,6 +98,11 @@ final class Requests {
     return values.stream().findFirst();
   }
 
+  /** Each value of a query parameter that may be repeated. */
+  static List<String> repeated(Context context, String name) {
+    return parameters(context).getValuesOrEmpty(name);
+  }
+
   /** For a request that would do harm if a misspelt parameter were taken for an absent one. */
   static void allowOnly(Context context, String... allowed) {
     for (String name : parameters(context).getNames()) {
@@ -254,6 +259,24 @@ final class Requests {
       throw bad("'" + field + "' must be a string");
     }
     return body.path(field).textValue();
+  }
+
+  /** An optional field with a list of strings. */
+  static List<String> texts(JsonNode body, String field) {
+    JsonNode list = body.path(field);
+    if (body.hasNonNull(field)
+        && !(list.isArray() && list.valueStream().allMatch(JsonNode::isTextual))) {
+      throw bad("'" + field + "' must be a list of strings");
+    }
+    return list.valueStream().map(JsonNode::textValue).toList();
+  }
+
+  /** A Boolean field, which is false if it isn't there. */
+  static boolean flag(JsonNode body, String field) {
+    if (body.hasNonNull(field) && !body.path(field).isBoolean()) {
+      throw bad("'" + field + "' is true or false");
+    }
+    return body.path(field).booleanValue();
   }
 
   /** An optional whole-number field. */

@@ -3,6 +3,7 @@ package io.spinecut.cluster.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.formats.input.SkippedLines.Line;
+import io.spinecut.tree.ColumnType;
 import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
@@ -21,26 +22,15 @@ public final class SkippedJson {
     json.put("count", skipped.count());
     json.put("cause", skipped.cause());
     json.put("first", skipped.first().stream().map(SkippedJson::write).toList());
-    if (!skipped.columns().isEmpty()) {
+    if (!skipped.columns().isEmpty() || !skipped.types().isEmpty()) {
       Map<String, Object> columns = new LinkedHashMap<>();
       skipped
           .columns()
           .byName()
           .forEach((name, it) ->
-              columns.put(
-                  name,
-                  Map.of(
-                      "text",
-                      it.hasText(),
-                      "numbers",
-                      it.hasNumbers(),
-                      "seconds",
-                      it.hasSeconds(),
-                      "typed",
-                      it.isTyped(),
-                      "numbering",
-                      it.isNumbering())));
+              columns.put(name, it.hasSeconds() ? Map.of("seconds", true) : Map.of()));
       json.put("columns", columns);
+      json.put("types", names(skipped.types()));
     }
     return json;
   }
@@ -70,17 +60,30 @@ public final class SkippedJson {
     }
     Map<String, CsvColumns.Content> columns = new LinkedHashMap<>();
     for (var column : json.path("columns").properties()) {
-      JsonNode has = column.getValue();
+      if (column.getValue().path("text").asBoolean()
+          && column.getValue().path("numbers").asBoolean()) {
+        throw SpinecutException.invalid(
+            "BAD_REQUEST",
+            "a column has one type, so convert this table with the command of 0.6.0 or later");
+      }
+      boolean hasSeconds = column.getValue().path("seconds").asBoolean();
       columns.put(
           column.getKey(),
-          new CsvColumns.Content(
-              has.path("text").asBoolean(),
-              has.path("numbers").asBoolean(),
-              has.path("seconds").asBoolean(),
-              has.path("typed").asBoolean(),
-              has.path("numbering").asBoolean()));
+          hasSeconds ? CsvColumns.Content.SECONDS : new CsvColumns.Content(false, false));
+    }
+    Map<String, ColumnType> types = new LinkedHashMap<>();
+    for (var column : json.path("types").properties()) {
+      types.put(column.getKey(), ColumnType.parse(column.getValue().asText()));
     }
     return new SkippedLines(count, first, json.path("cause").asText())
-        .with(new CsvColumns(columns));
+        .with(new CsvColumns(columns))
+        .withTypes(types);
+  }
+
+  /** The name of each column's type. */
+  public static Map<String, String> names(Map<String, ColumnType> types) {
+    Map<String, String> names = new LinkedHashMap<>();
+    types.forEach((column, type) -> names.put(column, type.toString()));
+    return names;
   }
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.ingest.Ingested;
 import io.spinecut.cluster.ingest.UploadStatus;
 import io.spinecut.cluster.ingest.Uploads;
 import io.spinecut.cluster.security.Caller;
@@ -21,6 +22,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -79,6 +81,7 @@ public final class UploadRoutes {
         "/v1/uploads" + APPEND,
         Role.WRITE,
         (context, caller) -> begin(context, caller, under(context)));
+    routes.add(HandlerType.GET, DOCUMENT + "/columns", Role.WRITE, this::columns);
     routes.add(HandlerType.GET, "/v1/uploads/{id}", Role.WRITE, bound(this::status));
     routes.add(HandlerType.PUT, "/v1/uploads/{id}", Role.WRITE, draining(bound(this::send)));
     routes.add(HandlerType.DELETE, "/v1/uploads/{id}", Role.WRITE, bound(this::abort));
@@ -117,15 +120,17 @@ public final class UploadRoutes {
   private static Optional<String> under(Context context) {
     Requests.allowOnly(
         context,
-        "under",
-        "document",
-        "format",
-        "size",
-        "skipBadLines",
-        "dtdBytes",
-        "dtdCrc32c",
-        "dtdSha256",
-        "fingerprint");
+        TableParameters.after(
+            "under",
+            "document",
+            "format",
+            "size",
+            "skipBadLines",
+            "dropRootAttributes",
+            "dtdBytes",
+            "dtdCrc32c",
+            "dtdSha256",
+            "fingerprint"));
     Optional<String> query = Requests.parameter(context, "under");
     query.ifPresent(text -> Guard.audit(context, "query", text));
     query.ifPresent(QueryTargets::parse);
@@ -141,12 +146,13 @@ public final class UploadRoutes {
     Reading reading = reading(context);
     long length = Math.max(0, context.req().getContentLengthLong());
     Uploads.Request request =
-        request(context, caller, context.pathParam("name"), reading.stored(), length, under);
+        request(context, caller, context.pathParam("name"), reading.stored(), length, under)
+            .droppingRootAttributes(reading.dropRootAttributes());
     InputStream body = source(context);
     replySaved(context, withDtd(context, body, dtd -> put(context, request, dtd, reading, body)));
   }
 
-  private Version put(
+  private Ingested put(
       Context context,
       Uploads.Request request,
       byte @Nullable [] dtd,
@@ -159,13 +165,24 @@ public final class UploadRoutes {
     }
     return reading.converts()
         ? uploads.put(request, dtd, reading, Inputs.of(new Inputs.Input("", body)))
-        : uploads.put(request, dtd, body);
+        : new Ingested(uploads.put(request, dtd, body), Map.of());
   }
 
   private static Reading reading(Context context) {
     return new Reading(
         InputFormat.parse(Requests.parameter(context, "format").orElse("xml")),
-        Requests.flag(context, "skipBadLines"));
+        Requests.flag(context, "skipBadLines"),
+        TableParameters.inUrl(context),
+        Requests.flag(context, "dropRootAttributes"));
+  }
+
+  private void columns(Context context, Caller caller) {
+    Requests.allowOnly(context, "format", "under");
+    String document = Requests.documentToStore(context.pathParam("name"), caller);
+    Guard.audit(context, "document", document);
+    InputFormat format = InputFormat.parse(Requests.parameter(context, "format").orElse("csv"));
+    var types = uploads.storedTypes(caller.user(), document, under(context).orElseThrow(), format);
+    Json.reply(context, 200, Json.object().putPOJO("columns", SkippedJson.names(types)));
   }
 
   private static boolean isWhole(String contentRange) {
@@ -186,7 +203,8 @@ public final class UploadRoutes {
     int fingerprint = (int) Requests.number(context, "fingerprint", MAX_CHECKSUM).orElse(0);
     UploadStatus status =
         uploads.begin(
-            request(context, caller, document, reading.stored(), 0, under),
+            request(context, caller, document, reading.stored(), 0, under)
+                .droppingRootAttributes(reading.dropRootAttributes()),
             dtdChecksum,
             digest(context, "dtdSha256", "dtdCrc32c"),
             fingerprint);
@@ -237,7 +255,8 @@ public final class UploadRoutes {
             ? SkippedJson.read(Requests.body(context, SkippedJson.MEMBER).path(SkippedJson.MEMBER))
             : SkippedLines.NONE;
     tickets.requireAwaited(context);
-    replySaved(context, uploads.commit(caller.user(), id(context), checksum, digest, skipped));
+    Version version = uploads.commit(caller.user(), id(context), checksum, digest, skipped);
+    replySaved(context, new Ingested(version, skipped.types()));
   }
 
   private static boolean hasJsonBody(Context context) {
@@ -333,10 +352,15 @@ public final class UploadRoutes {
     }
   }
 
-  static void replySaved(Context context, Version version) {
+  static void replySaved(Context context, Ingested saved) {
+    Version version = saved.version();
     Guard.audit(context, "document", version.getDocument());
     Guard.audit(context, "version", version.getNumber());
-    Json.reply(context, 201, Json.of(version));
+    ObjectNode json = Json.of(version);
+    if (!saved.columns().isEmpty()) {
+      json.putPOJO("columns", SkippedJson.names(saved.columns()));
+    }
+    Json.reply(context, 201, json);
   }
 
   private static void putDigest(ObjectNode json, String digest) {

@@ -11,11 +11,14 @@ import io.spinecut.cluster.storage.Restores;
 import io.spinecut.cluster.storage.VersionFiles;
 import io.spinecut.cluster.storage.VersionInfo;
 import io.spinecut.formats.Format;
+import io.spinecut.formats.input.InputFormat;
 import io.spinecut.formats.input.SkippedLines;
+import io.spinecut.tree.ColumnType;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.splice.Splice;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
 
@@ -41,6 +44,37 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
         });
   }
 
+  /**
+   * The types that a table's columns are to be read with. If the document is missing or XML, there
+   * are none, since the append may repeat one that is stored, and otherwise says so itself.
+   */
+  Map<String, ColumnType> storedTypes(
+      String user, String document, String under, InputFormat format) {
+    try {
+      return onLatest(
+          document,
+          base -> {
+            checkFit(base, format.stored());
+            // Only its folders have columns without a type, which are not worth a query.
+            return format == InputFormat.PARQUET
+                ? StoredTypes.listed(manifests.load(base))
+                : storedTypes(user, base, under).exact();
+          });
+    } catch (SpinecutException e) {
+      if (e.kind() != SpinecutException.Kind.NOT_FOUND && !e.code().equals("WRONG_FORMAT")) {
+        throw e;
+      }
+      return Map.of();
+    }
+  }
+
+  private StoredTypes storedTypes(String user, Version base, String under) {
+    return new StoredTypes(
+        manifests.load(base),
+        under.isEmpty(),
+        () -> targets.memberTypes(user, base, under.isEmpty() ? "/*" : under));
+  }
+
   Version finish(OpenUpload upload, SavedWork work, SkippedLines skipped) {
     var finisher = new Finisher(services, manifests, upload, work);
     try (var _ = turns.take(upload.document(), upload.id(), finisher::heartbeat)) {
@@ -55,9 +89,12 @@ record Appender(Services services, Manifests manifests, Targets targets, Turns t
             }
             checkFit(base, upload.format());
             requireUpgraded();
+            Targets.Element target = target(upload, base);
+            storedTypes(upload.user(), base, upload.under().orElseThrow())
+                .requireAlike(skipped.types());
             keepForBackup(base);
             return new Splicing(services, finisher, upload, base, manifests.load(base))
-                .run(target(upload, base), name -> inherited(upload, base, name), skipped);
+                .run(target, name -> inherited(upload, base, name), skipped);
           });
     }
   }

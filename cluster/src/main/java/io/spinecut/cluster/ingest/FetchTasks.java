@@ -32,6 +32,9 @@ final class FetchTasks {
   /** While one waits for the network or a disk, the other computes. */
   private static final int TASKS_PER_CORE = 2;
 
+  /** How often a task is tried. */
+  static final int TRIES = 4;
+
   private static final int COPIES_IN_FLIGHT = 8;
   private static final Duration WAIT_FOR_MEMORY = Duration.ofSeconds(1);
 
@@ -127,6 +130,13 @@ final class FetchTasks {
     } finally {
       release(worker);
     }
+  }
+
+  /** For a node from before 0.6.0, which passes over a request's reading, or sends none. */
+  static SpinecutException olderNode() {
+    return SpinecutException.unavailable(
+        "OLDER_NODES",
+        "these sources are fetched once every node runs this release; see 'spinecut status'");
   }
 
   /** Whether a task has only to wait for others to end. */

@@ -14,6 +14,7 @@ import io.spinecut.cluster.remote.RemoteFiles;
 import io.spinecut.formats.Prolog;
 import io.spinecut.formats.SliceReport;
 import io.spinecut.formats.Splitter;
+import io.spinecut.formats.input.ColumnSurvey;
 import io.spinecut.formats.input.InputFormat;
 import io.spinecut.formats.input.Inputs;
 import io.spinecut.formats.input.Reading;
@@ -103,7 +104,9 @@ public final class FetchWorker {
 
     void draft(FetchReply.Builder last) throws IOException {
       try (var heap = markup.share()) {
-        if (request.hasRun()) {
+        if (request.getRun().getOnlySurvey()) {
+          last.setSurvey(ByteString.copyFrom(survey(heap).toBytes()));
+        } else if (request.hasRun()) {
           last.setRun(draftRun(heap));
         } else {
           draftRange(heap);
@@ -141,6 +144,14 @@ public final class FetchWorker {
               input, prolog, Wire.decode(range.getBoundary().toByteArray(), Boundary::read), most);
     }
 
+    private ColumnSurvey survey(MarkupMemory.Share heap) throws IOException {
+      var rest = sources(request.getRun().getOwnList(), false).iterator();
+      try (var budget = decoders.share()) {
+        return ColumnSurvey.of(
+            () -> rest.hasNext() ? rest.next().get() : null, reading(), budget, heap::grow);
+      }
+    }
+
     private RunReport draftRun(MarkupMemory.Share heap) throws IOException {
       RunTask run = request.getRun();
       var place =
@@ -158,13 +169,14 @@ public final class FetchWorker {
         }
         return RunReport.newBuilder()
             .setStart(run.getStart())
+            .setReadingDigest(FetchedRuns.digest(request.getReading()))
             .setFiles(run.getOwnCount())
             .setOutcome(ByteString.copyFrom(text.outcome().toBytes()))
             .build();
       }
     }
 
-    /** A neighbour's bytes don't count as progress. */
+    /** The bytes of a neighbour or a survey don't count as progress. */
     private List<Supplier<Inputs.Input>> sources(List<RemoteFile> listed, boolean own) {
       LongConsumer counted = bytes -> fetched.accept(own ? bytes : 0);
       return listed.stream()
@@ -190,7 +202,14 @@ public final class FetchWorker {
     }
 
     private Reading reading() {
-      return new Reading(InputFormat.parse(request.getFormat()), request.getSkipBadLines());
+      if (!request.getReading().isEmpty()) {
+        return Reading.fromBytes(request.getReading().toByteArray());
+      }
+      var plain = new Reading(InputFormat.parse(request.getFormat()), request.getSkipBadLines());
+      if (plain.needsSurvey()) {
+        throw FetchTasks.olderNode();
+      }
+      return plain;
     }
 
     private byte @Nullable [] dtd() {

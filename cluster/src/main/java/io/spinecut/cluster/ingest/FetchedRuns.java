@@ -9,8 +9,11 @@ import io.spinecut.cluster.ingest.proto.RunTask;
 import io.spinecut.cluster.ingest.proto.SavedSlice;
 import io.spinecut.formats.Format;
 import io.spinecut.formats.SliceReport;
+import io.spinecut.formats.input.InputFormat;
+import io.spinecut.formats.input.Reading;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.formats.input.TextRun;
+import io.spinecut.formats.source.SourceDigest;
 import io.spinecut.formats.source.SourceError;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
@@ -21,6 +24,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 
 /**
  * Shares files among workers in {@linkplain TextRun runs}. A run is saved once it is whole. Runs
@@ -32,7 +36,6 @@ final class FetchedRuns {
 
   private static final int OFFSET_BITS = 42;
   private static final int NEIGHBOURS = 4;
-  private static final int TRIES = 4;
 
   /** Some of the files, by their places in the list. */
   private record Span(long start, int from, int to, ByteString ending) {}
@@ -69,6 +72,7 @@ final class FetchedRuns {
   private final Map<Span, SpinecutException> refused = new ConcurrentHashMap<>();
   private final AtomicInteger firstFault = new AtomicInteger();
   private List<Span> spans = new ArrayList<>();
+  private Reading reading;
 
   /**
    * {@code textBytes} estimates a file's text. The spans don't depend on the workers, so a resume
@@ -78,11 +82,13 @@ final class FetchedRuns {
       Services services,
       OpenUpload upload,
       FetchTasks tasks,
+      Reading reading,
       List<RemoteFile> files,
       ToLongFunction<RemoteFile> textBytes) {
     this.services = services;
     this.upload = upload;
     this.tasks = tasks;
+    this.reading = reading;
     this.files = files;
     long least =
         Math.max(
@@ -99,9 +105,20 @@ final class FetchedRuns {
     }
   }
 
-  /** Returns once the text is saved up to its end or its first error. */
-  SavedWork fetch(List<Checkpoint> saved) {
-    for (Checkpoint checkpoint : saved) {
+  /**
+   * Returns once the text is saved up to its end or its first error.
+   *
+   * @param withStoredTypes adds those of the table that is appended to
+   */
+  SavedWork fetch(List<Checkpoint> saved, UnaryOperator<Reading> withStoredTypes) {
+    if (reading.needsSurvey()) {
+      reading =
+          new FetchedColumns(services, upload, tasks)
+              .survey(
+                  spans.stream().map(it -> files.subList(it.from, it.to)).toList(),
+                  () -> withStoredTypes.apply(reading));
+    }
+    for (Checkpoint checkpoint : saved.stream().filter(this::wasReadAlike).toList()) {
       Span first = spans.get((int) (checkpoint.getRun().getStart() >> OFFSET_BITS));
       int to = first.from + checkpoint.getRun().getFiles();
       done.put(
@@ -136,6 +153,16 @@ final class FetchedRuns {
       }
     }
     return SavedWork.ofRuns(upload, runs);
+  }
+
+  static ByteString digest(ByteString reading) {
+    return ByteString.copyFrom(SourceDigest.sha256().digest(reading.toByteArray()));
+  }
+
+  /** JSON is read as it was before 0.6.0, and a table's types may change between two requests. */
+  private boolean wasReadAlike(Checkpoint run) {
+    return (reading.format() != InputFormat.XML && !reading.format().isTable())
+        || run.getRun().getReadingDigest().equals(digest(ByteString.copyFrom(reading.toBytes())));
   }
 
   private Run run(Span span) {
@@ -192,7 +219,7 @@ final class FetchedRuns {
         } else if (!e.retryable()) {
           tasks.stop(e);
           throw e;
-        } else if (!FetchTasks.lacksMemory(e) && tries++ == TRIES) {
+        } else if (!FetchTasks.lacksMemory(e) && tries++ == FetchTasks.TRIES) {
           throw e;
         }
       }
@@ -212,7 +239,7 @@ final class FetchedRuns {
             .setEnding(span.ending);
     var checkpoint = Checkpoint.newBuilder();
     tasks.run(
-        FetchRequest.newBuilder().setRun(task),
+        FetchRequest.newBuilder().setRun(task).setReading(ByteString.copyFrom(reading.toBytes())),
         reply -> {
           if (span.from > firstFault.get()) {
             throw new CancellationException();
@@ -222,6 +249,9 @@ final class FetchedRuns {
           }
         },
         checkpoint::addSlices);
+    if (!wasReadAlike(checkpoint.build())) {
+      throw FetchTasks.olderNode();
+    }
     if (checkpoint.getSlicesCount() > 0) {
       var place = new UploadStatus.Check(span.start, span.start, 0);
       upload.saveProgress(
@@ -243,7 +273,8 @@ final class FetchedRuns {
     return spans.stream()
         .takeWhile(done::containsKey)
         .map(span -> run(span).outcome.skipped())
-        .reduce(SkippedLines.NONE, SkippedLines::plus);
+        .reduce(SkippedLines.NONE, SkippedLines::plus)
+        .withTypes(reading.types());
   }
 
   /** Gives an error in the text its file's name and line. */

@@ -2,11 +2,11 @@ package io.spinecut.cluster.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Upload;
-import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.ingest.proto.FetchProgress;
 import io.spinecut.cluster.ingest.proto.FetchReply;
@@ -24,6 +24,7 @@ import io.spinecut.formats.input.InputFormat;
 import io.spinecut.formats.input.Origins;
 import io.spinecut.formats.input.Reading;
 import io.spinecut.formats.input.SkippedLines;
+import io.spinecut.formats.input.TableOptions;
 import io.spinecut.formats.source.Compression;
 import io.spinecut.formats.source.SourceDigest;
 import io.spinecut.tree.error.SpinecutException;
@@ -37,6 +38,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -105,7 +108,7 @@ public final class Fetches {
 
     private String digest(Reading reading, UnaryOperator<String> naming) {
       return Fetches.digest(
-          reading.format() + " " + reading.skipBadLines(),
+          reading.format() + " " + reading.skipBadLines() + options(reading.table()),
           files.stream()
               .map(it -> naming.apply(it.getUrl()) + "\n" + it.getBytes() + " " + it.getTag()));
     }
@@ -124,21 +127,25 @@ public final class Fetches {
       List<String> sources,
       Optional<InputFormat> format,
       boolean skipBadLines,
+      TableOptions table,
       byte @Nullable [] dtd,
       Runnable onListed) {
     String digest() {
       return Fetches.digest(
-          format.map(InputFormat::toString).orElse("") + " " + skipBadLines,
+          format.map(InputFormat::toString).orElse("") + " " + skipBadLines + options(table),
           sources.stream().map(UnsignedUrl::of));
     }
 
     Order with(Uploads.Request other) {
-      return new Order(other, tokenDocuments, sources, format, skipBadLines, dtd, onListed);
+      return new Order(other, tokenDocuments, sources, format, skipBadLines, table, dtd, onListed);
     }
 
     Reading reading(Listing listing) {
       return new Reading(
-          format.orElseGet(() -> InputFormat.ofFileNames(listing.names())), skipBadLines);
+          format.orElseGet(() -> InputFormat.ofFileNames(listing.names())),
+          skipBadLines,
+          table,
+          request.dropsRootAttributes());
     }
   }
 
@@ -174,6 +181,23 @@ public final class Fetches {
     digest.update(heading.getBytes(UTF_8));
     lines.forEachOrdered(line -> digest.update(("\n" + line).getBytes(UTF_8)));
     return HexFormat.of().formatHex(digest.digest());
+  }
+
+  /** Empty without any, so that an ID from before 0.6.0 still stands for the same sources. */
+  private static String options(TableOptions table) {
+    if (table.equals(TableOptions.NONE)) {
+      return "";
+    }
+    return JsonNodeFactory.instance
+        .arrayNode()
+        .add(table.header())
+        .add(table.skip())
+        .add(table.skipLast())
+        .add(table.delimiter())
+        .add(table.decimal())
+        .addPOJO(new TreeSet<>(table.nulls()))
+        .addPOJO(new TreeMap<>(table.types()))
+        .toString();
   }
 
   private static long textBytes(RemoteFile file) {
@@ -451,13 +475,14 @@ public final class Fetches {
   }
 
   /** Fetches what isn't saved yet, and returns once the version is on three machines. */
-  public Version fetch(Order asked) {
+  public Ingested fetch(Order asked) {
     Order order = namingNoComparison(asked);
     Opened opened = open(order);
     Upload record = opened.record;
     opened.comparison.ifPresent(it -> compare(order, opened.listing, upload(it), record));
     if (record.hasVersion()) {
-      return uploads.status(record.getUser(), record.getId()).version().orElseThrow();
+      return uploads.repeated(
+          uploads.status(record.getUser(), record.getId()).version().orElseThrow());
     }
     OpenUpload upload = upload(record);
     try {
@@ -468,14 +493,18 @@ public final class Fetches {
       } else if (!e.retryable() && !RESUMABLE.contains(e.code())) {
         upload.refuseAll(e);
       } else if (e.code().equals(REFUSED)) {
-        return suspend(order, upload, e).getVersion();
+        return uploads.repeated(suspend(order, upload, e).getVersion());
       }
-      return uploads.settle(upload, e).getVersion();
+      return uploads.repeated(uploads.settle(upload, e).getVersion());
     }
   }
 
-  private Version store(Order order, Listing listing, OpenUpload upload) {
-    return read(order, listing, upload, (work, skipped) -> uploads.finish(upload, work, skipped));
+  private Ingested store(Order order, Listing listing, OpenUpload upload) {
+    return read(
+        order,
+        listing,
+        upload,
+        (work, skipped) -> new Ingested(uploads.finish(upload, work, skipped), skipped.types()));
   }
 
   private <T> T read(
@@ -498,7 +527,7 @@ public final class Fetches {
         new Watch(
             services.peers(), upload, tasks, listing.bytes(), order.request.delivery()::hasLeft);
     List<RemoteFile> files = listing.files;
-    var runs = new FetchedRuns(services, upload, tasks, files, Fetches::textBytes);
+    var runs = new FetchedRuns(services, upload, tasks, reading, files, Fetches::textBytes);
     boolean isOwnText = files.size() == 1 && !reading.converts();
     try {
       SavedWork work =
@@ -507,7 +536,9 @@ public final class Fetches {
                   ? new FetchedRanges(
                           services, checkpoints, upload, tasks, files.getFirst(), uploads::newPart)
                       .fetch()
-                  : runs.fetch(checkpoints.loadRuns(upload)));
+                  : runs.fetch(
+                      checkpoints.loadRuns(upload),
+                      it -> uploads.withStoredTypes(order.request, it)));
       upload.checkBeforeCommit(() -> {
         requireNotSuspended(upload);
         watch.requireClient();

@@ -76,6 +76,10 @@ final class OpenUpload {
     return source.hasUnder() ? Optional.of(source.getUnder()) : Optional.empty();
   }
 
+  boolean dropsRootAttributes() {
+    return source.getDropsRootAttributes();
+  }
+
   /** Empty unless it is an {@link Assembly}. */
   String recipe() {
     return source.getRecipe();

@@ -11,7 +11,6 @@ import io.spinecut.cluster.storage.VersionFiles;
 import io.spinecut.cluster.storage.proto.Holding;
 import io.spinecut.cluster.storage.proto.Target;
 import io.spinecut.formats.input.SkippedLines;
-import io.spinecut.tree.InheritedAttributes;
 import io.spinecut.tree.spine.Manifest;
 import io.spinecut.tree.splice.Probe;
 import io.spinecut.tree.splice.Rewrite;
@@ -37,11 +36,14 @@ record Splicing(
             .merged();
     var surveys = new Surveys(services, upload, this::file, this::folders, finisher::heartbeat);
     var splice = new Splice(before, source, target.position(), chunkBytes, this::probe, surveys);
-    InheritedAttributes.requireKept(splice.passedOn(), inherited);
+    splice.requireInherited(inherited);
     Product wrapper =
         near(
             before.chunkCount() + source.chunkOf(0),
             (worker, at) -> service(worker).rewrite(request(splice.wrapper(), worker, at).build()));
+    if (!upload.dropsRootAttributes()) {
+      splice.requireAttributesKept(result(wrapper.getReport()));
+    }
     List<NewFiles.Maker> makers = new ArrayList<>();
     for (Rewrite rewrite : splice.rewrites()) {
       int number = source.chunkCount() + makers.size();

@@ -1,6 +1,9 @@
 package io.spinecut.cluster.ingest;
 
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.tree.JsonType;
+import java.util.Map;
+import java.util.Set;
 
 /** Finds the element that an append's query selects. */
 public interface Targets {
@@ -12,4 +15,7 @@ public interface Targets {
 
   /** The value of an attribute that the element has, or else its nearest ancestor; or "". */
   String inherited(String user, Version version, String query, String name);
+
+  /** The JSON types under each key of the objects in the array that the query selects. */
+  Map<String, Set<JsonType>> memberTypes(String user, Version version, String query);
 }

@@ -16,6 +16,7 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.Prolog;
 import io.spinecut.formats.Splitter;
 import io.spinecut.formats.input.ConvertedText;
+import io.spinecut.formats.input.InputFormat;
 import io.spinecut.formats.input.Inputs;
 import io.spinecut.formats.input.Reading;
 import io.spinecut.formats.input.SkippedLines;
@@ -23,6 +24,7 @@ import io.spinecut.formats.source.Boundary;
 import io.spinecut.formats.source.Compression;
 import io.spinecut.formats.source.SourceDigest;
 import io.spinecut.formats.xml.XmlHeader;
+import io.spinecut.tree.ColumnType;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
 import io.spinecut.tree.memory.MemoryPool;
@@ -38,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -71,7 +74,20 @@ public final class Uploads {
       Format format,
       long sizeHint,
       Optional<String> under,
-      Delivery delivery) {
+      Delivery delivery,
+      boolean dropsRootAttributes) {
+    public Request(
+        String user,
+        String document,
+        String key,
+        OptionalLong ifMatch,
+        Format format,
+        long sizeHint,
+        Optional<String> under,
+        Delivery delivery) {
+      this(user, document, key, ifMatch, format, sizeHint, under, delivery, false);
+    }
+
     /** A call from within this process. */
     public Request(
         String user,
@@ -96,11 +112,18 @@ public final class Uploads {
     }
 
     Request withDelivery(Delivery other) {
-      return new Request(user, document, key, ifMatch, format, sizeHint, under, other);
+      return new Request(
+          user, document, key, ifMatch, format, sizeHint, under, other, dropsRootAttributes);
+    }
+
+    /** Whether a root that is left out may take attributes with it. */
+    public Request droppingRootAttributes(boolean drops) {
+      return new Request(user, document, key, ifMatch, format, sizeHint, under, delivery, drops);
     }
 
     Request withSource(Format newFormat, long bytes) {
-      return new Request(user, document, key, ifMatch, newFormat, bytes, under, delivery);
+      return new Request(
+          user, document, key, ifMatch, newFormat, bytes, under, delivery, dropsRootAttributes);
     }
   }
 
@@ -158,32 +181,89 @@ public final class Uploads {
   public Version put(Request request, byte @Nullable [] dtd, InputStream body) throws IOException {
     try (var share = decoders.share();
         InputStream unpacked = Compression.unpack(body, share)) {
-      return put(request, dtd, unpacked, () -> SkippedLines.NONE, error -> error);
+      Upload record = open(request, checksum(dtd), digest(dtd), 0);
+      return put(request, record, dtd, unpacked, () -> SkippedLines.NONE, error -> error);
     }
   }
 
   /** The same for sources that have to be converted or joined, into the request's format. */
-  public Version put(Request request, byte @Nullable [] dtd, Reading reading, Inputs inputs)
+  public Ingested put(Request request, byte @Nullable [] dtd, Reading given, Inputs sent)
       throws IOException {
+    Upload record = open(request, checksum(dtd), digest(dtd), 0);
+    Reading reading = fitted(request, record, given);
+    // A table is read to its end before it gives any text, which may take longer than the lease.
+    Inputs inputs =
+        record.hasVersion()
+            ? sent
+            : sent.afterEachRead(
+                new OpenUpload(catalog, record).keeper(services.peers().concurrency()));
     try (var share = decoders.share();
         var heap = prologs.share();
         var text = new ConvertedText(inputs, reading, dtd, share, heap::grow)) {
       try {
-        return put(request, dtd, text, text::skipped, text::explain);
+        Supplier<SkippedLines> report = () -> text.skipped().withTypes(text.columnTypes());
+        Version version = put(request, record, dtd, text, report, text::explain);
+        return new Ingested(version, text.columnTypes());
       } catch (SpinecutException e) {
         throw text.explain(e);
       }
     }
   }
 
+  /** The types that a table's columns must have, to be appended to the document as it now is. */
+  public Map<String, ColumnType> storedTypes(
+      String user, String document, String under, InputFormat format) {
+    return format.isTable() ? appender.storedTypes(user, document, under, format) : Map.of();
+  }
+
+  Reading withStoredTypes(Request request, Reading reading) {
+    return request
+        .under()
+        .map(it ->
+            reading.withStoredTypes(
+                storedTypes(request.user(), request.document(), it, reading.format())))
+        .orElse(reading);
+  }
+
+  /** The document may yet change so that another copy of a refused request would fit it. */
+  private Reading fitted(Request request, Upload record, Reading reading) {
+    try {
+      return withStoredTypes(request, reading);
+    } catch (SpinecutException e) {
+      if (e.retryable()) {
+        throw e;
+      }
+      var upload = new OpenUpload(catalog, record);
+      upload.refuseAll(e);
+      // This throws unless the key has made a version, with which the source is then compared.
+      var _ = settle(upload, e);
+      return reading;
+    }
+  }
+
+  /** For a version that another request has made, whose census has to tell the types. */
+  Ingested repeated(Version version) {
+    Map<String, ColumnType> types = new TreeMap<>();
+    try {
+      if (Format.parse(VersionInfo.of(version).format()) != Format.XML) {
+        Manifest manifest = manifests.load(version);
+        types.putAll(StoredTypes.listed(manifest));
+        types.keySet().retainAll(manifest.csvColumns().byName().keySet());
+      }
+    } catch (SpinecutException e) {
+      // A retention may have removed its files, and the reply is right without the types.
+    }
+    return new Ingested(version, types);
+  }
+
   private Version put(
       Request request,
+      Upload record,
       byte @Nullable [] dtd,
       InputStream text,
       Supplier<SkippedLines> skipped,
       UnaryOperator<SpinecutException> explain)
       throws IOException {
-    Upload record = open(request, checksum(dtd), digest(dtd), 0);
     RangeInput input =
         request.key().isEmpty() ? new RangeInput(text, 0, true) : RangeInput.digesting(text);
     Optional<Version> made =
@@ -428,6 +508,7 @@ public final class Uploads {
     }
     source.setFormat(request.format().toString()).setSizeHint(sizeHint);
     request.under().ifPresent(source::setUnder);
+    source.setDropsRootAttributes(request.dropsRootAttributes());
     Upload record =
         beginInCatalog(
             request,
@@ -467,6 +548,10 @@ public final class Uploads {
           .under()
           .map(it -> it.isEmpty() ? "as an append at the root" : "as an append under another query")
           .or(() -> Optional.of("as a whole version"));
+    }
+    if (first.dropsRootAttributes() != request.dropsRootAttributes()) {
+      return Optional.of(
+          (request.dropsRootAttributes() ? "without" : "with") + " --drop-root-attributes");
     }
     if (first.listing().isEmpty() == isFetched) {
       return Optional.of("with other sources");

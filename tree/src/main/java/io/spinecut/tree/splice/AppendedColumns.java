@@ -17,21 +17,23 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The {@link CsvColumns} of an append. */
-record AppendedColumns(Manifest base, Manifest source, Surveyor surveyor) {
+record AppendedColumns(Manifest base, Manifest source) {
   private static final String OWNER = "the document's";
 
   /** Those of the new version. It throws if the source doesn't fit. */
   CsvColumns merged(boolean atRoot) {
     requireFit(atRoot);
-    CsvColumns merged =
-        base.csvColumns()
-            .plus(source.csvColumns())
-            .without(surveyor.typedNames(source.csvColumns().byName().keySet(), base, 0))
-            .without(
-                surveyor.typedNames(
-                    base.csvColumns().byName().keySet(), source, base.chunkCount()));
-    requireCodesToStay(merged);
-    return merged;
+    CsvColumns stored = base.csvColumns();
+    stored.byName().forEach(this::requireStringsToStay);
+    // What is known of a stored column stays as it is.
+    Set<String> known =
+        source.csvColumns().byName().keySet().stream()
+            .filter(name ->
+                stored.byName().get(name) instanceof CsvColumns.Content cells
+                    ? cells.hasText()
+                    : mayHave(base, name, JsonType.NUMBER))
+            .collect(Collectors.toSet());
+    return stored.plus(source.csvColumns().without(known));
   }
 
   /**
@@ -59,27 +61,30 @@ record AppendedColumns(Manifest base, Manifest source, Surveyor surveyor) {
     }
   }
 
-  /** Codes go by their name, so either they or the new numbers would change their type. */
-  private void requireCodesToStay(CsvColumns merged) {
-    CsvColumns codes = base.csvColumns().only(it -> it.hasText() && it.hasNumbers());
-    CsvColumns after = merged.only(CsvColumns.Content::hasText);
-    for (String name : codes.byName().keySet()) {
-      if (!after.byName().containsKey(name)) {
-        throw SpinecutException.invalid(
-            "MISLEADING_STRING",
-            ("the document's column '%s' holds codes, which are strings, and the new rows have numbers or Booleans"
-                    + " of that name: write them as strings, or append the rows as CSV")
-                .formatted(name));
-      }
+  /** Up to 0.5.0 some strings were stored as numbers, which are known only by their name. */
+  private void requireStringsToStay(String name, CsvColumns.Content stored) {
+    boolean hasNumbers =
+        source.csvColumns().byName().get(name) instanceof CsvColumns.Content cells
+            ? cells.hasNumbers()
+            : mayHave(source, name, JsonType.NUMBER, JsonType.BOOLEAN);
+    if (stored.hasText() && stored.hasNumbers() && hasNumbers) {
+      throw SpinecutException.invalid(
+          "MISLEADING_STRING",
+          ("the document's column '%s' holds strings from before 0.6.0, and the new rows have numbers or Booleans"
+                  + " of that name: write them as strings, or first ingest the document's own export")
+              .formatted(name));
     }
+  }
+
+  private static boolean mayHave(Manifest document, String name, JsonType... types) {
+    LabelTest test = LabelTest.named(NodeKind.ELEMENT, name);
+    return Stream.of(types).anyMatch(type -> document.profile().mayHaveType(test, type));
   }
 
   private void requireSameUnit(String name, CsvColumns.Content content) {
     if (content.hasSeconds()
         && !base.csvColumns().byName().containsKey(name)
-        && Stream.of(JsonType.NUMBER, JsonType.ARRAY, JsonType.OBJECT)
-            .anyMatch(type ->
-                base.profile().mayHaveType(LabelTest.named(NodeKind.ELEMENT, name), type))) {
+        && mayHave(base, name, JsonType.NUMBER, JsonType.ARRAY, JsonType.OBJECT)) {
       throw SpinecutException.invalid(
           "MALFORMED_PARQUET",
           ("the durations in '%s' become seconds, but the document's may be in another unit, as up to 0.4.0:"

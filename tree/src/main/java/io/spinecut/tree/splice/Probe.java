@@ -2,7 +2,6 @@ package io.spinecut.tree.splice;
 
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.DocumentVisitor;
-import io.spinecut.tree.InheritedAttributes;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
@@ -42,7 +41,7 @@ public record Probe(int slot, boolean forText, long at) {
 
   private static final class ElementSearch extends Search {
     private final Map<String, String> namespaces = new LinkedHashMap<>();
-    private final Map<String, String> inherited = new LinkedHashMap<>();
+    private final Map<String, String> attributes = new LinkedHashMap<>();
     private long toPass;
     private long start;
 
@@ -87,8 +86,8 @@ public record Probe(int slot, boolean forText, long at) {
       toPass--;
       step += 2;
       start = depth == 1 ? step : start;
-      if (depth == 1 && InheritedAttributes.NAMES.contains(name)) {
-        inherited.put(name, value.toString());
+      if (depth == 1) {
+        attributes.put(name, value.toString());
       }
     }
 
@@ -98,7 +97,7 @@ public record Probe(int slot, boolean forText, long at) {
     @Override
     public void close(Label label) {
       if (depth > 0 && --depth == 0) {
-        found = new Site(label, start, step, null, namespaces, inherited);
+        found = new Site(label, start, step, null, namespaces, attributes);
       }
       step++;
     }

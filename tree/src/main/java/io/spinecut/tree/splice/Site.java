@@ -1,6 +1,5 @@
 package io.spinecut.tree.splice;
 
-import io.spinecut.tree.InheritedAttributes;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param close the step that closes it
  * @param value a text's, unless that is stored in fragments
  * @param namespaces those that an element declares
- * @param inherited its own {@link InheritedAttributes}, of which a worker of 0.4.0 tells none
+ * @param attributes an element's, of which a worker from before 0.6.0 leaves some out
  */
 public record Site(
     Label label,
@@ -24,7 +23,7 @@ public record Site(
     long close,
     @Nullable String value,
     Map<String, String> namespaces,
-    Map<String, String> inherited) {
+    Map<String, String> attributes) {
   /** Whether it has one child, which is a leaf in the same piece. */
   boolean hasOneLeaf() {
     return close - start == 2;
@@ -37,7 +36,7 @@ public record Site(
     out.writeVarint(close);
     out.writeString(Objects.requireNonNullElse(value, ""));
     write(namespaces, out);
-    write(inherited, out);
+    write(attributes, out);
     return out.toArray();
   }
 
@@ -56,8 +55,8 @@ public record Site(
     long close = in.readVarint();
     String value = in.readString();
     Map<String, String> namespaces = readMap(in);
-    Map<String, String> inherited = in.position() < bytes.length ? readMap(in) : Map.of();
-    return new Site(label, start, close, value.isEmpty() ? null : value, namespaces, inherited);
+    Map<String, String> attributes = in.position() < bytes.length ? readMap(in) : Map.of();
+    return new Site(label, start, close, value.isEmpty() ? null : value, namespaces, attributes);
   }
 
   private static Map<String, String> readMap(ByteReader in) {

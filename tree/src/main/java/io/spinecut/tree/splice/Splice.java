@@ -2,8 +2,11 @@ package io.spinecut.tree.splice;
 
 import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.JsonType;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.RootAttributes;
 import io.spinecut.tree.census.Census;
 import io.spinecut.tree.census.DepthProfile;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +16,7 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +80,7 @@ public final class Splice {
     Found root = root(ofSource);
     Seam.requireFit(target.site, root.site, () -> root(ofBase).site);
     columns =
-        new AppendedColumns(base, source, surveyor)
+        new AppendedColumns(base, source)
             .merged(position == ROOT || target.site.label().name().equals("json"));
     List<Stretch> all = ofSource.stretches;
     int start = ofSource.cut(root.piece, root.site.start());
@@ -162,9 +166,32 @@ public final class Splice {
     return stretch.chunk() < base.chunkCount() ? ofBase : ofSource;
   }
 
-  /** The attributes of the source's root that apply to its children too. */
-  public Map<String, String> passedOn() {
-    return seam.root().start() < seam.root().close() ? seam.root().inherited() : Map.of();
+  /** Throws if the source's children would lose what they inherit from its root. */
+  public void requireInherited(UnaryOperator<String> ofTarget) {
+    if (seam.root().start() < seam.root().close()) {
+      RootAttributes.requireInherited(seam.root().attributes(), ofTarget);
+    }
+  }
+
+  /** Throws unless the target, or else the base's root, has the attributes of the source's root. */
+  public void requireAttributesKept(Rewrite.Result ofWrapper) {
+    Map<String, String> ofRoot = seam.root().attributes();
+    if (census(ofWrapper).count(NodeKind.ATTRIBUTE) > ofRoot.size()) {
+      throw SpinecutException.unavailable(
+          "OLDER_NODES",
+          "a root's attributes are compared once every node runs this release; see 'spinecut status'");
+    }
+    if (!ofRoot.isEmpty()) {
+      Map<String, String> kept = new HashMap<>(root(ofBase).site.attributes());
+      kept.putAll(seam.target().attributes());
+      RootAttributes.requireKept(ofRoot, kept);
+    }
+  }
+
+  private static Census census(Rewrite.Result result) {
+    Census census = new Census();
+    result.chunk().addTo(census, new DepthProfile());
+    return census;
   }
 
   /** What is left out of the source. It is run only to be counted. */
@@ -191,8 +218,7 @@ public final class Splice {
     var parts = new ManifestParts(base.rim().or(source.rim()));
     Census added = new Census();
     source.addTo(added, parts.depths);
-    Census leftOut = new Census();
-    ofWrapper.chunk().addTo(leftOut, new DepthProfile());
+    Census leftOut = census(ofWrapper);
     seam.recountSource(added);
     added.subtract(leftOut);
     parts.depths.removeTopmost();

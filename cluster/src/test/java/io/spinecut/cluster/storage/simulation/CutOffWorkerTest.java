@@ -20,6 +20,7 @@ import io.spinecut.cluster.remote.RemoteFiles;
 import io.spinecut.cluster.storage.Envelope;
 import io.spinecut.cluster.storage.FileName;
 import io.spinecut.formats.Format;
+import io.spinecut.formats.input.TableOptions;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +67,14 @@ final class CutOffWorkerTest {
       var request = new Uploads.Request("ada", "d", key, OptionalLong.empty(), Format.XML, 0);
       var order =
           new Fetches.Order(
-              request, "", List.of(file.getUrl()), Optional.empty(), false, null, () -> {});
+              request,
+              "",
+              List.of(file.getUrl()),
+              Optional.empty(),
+              false,
+              TableOptions.NONE,
+              null,
+              () -> {});
       assertThat(fetches.begin(order).upload()).isNotEmpty();
     }
     assertThat(asked).hasSize(4);
@@ -91,7 +99,14 @@ final class CutOffWorkerTest {
       var request = new Uploads.Request("ada", "d", key, OptionalLong.empty(), Format.XML, 0);
       var order =
           new Fetches.Order(
-              request, "", List.of(file.getUrl()), Optional.empty(), false, null, () -> {});
+              request,
+              "",
+              List.of(file.getUrl()),
+              Optional.empty(),
+              false,
+              TableOptions.NONE,
+              null,
+              () -> {});
       assertThatThrownBy(() -> stage.coordinator.run(() -> fetches.fetch(order)))
           .hasMessageContaining("no route");
       assertThat(readers.stream().distinct()).hasSize(3);
@@ -115,7 +130,14 @@ final class CutOffWorkerTest {
     var request = new Uploads.Request("ada", "d", "key", OptionalLong.empty(), Format.XML, 0);
     var order =
         new Fetches.Order(
-            request, "", List.of(file.getUrl()), Optional.empty(), false, null, () -> {});
+            request,
+            "",
+            List.of(file.getUrl()),
+            Optional.empty(),
+            false,
+            TableOptions.NONE,
+            null,
+            () -> {});
     String checkpoint = FileName.of(FileName.Kind.CHECKPOINT, 0, new byte[1]).toString();
     ByteString lostRun =
         ByteString.copyFrom(

@@ -28,6 +28,7 @@ import io.spinecut.cluster.storage.StorageWorker;
 import io.spinecut.cluster.storage.WorkerStore;
 import io.spinecut.cluster.storage.proto.Inventory;
 import io.spinecut.formats.source.Bytes;
+import io.spinecut.tree.JsonType;
 import io.spinecut.tree.TileLimits;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.MemoryPool;
@@ -43,6 +44,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -333,6 +335,12 @@ public final class SimulatedCluster implements AutoCloseable {
                 @Override
                 public Element select(String user, Version version, String query) {
                   return target;
+                }
+
+                @Override
+                public Map<String, Set<JsonType>> memberTypes(
+                    String user, Version version, String query) {
+                  return Map.of();
                 }
 
                 @Override

@@ -1,0 +1,98 @@
+package io.spinecut.cluster.ingest;
+
+import io.spinecut.tree.ColumnType;
+import io.spinecut.tree.CsvColumns;
+import io.spinecut.tree.Description;
+import io.spinecut.tree.JsonType;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.error.SpinecutException;
+import io.spinecut.tree.spine.Manifest;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The types of a stored table's columns, which follow from its values. A column of only nulls has
+ * none, and neither has one in which JSON has mixed them.
+ *
+ * @param isAtRoot whether the table is the document's root, and not an array below it
+ * @param members runs a query for the types under each key of the table's rows
+ */
+record StoredTypes(
+    Manifest manifest, boolean isAtRoot, Supplier<Map<String, Set<JsonType>>> members) {
+  private static final Set<JsonType> CONTAINERS = Set.of(JsonType.OBJECT, JsonType.ARRAY);
+  private static final Set<String> WRAPPERS = Set.of("json", "_");
+
+  /** It reads the document only if the census leaves out names, or counts other members too. */
+  Map<String, ColumnType> exact() {
+    Description census = manifest.description();
+    boolean isFlat =
+        census.names().stream()
+            .allMatch(
+                it -> WRAPPERS.contains(it.name()) || Collections.disjoint(it.types(), CONTAINERS));
+    return isAtRoot && isFlat && census.unlisted() == 0
+        ? listed(manifest)
+        : of(manifest, members.get());
+  }
+
+  /** By the census alone, which knows a name but not where it stands. */
+  static Map<String, ColumnType> listed(Manifest manifest) {
+    Map<String, Set<JsonType>> found = new TreeMap<>();
+    for (Description.Name name : manifest.description().names()) {
+      if (name.kind() == NodeKind.ELEMENT && name.complete()) {
+        found.put(name.name(), name.types());
+      }
+    }
+    return of(manifest, found);
+  }
+
+  private static Map<String, ColumnType> of(Manifest manifest, Map<String, Set<JsonType>> found) {
+    Map<String, ColumnType> columns = new TreeMap<>();
+    found.forEach((name, all) -> {
+      Set<ColumnType> types = EnumSet.allOf(ColumnType.class);
+      types.removeIf(it -> !all.contains(jsonType(it)));
+      // Up to 0.5.0 a word for a missing value stayed a string among the numbers.
+      if (types.size() > 1
+          && manifest.csvColumns().byName().get(name) instanceof CsvColumns.Content cells
+          && cells.hasNumbers()
+          && !cells.hasText()) {
+        types.remove(ColumnType.STRING);
+      }
+      if (types.size() == 1) {
+        columns.put(name, types.iterator().next());
+      }
+    });
+    return columns;
+  }
+
+  /** Throws if new rows were read with other types, as when another append has come between. */
+  void requireAlike(Map<String, ColumnType> added) {
+    if (added.entrySet().stream().noneMatch(it -> mayDiffer(it.getKey(), it.getValue()))) {
+      return;
+    }
+    Map<String, ColumnType> stored = exact();
+    added.forEach((name, type) -> {
+      if (stored.getOrDefault(name, type) != type) {
+        throw SpinecutException.invalid(
+            "COLUMN_TYPE",
+            "the document's column '%s' has the type %s, but the new rows were read as %s: append them again with --type '%1$s=%2$s'"
+                .formatted(name, stored.get(name), type));
+      }
+    });
+  }
+
+  private boolean mayDiffer(String name, ColumnType type) {
+    LabelTest test = LabelTest.named(NodeKind.ELEMENT, name);
+    return Stream.of(ColumnType.values())
+        .anyMatch(other -> other != type && manifest.profile().mayHaveType(test, jsonType(other)));
+  }
+
+  private static JsonType jsonType(ColumnType type) {
+    return JsonType.valueOf(type.name());
+  }
+}
