@@ -25,7 +25,6 @@
     <dependency>
       <groupId>io.spinecut</groupId>
       <artifactId>spinecut-formats</artifactId>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.spinecut</groupId>

@@ -44,6 +44,12 @@ import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import io.spinecut.results.rows.ColumnSurvey;
+import io.spinecut.query.projection.Projection;
+import io.spinecut.query.projection.ProjectionRewrite;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -258,14 +264,51 @@ public final class Query {
 
   /** Throws the query's error, if it has one, or whatever the executor throws. */
   public Result run(Layout layout, Page page, SuperstepExecutor executor) {
+    return run(layout, page, executor, () -> columnTypes(layout));
+  }
+
+  /** The same, where a stored table's columns have at least some types. */
+  Result run(
+      Layout layout, Page page, SuperstepExecutor executor, Supplier<List<ColumnSurvey>> types) {
     try {
-      return Heap.within(() -> runAttempts(layout, page, executor));
+      return Heap.within(() -> runAttempts(layout, page, executor, types));
     } catch (SpinecutException e) {
       throw Heap.isFull(e) ? executor.explainFullHeap(e) : e;
     }
   }
 
-  private Result runAttempts(Layout layout, Page page, SuperstepExecutor executor) {
+  private List<ColumnSurvey> columnTypes(Layout layout) {
+    return DeepStack.run(isDeep, () -> ColumnTypes.of(written, layout.profile()));
+  }
+
+  /**
+   * The query as it runs on a projection of a version. It is empty unless that can answer it, and
+   * planning alone shows that the version's names give no reason to refuse it.
+   */
+  public Optional<ProjectedQuery> on(Projection projection, Layout version) {
+    if (isDeep || namesDocuments() || !inquiries.isEmpty()) {
+      return Optional.empty();
+    }
+    try {
+      return ProjectionRewrite.apply(written, projection)
+          .filter(_ -> misreadings(PLANNER.advise(form, version), version).isEmpty())
+          .map(program -> new Query(source, program))
+          .filter(other -> Objects.equals(other.accepted.columns(), accepted.columns()))
+          .map(other ->
+              new ProjectedQuery(
+                  other,
+                  prepare(version, Page.FIRST, Scrutiny.NONE, false, false).hints,
+                  () -> columnTypes(version)));
+    } catch (SpinecutException e) {
+      if (e.kind() != SpinecutException.Kind.INVALID) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private Result runAttempts(
+      Layout layout, Page page, SuperstepExecutor executor, Supplier<List<ColumnSurvey>> types) {
     Set<Attempt> tried = new HashSet<>();
     int supersteps = 0;
     for (Attempt attempt = new Attempt(sets, false, Tactic.SETTLING, null); tried.add(attempt); ) {
@@ -291,7 +334,7 @@ public final class Query {
           }
           if (!(query.afterChecks(attempt, driver, prepared.plan, layout, page)
               instanceof Attempt next)) {
-            return result(driver, prepared, layout, page);
+            return result(driver, prepared, page, types);
           }
           attempt = next;
         } finally {
@@ -428,10 +471,10 @@ public final class Query {
     throw error;
   }
 
-  private Result result(Driver driver, Prepared prepared, Layout layout, Page page) {
+  private static Result result(Driver driver, Prepared prepared, Page page, Supplier<List<ColumnSurvey>> types) {
     StoredTable table = driver.store();
     if (table != null) {
-      table.widenColumns(DeepStack.run(isDeep, () -> ColumnTypes.of(written, layout.profile())));
+      table.widenColumns(types.get());
     }
     Answer answer =
         table != null && page.shelf() instanceof Shelf shelf
@@ -492,12 +535,15 @@ public final class Query {
     }
   }
 
+  private List<Misreading> misreadings(Advice advice, Layout layout) {
+    return advice.misreadings(written, source, form.places(), layout.profile());
+  }
+
   private Prepared plan(
       Layout layout, Page page, Scrutiny scrutiny, boolean general, boolean ranksFirst) {
     requireDocuments(layout);
     Advice advice = PLANNER.advise(form, layout);
-    List<Misreading> misreadings =
-        new ArrayList<>(advice.misreadings(written, source, form.places(), layout.profile()));
+    List<Misreading> misreadings = new ArrayList<>(misreadings(advice, layout));
     misreadings.addAll(inquiries);
     NameSearch search = misreadings.isEmpty() ? null : NameSearch.of(misreadings);
     Recipe recipe =

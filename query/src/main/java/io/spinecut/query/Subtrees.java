@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.PrimitiveIterator;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 
 /** The positions of the elements that a query selects for export, in document order. */
 public final class Subtrees implements PrimitiveIterator.OfLong {
@@ -121,13 +122,19 @@ public final class Subtrees implements PrimitiveIterator.OfLong {
   /** The query with another function in the last call of {@code serialize} that its text has. */
   public static Query declaring(Query query, Declaring declaring) {
     int position = query.text().lastIndexOf(Declaring.ITS_SCOPE.function());
-    return query.within(it -> renamed(it, position, declaring.function()));
+    return query.within(it -> renamed(it, call -> call.position() == position, declaring));
   }
 
-  private static Expr renamed(Expr expr, int position, String function) {
-    return expr instanceof Expr.Call call && call.position() == position
-        ? new Expr.Call(position, function, call.arguments())
-        : Exprs.map(expr, it -> renamed(it, position, function));
+  /** The same in every such call. */
+  public static Query allDeclaring(Query query, Declaring declaring) {
+    String usual = Declaring.ITS_SCOPE.function();
+    return query.within(it -> renamed(it, call -> call.name().equals(usual), declaring));
+  }
+
+  private static Expr renamed(Expr expr, Predicate<Expr.Call> isMeant, Declaring declaring) {
+    return expr instanceof Expr.Call call && isMeant.test(call)
+        ? new Expr.Call(call.position(), declaring.function(), call.arguments())
+        : Exprs.map(expr, it -> renamed(it, isMeant, declaring));
   }
 
   private static Expr withoutElements(Expr nodes) {

@@ -146,6 +146,10 @@ final class Cut {
             .toList();
   }
 
+  Layout layout() {
+    return layout;
+  }
+
   SuperstepExecutor oneThread() {
     return oneThread;
   }

@@ -1,0 +1,69 @@
+package io.spinecut.query.projection;
+
+import io.spinecut.query.wire.Wire;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The attribute, or the members, of one name that a projection copies from each row.
+ *
+ * @param members those that are copied from a {@link Kind#PARTIAL} column
+ */
+public record Column(String name, Kind kind, List<Column> members) {
+  /** How much is copied. The ordinals are stored. */
+  public enum Kind {
+    ATTRIBUTE,
+    /** The one member, with all that is in it. */
+    WHOLE,
+    /** The same for a name that some row has more than once. */
+    REPEATED,
+    /** One object or element that is too wide, with only some of its own members. */
+    PARTIAL
+  }
+
+  public Column(String name, Kind kind) {
+    this(name, kind, List.of());
+  }
+
+  /** The step that leads to it. */
+  public String step() {
+    return kind == Kind.ATTRIBUTE ? "@" + name : name;
+  }
+
+  /** The path from a row to each of these and of their members, a column before its members. */
+  public static Stream<Located> all(List<Column> columns) {
+    return all("", columns);
+  }
+
+  private static Stream<Located> all(String prefix, List<Column> columns) {
+    return columns.stream()
+        .flatMap(it ->
+            Stream.concat(
+                Stream.of(new Located(prefix + it.step(), it)),
+                all(prefix + it.step() + "/", it.members)));
+  }
+
+  /** A column, and the path from a row to it. */
+  public record Located(String path, Column column) {}
+
+  static void write(List<Column> columns, DataOutput out) throws IOException {
+    Wire.writeLong(out, columns.size());
+    for (Column column : columns) {
+      Wire.writeString(out, column.name);
+      Wire.writeLong(out, column.kind.ordinal());
+      write(column.members, out);
+    }
+  }
+
+  static List<Column> read(DataInput in) throws IOException {
+    List<Column> columns = new ArrayList<>();
+    for (int left = Wire.readInt(in); left > 0; left--) {
+      columns.add(new Column(Wire.readString(in), Kind.values()[Wire.readInt(in)], read(in)));
+    }
+    return List.copyOf(columns);
+  }
+}

@@ -1,0 +1,327 @@
+package io.spinecut.query.projection;
+
+import io.spinecut.query.logical.Axis;
+import io.spinecut.query.logical.Clause;
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
+import io.spinecut.tree.NodeKind;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether an expression gives the same on copies of rows as on the rows. It may go down
+ * into their columns and use the values there. It may not leave a row, show a node, or depend on
+ * the order of nodes from several rows, which differs if rows lie inside one another. Whatever
+ * isn't listed here is not covered.
+ */
+final class Coverage {
+  /** Of single values. More than one is an error, so no order shows. */
+  private static final Set<String> OF_VALUES =
+      words(
+          """
+          true false number abs floor ceiling round round-half-to-even math:sqrt math:log math:log10
+          math:exp math:pow hash string string-length concat contains starts-with ends-with
+          substring substring-before substring-after normalize-space upper-case lower-case translate
+          matches replace year-from-date month-from-date day-from-date year-from-dateTime
+          month-from-dateTime day-from-dateTime hours-from-dateTime minutes-from-dateTime
+          seconds-from-dateTime day-of-week format-date format-dateTime to-unix-time from-unix-time
+          parse-ietf-date xs:string xs:boolean xs:decimal xs:double xs:float xs:integer xs:long
+          xs:int xs:date xs:dateTime json-type""");
+
+  private static final Set<String> AGGREGATES =
+      words("sum avg min max median quantile variance stddev variance-pop stddev-pop");
+  private static final Set<String> OF_SEQUENCES =
+      words("data distinct-values tokenize string-join head tail reverse sort subsequence");
+
+  /** Equal instants can be written in different zones, and the first of them is shown. */
+  private static final Set<String> TIMES = words("xs:date xs:dateTime parse-ietf-date");
+
+  private static final Set<String> CONDITIONS =
+      words("not boolean exists empty true false contains starts-with ends-with matches");
+
+  /** What an expression's items are. */
+  enum Items {
+    DOCUMENT,
+    ROWS,
+    /** Of a {@link Column.Kind#PARTIAL} column. */
+    PARTS,
+    /** Nodes that are copied with all that is in them. */
+    COPIES,
+    VALUES
+  }
+
+  /**
+   * What is known of a sequence.
+   *
+   * @param columns what its rows or parts have
+   * @param ofSeveralRows whether it can have items from more than one row
+   */
+  record Shape(Items items, List<Column> columns, boolean ofSeveralRows) {
+    static final Shape DOCUMENT = new Shape(Items.DOCUMENT, List.of(), false);
+    static final Shape VALUES = new Shape(Items.VALUES, List.of(), false);
+
+    Shape one() {
+      return new Shape(items, columns, false);
+    }
+
+    Shape from(Shape start) {
+      return new Shape(items, columns, ofSeveralRows || start.ofSeveralRows);
+    }
+  }
+
+  /** The context item, and the variables. */
+  record Scope(Shape item, Map<String, Shape> variables) {
+    Scope at(Shape items) {
+      return new Scope(items.one(), variables);
+    }
+
+    Scope with(String variable, Shape value) {
+      Map<String, Shape> more = new HashMap<>(variables);
+      more.put(variable, value);
+      return new Scope(item, more);
+    }
+  }
+
+  /** Gives the shape of an expression that reads the document, once it has dealt with it. */
+  interface Reader {
+    @Nullable Shape read(Expr expr, Scope scope, Coverage coverage);
+  }
+
+  /** Ends the check. */
+  static final class NotCovered extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    NotCovered() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final Reader reader;
+  private final Set<Column> used = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  Coverage(Reader reader) {
+    this.reader = reader;
+  }
+
+  private static Set<String> words(String text) {
+    return Set.of(text.split("\\s"));
+  }
+
+  /** The columns, by identity, that a value of one row is computed from, if it is covered. */
+  static Optional<Set<Column>> columnsOf(Expr value, List<Column> columns) {
+    Coverage coverage = new Coverage((_, _, _) -> null);
+    try {
+      var _ = coverage.values(value, new Scope(new Shape(Items.ROWS, columns, false), Map.of()));
+      return Optional.of(coverage.used).filter(it -> !it.isEmpty());
+    } catch (NotCovered _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Whether it is written so that, as a predicate, it neither is nor uses a position. */
+  static boolean isCondition(Expr test) {
+    return !Exprs.usesPosition(test)
+        && (Exprs.isCondition(test)
+            || test instanceof Expr.Quantified
+            || test instanceof Expr.Path(_, _, Expr.Step _)
+            || (test instanceof Expr.Call call && CONDITIONS.contains(call.name())));
+  }
+
+  private static void require(boolean isCovered) {
+    if (!isCovered) {
+      throw new NotCovered();
+    }
+  }
+
+  /** An expression whose items are shown, in their order. */
+  Shape shown(Expr expr, Scope scope) {
+    Shape shape = of(expr, scope);
+    require(shape.items == Items.VALUES && !shape.ofSeveralRows);
+    return shape;
+  }
+
+  /** One whose items' values are taken. */
+  Shape values(Expr expr, Scope scope) {
+    Shape shape = of(expr, scope);
+    require(shape.items == Items.VALUES || shape.items == Items.COPIES);
+    return Shape.VALUES.from(shape);
+  }
+
+  /** A row may be a scalar, which its copy is not. */
+  void condition(Expr expr, Scope scope) {
+    Shape shape = of(expr, scope);
+    require(shape.items != Items.ROWS && shape.items != Items.DOCUMENT);
+  }
+
+  Shape of(Expr expr, Scope scope) {
+    if (scope.item.items == Items.DOCUMENT
+        && reader.read(expr, scope, this) instanceof Shape read) {
+      return read;
+    }
+    return switch (expr) {
+      case Expr.NumberLiteral _, Expr.StringLiteral _, Expr.LongList _ -> Shape.VALUES;
+      case Expr.Variable variable when scope.variables.get(variable.name()) instanceof Shape it ->
+          it;
+      case Expr.ContextItem _ when scope.item.items != Items.DOCUMENT -> scope.item;
+      case Expr.Step step -> step(step, scope);
+      case Expr.Path(_, Expr left, Expr right) -> onward(left, right, scope);
+      case Expr.SimpleMap(_, Expr left, Expr right) -> onward(left, right, scope);
+      case Expr.Filter(_, Expr base, Expr predicate) -> {
+        Shape items = of(base, scope);
+        require(!items.ofSeveralRows || isCondition(predicate));
+        condition(predicate, scope.at(items));
+        yield items;
+      }
+      case Expr.Arithmetic _, Expr.Negation _, Expr.Comparison _, Expr.Range _ -> {
+        Exprs.operands(expr).forEach(it -> values(it, scope));
+        yield Shape.VALUES;
+      }
+      case Expr.And _, Expr.Or _ -> {
+        Exprs.operands(expr).forEach(it -> condition(it, scope));
+        yield Shape.VALUES;
+      }
+      case Expr.Sequence _, Expr.ArrayConstructor _ -> {
+        Exprs.operands(expr).forEach(it -> shown(it, scope));
+        yield Shape.VALUES;
+      }
+      case Expr.If(_, Expr test, Expr then, Expr otherwise) -> {
+        condition(test, scope);
+        var _ = shown(then, scope);
+        yield shown(otherwise, scope);
+      }
+      case Expr.Quantified(_, _, String variable, Expr source, Expr test) -> {
+        condition(test, scope.with(variable, of(source, scope).one()));
+        yield Shape.VALUES;
+      }
+      case Expr.Flwor flwor -> flwor(flwor.clauses(), flwor.result(), scope);
+      case Expr.Call call -> call(call, scope);
+      default -> throw new NotCovered();
+    };
+  }
+
+  private Shape onward(Expr left, Expr right, Scope scope) {
+    Shape start = of(left, scope);
+    require(!start.ofSeveralRows || !Exprs.usesPosition(right));
+    return of(right, scope.at(start)).from(start);
+  }
+
+  private Shape step(Expr.Step step, Scope scope) {
+    Shape reached =
+        switch (scope.item.items) {
+          case ROWS, PARTS -> column(step, scope.item.columns);
+          case COPIES -> {
+            require(
+                Set.of(Axis.CHILD, Axis.ATTRIBUTE, Axis.DESCENDANT, Axis.DESCENDANT_OR_SELF)
+                    .contains(step.axis()));
+            yield scope.item;
+          }
+          case DOCUMENT, VALUES -> throw new NotCovered();
+        };
+    step.predicates().forEach(it -> condition(it, scope.at(reached)));
+    return reached;
+  }
+
+  private Shape column(Expr.Step step, List<Column> columns) {
+    boolean isAttribute = step.axis() == Axis.ATTRIBUTE;
+    require(isAttribute || step.axis() == Axis.CHILD);
+    require(step.test().kind() == (isAttribute ? NodeKind.ATTRIBUTE : NodeKind.ELEMENT));
+    Column column =
+        columns.stream()
+            .filter(it -> it.name().equals(step.test().name()))
+            .filter(it -> (it.kind() == Column.Kind.ATTRIBUTE) == isAttribute)
+            .findFirst()
+            .orElseThrow(NotCovered::new);
+    used.add(column);
+    Items items = column.kind() == Column.Kind.PARTIAL ? Items.PARTS : Items.COPIES;
+    return new Shape(items, column.members(), false);
+  }
+
+  Shape flwor(List<Clause> clauses, Expr result, Scope outer) {
+    Scope scope = outer;
+    boolean loopsOverRows = false;
+    for (Clause clause : clauses) {
+      switch (clause) {
+        case Clause.Let let -> scope = scope.with(let.variable(), of(let.value(), scope));
+        case Clause.Where where -> condition(where.condition(), scope);
+        case Clause.For(_, String variable, String counter, Expr source) -> {
+          Shape items = of(source, scope);
+          require(counter == null || !items.ofSeveralRows);
+          loopsOverRows |= items.ofSeveralRows;
+          scope = scope.with(variable, items.one());
+          scope = counter == null ? scope : scope.with(counter, Shape.VALUES);
+        }
+        case Clause.OrderBy order -> {
+          for (Clause.OrderKey key : order.keys()) {
+            var _ = values(key.value(), scope);
+          }
+        }
+        case Clause.GroupBy group -> {
+          require(!loopsOverRows);
+          scope = regrouped(scope, outer, group.variables());
+        }
+      }
+    }
+    Shape items = of(result, scope);
+    return loopsOverRows ? new Shape(items.items, items.columns, true) : items;
+  }
+
+  /** The loop's nodes become those of several rows. */
+  private static Scope regrouped(Scope scope, Scope outer, List<String> keys) {
+    Map<String, Shape> variables = new HashMap<>(scope.variables);
+    keys.forEach(
+        key -> require(Shape.VALUES.equals(variables.getOrDefault(key, Shape.DOCUMENT))));
+    variables.replaceAll((_, it) ->
+        it.items == Items.VALUES ? it : new Shape(it.items, it.columns, true));
+    return new Scope(outer.item, variables);
+  }
+
+  private Shape call(Expr.Call call, Scope scope) {
+    String name = call.name();
+    List<Expr> arguments = call.arguments();
+    switch (name) {
+      case "true", "false" -> {}
+      case "position", "last" -> require(scope.item.items != Items.DOCUMENT);
+      case "not", "boolean" -> arguments.forEach(it -> condition(it, scope));
+      case "count", "exists", "empty" -> arguments.forEach(it -> counted(it, scope));
+      case String _ when AGGREGATES.contains(name) -> {
+        arguments.forEach(it -> values(it, scope));
+        require(!name.matches("min|max") || !Exprs.contains(call, Coverage::givesTime));
+      }
+      case String _ when OF_VALUES.contains(name) -> {
+        List<Expr> read =
+            arguments.isEmpty() ? List.of(new Expr.ContextItem(call.position())) : arguments;
+        read.forEach(it -> values(it, scope));
+      }
+      case String _ when OF_SEQUENCES.contains(name) && !arguments.isEmpty() -> {
+        Shape first = of(arguments.getFirst(), scope);
+        boolean givesValues = name.matches("data|distinct-values|tokenize|string-join");
+        require(first.items == Items.VALUES || first.items == Items.COPIES);
+        require(!first.ofSeveralRows || name.equals("data"));
+        arguments.stream().skip(1).forEach(it -> values(it, scope));
+        return givesValues ? Shape.VALUES.from(first) : first;
+      }
+      default -> throw new NotCovered();
+    }
+    return Shape.VALUES;
+  }
+
+  private static boolean givesTime(Expr expr) {
+    return expr instanceof Expr.Call call && TIMES.contains(call.name());
+  }
+
+  private void counted(Expr items, Scope scope) {
+    if (items instanceof Expr.Call(_, String name, List<Expr> arguments)
+        && name.equals("distinct-values")
+        && arguments.size() == 1) {
+      var _ = values(arguments.getFirst(), scope);
+    } else {
+      var _ = of(items, scope);
+    }
+  }
+}

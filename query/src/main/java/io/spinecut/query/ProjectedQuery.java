@@ -1,0 +1,37 @@
+package io.spinecut.query;
+
+import io.spinecut.query.model.Page;
+import io.spinecut.query.model.SuperstepExecutor;
+import io.spinecut.results.rows.ColumnSurvey;
+import io.spinecut.tree.Layout;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** A query on a version, rewritten for its projection. Hints and column types are the version's. */
+public final class ProjectedQuery {
+  private final Query rewritten;
+  private final List<String> hints;
+  private final Supplier<List<ColumnSurvey>> columnTypes;
+
+  ProjectedQuery(Query rewritten, List<String> hints, Supplier<List<ColumnSurvey>> columnTypes) {
+    this.rewritten = rewritten;
+    this.hints = hints;
+    this.columnTypes = columnTypes;
+  }
+
+  /** No error of this is for a user. Only a run on the version itself can name the right node. */
+  public Query.Result run(Layout projection, Page page, SuperstepExecutor executor) {
+    Query.Result result = rewritten.run(projection, page, executor, columnTypes);
+    return new Query.Result(
+        result.answer(),
+        result.supersteps(),
+        result.reading(),
+        hints,
+        result.table(),
+        result.stringKind());
+  }
+
+  public String explain(Layout projection) {
+    return rewritten.explain(projection);
+  }
+}

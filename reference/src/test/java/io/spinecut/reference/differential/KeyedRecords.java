@@ -1,0 +1,124 @@
+package io.spinecut.reference.differential;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Random records with keys that repeat, flat or in threads, for {@code keyed.grammar}. */
+final class KeyedRecords {
+  private static final List<String> WORDS =
+      List.of("\"a\"", "\"b\"", "\"B\"", "\"\"", "\" \"", "\"é<&'\"", "\"😀\"", "\"ｱ\"", "null");
+  private static final List<String> TIMES =
+      List.of("\"2024-01-01T10:00:00Z\"", "\"2024-01-02T10:00:00.5Z\"", "\"2024-01-02T10:00:00Z\"");
+  private static final List<List<String>> KEYS =
+      List.of(
+          WORDS,
+          WORDS,
+          WORDS,
+          TIMES,
+          List.of("\"9\"", "\"10\"", "\"3.10\"", "\"3.9\"", "null"),
+          List.of("9", "10", "-1", "2.5", "12345678901234567890123", "null"),
+          List.of("true", "false", "null"),
+          List.of("7", "7.0", "8"),
+          List.of("7", "\"7\"", "\"a\""),
+          List.of("\"2024-01-01T10:00:00Z\"", "\"2024-01-01T11:00:00+01:00\"", "\"a\""));
+
+  private final RandomGenerator random;
+  private final boolean isXml;
+  private final boolean isNested;
+  private final boolean isOdd;
+  private final List<String> keys;
+
+  KeyedRecords(RandomGenerator random, boolean isXml) {
+    this.random = random;
+    this.isXml = isXml;
+    isNested = random.nextBoolean();
+    isOdd = random.nextInt(3) == 0;
+    keys = KEYS.get(random.nextInt(KEYS.size()));
+  }
+
+  String rows() {
+    if (isXml) {
+      return isNested ? "//p" : "/all/p";
+    }
+    return isNested ? "//kids/_" : "/json/kids/_";
+  }
+
+  String text() {
+    String records = records(5 + random.nextInt(40), 0);
+    return isXml ? "<all xmlns='urn:all'>" + records + "</all>" : "{\"kids\":[" + records + "]}";
+  }
+
+  private String records(int count, int depth) {
+    return IntStream.range(0, count)
+        .mapToObj(_ -> record(depth))
+        .collect(Collectors.joining(isXml ? "\n" : ","));
+  }
+
+  private String record(int depth) {
+    List<String> members = new ArrayList<>();
+    if (isNested && depth < 4 && random.nextInt(3) == 0) {
+      String kids = records(1 + random.nextInt(2), depth + 1);
+      members.add(isXml ? kids : "\"kids\":[" + kids + "]");
+    }
+    add(members, "id", pick(List.of("1", "2", "3", "10")));
+    add(members, "n", isOdd && rarely() ? "\"n/a\"" : pick(List.of("0", "1", "2.50", "5", "null")));
+    add(members, "t", isOdd && rarely() ? "\"2024-01-01T11:00:00+01:00\"" : pick(TIMES));
+    add(members, "ok", pick(List.of("true", isOdd ? "false" : "true")));
+    add(members, "app_version", pick(List.of("\"3.10\"", "\"3.9\"")));
+    add(members, "twice", "1");
+    add(members, "twice", "4");
+    members.add(tags());
+    if (!rarely()) {
+      members.add(!isXml && rarely() ? "\"o\":null" : wideMember());
+    }
+    String key = pick(keys);
+    if (isXml) {
+      String attribute = rarely() ? "" : " u=\"" + asXml(key) + "\"";
+      return "<p" + attribute + ">" + String.join("", members) + "</p>";
+    }
+    add(members, "u", key);
+    return "{" + String.join(",", members) + "}";
+  }
+
+  private String tags() {
+    List<String> tags = List.of("p", "q", "r").subList(random.nextInt(3), 3);
+    return isXml
+        ? tags.stream().map(it -> "<tags>" + it + "</tags>").collect(Collectors.joining())
+        : tags.stream().collect(Collectors.joining("\",\"", "\"tags\":[\"", "\"]"));
+  }
+
+  private String wideMember() {
+    List<String> members = new ArrayList<>();
+    add(members, "c", pick(List.of("\"x\"", "\"y\"", "null")));
+    add(members, "prose", "\"" + "word ".repeat(80) + "\"");
+    add(members, "z", pick(List.of("1", "3")));
+    return isXml
+        ? "<o>" + String.join("", members) + "</o>"
+        : "\"o\":{" + String.join(",", members) + "}";
+  }
+
+  /** Now and then it leaves the member out. */
+  private void add(List<String> members, String name, String json) {
+    if (!rarely()) {
+      members.add(
+          isXml ? "<%s>%s</%s>".formatted(name, asXml(json), name) : "\"" + name + "\":" + json);
+    }
+  }
+
+  private static String asXml(String json) {
+    return json.equals("null")
+        ? ""
+        : json.replace("\"", "").replace("&", "&amp;").replace("<", "&lt;");
+  }
+
+  private boolean rarely() {
+    return random.nextInt(8) == 0;
+  }
+
+  private String pick(List<String> values) {
+    return values.get(random.nextInt(values.size()));
+  }
+}

@@ -1,0 +1,194 @@
+package io.spinecut.reference.differential;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spinecut.query.ProjectedQuery;
+import io.spinecut.query.Query;
+import io.spinecut.query.materialize.ProjectionPlan;
+import io.spinecut.query.materialize.ProjectionText;
+import io.spinecut.query.model.Page;
+import io.spinecut.query.operator.text.Serialization.Declaring;
+import io.spinecut.query.projection.Column;
+import io.spinecut.query.projection.Definition;
+import io.spinecut.query.projection.Projection;
+import io.spinecut.reference.grammar.Grammar;
+import io.spinecut.results.rows.Cells;
+import io.spinecut.results.rows.Rows;
+import io.spinecut.results.store.Blocks;
+import io.spinecut.results.store.Run;
+import io.spinecut.synthetic.Notation;
+import io.spinecut.tree.error.SpinecutException;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Whatever a projection answers, its document answers too, and alike. */
+class ProjectionsTest {
+  /** From a row, and from {@code $r}. {@code U} is the step to the member {@code u}. */
+  private static final List<List<String>> KEYS =
+      List.of(
+          List.of("U", "$r/U"),
+          List.of("U", "$r/U"),
+          List.of("U", "$r/U"),
+          List.of("id", "$r/id"),
+          List.of("o/c", "$r/o/c"),
+          List.of("app_version", "$r/app_version"),
+          List.of("string(U)", "string($r/U)"),
+          List.of("lower-case(U)", "$r/lower-case(U)"),
+          List.of("number(n)", "number($r/n)"),
+          List.of("substring(t, 1, 10)", "substring($r/t, 1, 10)"),
+          List.of("concat(U, o/c)", "concat($r/U, $r/o/c)"));
+
+  private record Built(Projection projection, Cut cut, String text) {}
+
+  @Test
+  void randomQueriesGetTheSameAnswersFromEither() {
+    AtomicInteger asked = new AtomicInteger();
+    AtomicInteger served = new AtomicInteger();
+    Seeds.forCases(4_000, seed -> check(seed, asked, served));
+    assertThat(served.get()).isGreaterThan(asked.get() / 3);
+  }
+
+  private static void check(long seed, AtomicInteger asked, AtomicInteger served) {
+    var random = new SplittableRandom(seed);
+    boolean isXml = random.nextBoolean();
+    var records = new KeyedRecords(random, isXml);
+    String text = records.text();
+    String step = isXml ? "@u" : "u";
+    List<String> key =
+        KEYS.get(random.nextInt(KEYS.size())).stream().map(it -> it.replace("U", step)).toList();
+    Cut source = cut(text, isXml, 100 + random.nextInt(text.length()));
+    asked.addAndGet(Cases.QUERIES);
+    var definition = new Definition(records.rows(), key.getFirst());
+    if (!(attempt(() -> build(source, isXml, definition, 20 + random.nextInt(2_000))).orElse(null)
+        instanceof Built built)) {
+      return;
+    }
+    var grammar =
+        new Grammar(
+            List.of("keyed.grammar"),
+            Map.of(),
+            Map.of(
+                "rows", _ -> records.rows(),
+                "key", _ -> key.getFirst(),
+                "key-of-r", _ -> key.getLast(),
+                "u", _ -> step,
+                "tag", _ -> isXml ? "tags" : "tags/_"));
+    for (int left = Cases.QUERIES; left > 0; left--) {
+      String query = grammar.derive("query", 2, random).toString();
+      if (isServed(query, source, built, "seed %d: %s%n%s".formatted(seed, query, built.text))) {
+        served.incrementAndGet();
+      }
+    }
+  }
+
+  private static boolean isServed(String text, Cut source, Built built, String label) {
+    Optional<Query> query = attempt(() -> Query.parse(text));
+    if (!(query.flatMap(it -> it.on(built.projection, source.layout())).orElse(null)
+        instanceof ProjectedQuery projected)) {
+      return false;
+    }
+    boolean answered = false;
+    for (Page page : List.of(Page.FIRST, new Page(1, 2), Page.FIRST.storingOn(new MemoryShelf()))) {
+      var copied = attempt(() -> projected.run(built.cut.layout(), page, built.cut.oneThread()));
+      if (copied.isPresent()) {
+        var own = attempt(() -> query.orElseThrow().run(source.layout(), page, source.oneThread()));
+        assertThat(copied.map(ProjectionsTest::shown))
+            .as(label)
+            .isEqualTo(own.map(ProjectionsTest::shown));
+        answered = true;
+      }
+    }
+    return answered;
+  }
+
+  private static List<Object> shown(Query.Result result) {
+    return List.of(
+        result.answer(),
+        result.hints(),
+        result.stringKind(),
+        result.table() == null ? List.of() : result.table().columns());
+  }
+
+  private static <T> Optional<T> attempt(Supplier<T> work) {
+    try {
+      return Optional.of(work.get());
+    } catch (SpinecutException e) {
+      assertThat(e.kind()).as(e.getMessage()).isEqualTo(SpinecutException.Kind.INVALID);
+      return Optional.empty();
+    }
+  }
+
+  private static Cut cut(String text, boolean isXml, int chunkBytes) {
+    return Cut.of(text.getBytes(UTF_8), isXml ? Notation.XML : Notation.JSON, chunkBytes);
+  }
+
+  private static Built build(Cut source, boolean isXml, Definition definition, int chunkBytes) {
+    ProjectionPlan plan =
+        ProjectionPlan.of(
+            definition,
+            isXml,
+            Declaring.NOTHING,
+            (query, page) -> query.run(source.layout(), page, source.oneThread()).answer());
+    var shelf = new MemoryShelf();
+    Page all = new Page(0, 0, true).storingOn(shelf);
+    var table = requireNonNull(plan.listing().run(source.layout(), all, source.oneThread()).table());
+    var bytes = new ByteArrayOutputStream();
+    Projection projection = Projection.fromBytes(plan.projection().toBytes());
+    var writer = new ProjectionText(projection, bytes);
+    for (var block : Blocks.fetch(new Run(table.blocks()), shelf)) {
+      for (Rows rows = Blocks.unpack(block).rows(); rows.hasNext(); ) {
+        writer.write(rows.next().cells(new Cells()));
+      }
+    }
+    writer.finish(true);
+    String text = (isXml ? "<all>%s</all>" : "[%s]").formatted(bytes.toString(UTF_8));
+    try {
+      return new Built(projection, cut(text, isXml, chunkBytes), text);
+    } catch (SpinecutException e) {
+      throw new AssertionError(text, e);
+    }
+  }
+
+  @Test
+  void rowsAreNestedUnderTheirKeysWithTheirNarrowColumns() {
+    String wide = "\"body\":\"" + "word ".repeat(99) + "\"";
+    String text =
+        "[{\"u\":\"b\",\"o\":{\"z\":2.50,%s}},{\"u\":null},{\"u\":\"a\",%s},{},{\"u\":\"b\"}]"
+            .formatted(wide, wide);
+    Built built = build(cut(text, false, 50), false, new Definition("/json/_", "u"), 50);
+    assertThat(built.text)
+        .isEqualTo(
+            """
+            [{"rows":[{"u":null},{}]},{"u":"a","rows":[{"u":"a"}]},\
+            {"u":"b","rows":[{"u":"b","o":{"z":2.50}},{"u":"b"}]}]""");
+    assertThat(Column.all(built.projection.columns()).map(Column.Located::path))
+        .containsExactly("u", "o", "o/z");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          [{"u":7},{"u":7.0}]    ~ written in several ways
+          [{"u":7},{"u":"a"}]    ~ several types
+          [{"v":7}]              ~ short attributes or members that the rows have
+          [[{"u":7}]]            ~ some rows are arrays
+          []                     ~ selects no rows
+          """)
+  void rowsThatItCannotStandForAreRefused(String text, String reason) {
+    assertThatThrownBy(() -> build(cut(text, false, 50), false, new Definition("/json/_", "u"), 50))
+        .hasMessageContaining(reason);
+  }
+}
