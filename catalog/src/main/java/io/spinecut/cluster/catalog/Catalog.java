@@ -1,5 +1,7 @@
 package io.spinecut.cluster.catalog;
 
+import io.spinecut.cluster.catalog.state.ProjectionName;
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Changes;
 import io.spinecut.cluster.catalog.proto.Document;
@@ -276,6 +278,23 @@ public interface Catalog extends AutoCloseable {
    * suspends that until this is called again.
    */
   void setRetention(String document, int keepVersions);
+
+  /** A document's projections, by ID. All calls about those need format 7. */
+  List<ProjectionEntry> projections(String document);
+
+  /**
+   * Asks for a projection by its document, ID, rows and key, or has one that failed built again. It
+   * is built by uploading a document under a {@link ProjectionName}, whose commit publishes it.
+   */
+  ProjectionEntry addProjection(ProjectionEntry wanted);
+
+  /** Refuses with {@code NO_SUCH_PROJECTION}, as the next two do. */
+  void dropProjection(String document, String id);
+
+  /** Notes why a version can't have a projection. */
+  void failProjection(ProjectionName name, ByteString reason);
+
+  void countProjectionUses(ProjectionName name, long uses);
 
   /**
    * Binds a query ID to its text and its versions, which are those of one moment, and holds them

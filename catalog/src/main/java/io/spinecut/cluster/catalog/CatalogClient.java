@@ -1,5 +1,7 @@
 package io.spinecut.cluster.catalog;
 
+import io.spinecut.cluster.catalog.state.ProjectionName;
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Changes;
 import io.spinecut.cluster.catalog.proto.Command;
@@ -329,6 +331,43 @@ final class CatalogClient implements Catalog {
     var retention =
         Command.Retention.newBuilder().setDocument(document).setKeepVersions(keepVersions);
     send(once().setSetRetention(retention));
+  }
+
+  @Override
+  public List<ProjectionEntry> projections(String document) {
+    return send(command().setOnProjections(onProjections(document))).getProjectionsList();
+  }
+
+  @Override
+  public ProjectionEntry addProjection(ProjectionEntry wanted) {
+    return send(once().setOnProjections(onProjections(wanted.getDocument()).setAdd(wanted)))
+        .getProjectionsList()
+        .stream()
+        .filter(it -> it.getId().equals(wanted.getId()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Override
+  public void dropProjection(String document, String id) {
+    send(once().setOnProjections(onProjections(document).setDrop(id)));
+  }
+
+  @Override
+  public void failProjection(ProjectionName name, ByteString reason) {
+    var failed =
+        ProjectionEntry.newBuilder().setId(name.id()).setFailedVersion(name.version()).setFailure(reason);
+    send(command().setOnProjections(onProjections(name.document()).setFail(failed)));
+  }
+
+  @Override
+  public void countProjectionUses(ProjectionName name, long uses) {
+    var used = ProjectionEntry.newBuilder().setId(name.id()).setUses(uses);
+    send(command().setOnProjections(onProjections(name.document()).setUse(used)));
+  }
+
+  private static Command.OnProjections.Builder onProjections(String document) {
+    return Command.OnProjections.newBuilder().setDocument(document);
   }
 
   @Override

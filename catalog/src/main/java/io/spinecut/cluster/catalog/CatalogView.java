@@ -1,5 +1,8 @@
 package io.spinecut.cluster.catalog;
 
+import io.spinecut.cluster.catalog.proto.DocumentProjections;
+import io.spinecut.cluster.catalog.state.ProjectionName;
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Changes;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.PlacedGroup;
@@ -27,7 +30,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A local copy of the members, placements and tokens, as of the last {@link #refresh}. Reading it
+ * A local copy of the members, placements, projections and tokens, as of the last {@link #refresh}. Reading it
  * costs no round trip and takes no lock. It owns no lasting thread.
  */
 public final class CatalogView {
@@ -48,9 +51,10 @@ public final class CatalogView {
       Map<String, Placement> placements,
       Map<String, Token> tokens,
       Map<Long, Member> disks,
-      List<Member> memberList) {
+      List<Member> memberList,
+      Map<String, List<ProjectionEntry>> projections) {
 
-    static final Copy EMPTY = new Copy(0, 0, 0, Map.of(), Map.of(), Map.of(), Map.of(), List.of());
+    static final Copy EMPTY = new Copy(0, 0, 0, Map.of(), Map.of(), Map.of(), Map.of(), List.of(), Map.of());
 
     Copy with(Changes changes) {
       // Most revisions only overtake tickets.
@@ -63,7 +67,8 @@ public final class CatalogView {
             placements,
             tokens,
             disks,
-            memberList);
+            memberList,
+ projections);
       }
       Map<String, Member> newMembers = new HashMap<>(members);
       changes.getMembersList().forEach(member -> newMembers.put(member.getId(), member));
@@ -80,6 +85,11 @@ public final class CatalogView {
           newDisks.put(member.getDiskId(), member);
         }
       }
+      Map<String, List<ProjectionEntry>> newProjections = new HashMap<>(projections);
+      for (DocumentProjections all : changes.getProjectionsList()) {
+        newProjections.put(all.getDocument(), all.getEntriesList());
+      }
+      newProjections.values().removeIf(List::isEmpty);
       return new Copy(
           changes.getEpoch(),
           changes.getRevision(),
@@ -88,7 +98,8 @@ public final class CatalogView {
           newPlacements,
           newTokens,
           newDisks,
-          newMembers.values().stream().sorted(Comparator.comparing(Member::getId)).toList());
+          newMembers.values().stream().sorted(Comparator.comparing(Member::getId)).toList(),
+ newProjections);
     }
 
     /** A placement that isn't known yet comes whole, later in the feed. */
@@ -184,7 +195,7 @@ public final class CatalogView {
 
   /** Whether a placement's document passes a test. Before format 6 that is unknown, and all do. */
   public boolean isOf(Placement placement, Predicate<String> document) {
-    return !isFormat6() || document.test(documents.getOrDefault(placement.getUploadId(), ""));
+    return !isFormat6() || document.test(ProjectionName.ownerOf(documents.getOrDefault(placement.getUploadId(), "")));
   }
 
   /**
@@ -281,6 +292,16 @@ public final class CatalogView {
     return Optional.ofNullable(copy.disks.get(diskId));
   }
 
+  /** A document's projections, by ID. Their counts of uses may be old. */
+  public List<ProjectionEntry> projections(String document) {
+    return copy.projections.getOrDefault(document, List.of());
+  }
+
+  /** Those of all documents. */
+  public List<ProjectionEntry> projections() {
+    return copy.projections.values().stream().flatMap(List::stream).toList();
+  }
+
   /** The placement of every upload that has committed and is not yet deleted, by upload ID. */
   public List<Placement> placements() {
     return copy.placements.values().stream()
@@ -326,7 +347,7 @@ public final class CatalogView {
     Map<String, List<Version>> listed = new HashMap<>();
     return uploadIds.stream()
         .flatMap(id -> catalog.upload(id).map(Upload::getVersion).stream())
-        .filter(first -> ofDocument.test(first.getDocument()))
+        .filter(first -> ofDocument.test(ProjectionName.ownerOf(first.getDocument())))
         .flatMap(first ->
             listed.computeIfAbsent(first.getDocument(), this::versionsOrNone).stream()
                 .filter(it -> it.getNumber() >= first.getNumber()))

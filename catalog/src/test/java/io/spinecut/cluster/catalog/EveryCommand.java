@@ -1,5 +1,7 @@
 package io.spinecut.cluster.catalog;
 
+import io.spinecut.cluster.catalog.state.ProjectionName;
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import static io.spinecut.cluster.catalog.Samples.LEASE;
 import static io.spinecut.cluster.catalog.Samples.USER;
 import static io.spinecut.cluster.catalog.Samples.bytes;
@@ -68,6 +70,7 @@ final class EveryCommand {
     ask("remove { document: 'conditional%s' number: 1 }", round);
     askAgainAfterAWeek("conditional" + round);
     wantRows("conditional" + round);
+    project("projected" + round);
     for (int step = 0; step < STEPS; step++) {
       try {
         step();
@@ -84,6 +87,20 @@ final class EveryCommand {
     begin(document, "key", OptionalLong.of(first));
     long second = ingest(catalog, document).getNumber();
     commit(catalog, begin(document, "key", OptionalLong.of(second)));
+  }
+
+  private void project(String document) {
+    var name = new ProjectionName(document, "a", ingest(catalog, document).getNumber());
+    for (String id : List.of("a", "b", "c")) {
+      catalog.addProjection(ProjectionEntry.newBuilder().setDocument(document).setId(id).build());
+    }
+    ingest(catalog, name.toString());
+    catalog.countProjectionUses(name, 2);
+    catalog.failProjection(new ProjectionName(document, "b", name.version()), bytes("no rows"));
+    catalog.dropProjection(document, "c");
+    long next = ingest(catalog, document).getNumber();
+    ingest(catalog, new ProjectionName(document, "a", next).toString());
+    catalog.projections(document);
   }
 
   private void askAgainAfterAWeek(String document) {

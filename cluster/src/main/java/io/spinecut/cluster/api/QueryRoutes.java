@@ -1,5 +1,7 @@
 package io.spinecut.cluster.api;
 
+import io.spinecut.cluster.queries.ProjectionChooser;
+import io.spinecut.tree.Layout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -58,6 +60,7 @@ public final class QueryRoutes {
   private final ResultService results;
   private final Catalog catalog;
   private final Manifests manifests;
+  private final ProjectionChooser projections;
   private final PastErrors pastErrors;
 
   /** {@code besideLeader} tells whether the catalog's leader is in this process. */
@@ -66,9 +69,11 @@ public final class QueryRoutes {
       ResultService results,
       Catalog catalog,
       Manifests manifests,
+      ProjectionChooser projections,
       BooleanSupplier besideLeader) {
     this.besideLeader = besideLeader;
     this.manifests = manifests;
+    this.projections = projections;
     this.queries = queries;
     this.results = results;
     this.catalog = catalog;
@@ -109,6 +114,7 @@ public final class QueryRoutes {
             Requests.flag(context, "store") ? results.storing(ResultRoutes.isWhole(context)) : null,
             Requests.flag(context, "hold"),
             Requests.flag(context, "reuse", true),
+            Requests.flag(context, "projections", true),
             Requests.declaredBytes(context),
             caller.documents());
     Guard.audit(context, "document", request.document());
@@ -173,7 +179,12 @@ public final class QueryRoutes {
               .setVisible(caller.documents())
               .build();
       var versions = NamedDocuments.hold(catalog, NamedDocuments.addTo(asked, query));
-      plan = query.explain(new NamedDocuments(manifests::load).layout(versions));
+      Layout layout = new NamedDocuments(manifests::load).layout(versions);
+      plan =
+          projections
+              .choose(query, versions.own(), layout)
+              .map(it -> "from the projection %s:\n%s".formatted(it.name().id(), it.query().explain(manifests.load(it.build()))))
+              .orElseGet(() -> query.explain(layout));
     } else {
       plan = query.explain();
     }

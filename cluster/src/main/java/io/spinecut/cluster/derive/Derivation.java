@@ -1,5 +1,8 @@
 package io.spinecut.cluster.derive;
 
+import com.google.protobuf.ByteString;
+import io.spinecut.formats.Format;
+import io.spinecut.query.model.Page;
 import io.spinecut.cluster.rounds.Crew;
 import io.spinecut.cluster.rounds.proto.Frame;
 import io.spinecut.cluster.storage.proto.Origin;
@@ -24,7 +27,11 @@ public interface Derivation {
     Root root();
 
     /** The query's first row, if it has one. */
-    Answer first(Query query);
+    default Answer first(Query query) {
+      return page(query, new Page(0, 1));
+    }
+
+    Answer page(Query query, Page page);
 
     /** Has every row of the query stored on the {@link #shelf}, in place of any before. */
     Query.Result store(Query query);
@@ -33,7 +40,16 @@ public interface Derivation {
   }
 
   /** A new document's root, and the namespaces that it leaves its rows to declare. */
-  record Root(Frame frame, Declaring rows) {}
+  record Root(Frame frame, Declaring rows) {
+    static final Root JSON_ARRAY =
+        new Root(
+            Frame.newBuilder()
+                .setFormat(Format.JSON.toString())
+                .setHead(ByteString.copyFromUtf8("["))
+                .setTail(ByteString.copyFromUtf8("]"))
+                .build(),
+            Declaring.NOTHING);
+  }
 
   /** What it has found, and advice for the user. */
   record Outcome(Origin.Builder origin, List<String> hints) {}

@@ -31,12 +31,6 @@ import java.util.stream.Stream;
 public final class Nest implements Derivation {
   private static final String DEFAULT_CHILDREN = "children";
   private static final int LONGEST_KEY = 256;
-  private static final Frame ARRAY =
-      Frame.newBuilder()
-          .setFormat(Format.JSON.toString())
-          .setHead(ByteString.copyFromUtf8("["))
-          .setTail(ByteString.copyFromUtf8("]"))
-          .build();
 
   private final String rows;
   private final String id;
@@ -83,7 +77,7 @@ public final class Nest implements Derivation {
       throw SpinecutException.invalid(
           "BAD_REQUEST", "XML rows go straight into their parents, so their children take no key");
     }
-    Root root = source.isXml() ? source.root() : new Root(ARRAY, Declaring.NOTHING);
+    Root root = source.isXml() ? source.root() : Root.JSON_ARRAY;
     String key = source.isXml() ? "" : JsonCells.quoted(children.orElse(DEFAULT_CHILDREN));
     Query.Result result = read(source, Subtrees.declaring(query, root.rows()));
     StoredTable table = Objects.requireNonNull(result.table());

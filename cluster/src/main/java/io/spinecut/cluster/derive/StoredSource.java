@@ -81,8 +81,8 @@ final class StoredSource implements Derivation.Source, AutoCloseable {
   }
 
   @Override
-  public Answer first(Query query) {
-    return runner.run(versions, query, new Page(0, 1)).answer();
+  public Answer page(Query query, Page page) {
+    return runner.run(versions, query, page).answer();
   }
 
   @Override

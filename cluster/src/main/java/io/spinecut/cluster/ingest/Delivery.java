@@ -41,7 +41,7 @@ public final class Delivery {
   }
 
   /** A call from within this process, which has no copies. */
-  static Delivery direct() {
+  public static Delivery direct() {
     return new Delivery(Optional.empty(), () -> false, () -> false, false);
   }
 

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.node;
 
+import io.spinecut.cluster.queries.ProjectionChooser;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.api.ApiServer;
@@ -62,7 +63,7 @@ final class ApiRehearsal implements AutoCloseable {
     var results =
         new ResultService(queries, new StoredResults(catalog, view, ApiRehearsal::noStorage));
     Routes routes = new Routes();
-    new QueryRoutes(queries, results, catalog, manifests, () -> true).addTo(routes);
+    new QueryRoutes(queries, results, catalog, manifests, new ProjectionChooser(view), () -> true).addTo(routes);
     var caller = Optional.of(new Caller(QueryService.REHEARSING_USER, Role.READ));
     var guard = new Guard(secret -> caller.filter(_ -> secret.equals(token)), audit);
     server =

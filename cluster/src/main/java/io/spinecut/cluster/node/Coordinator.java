@@ -1,5 +1,8 @@
 package io.spinecut.cluster.node;
 
+import io.spinecut.cluster.api.ProjectionRoutes;
+import io.spinecut.cluster.projections.ProjectionBuilder;
+import io.spinecut.cluster.queries.ProjectionChooser;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.api.AdminRoutes;
 import io.spinecut.cluster.api.ApiServer;
@@ -65,6 +68,7 @@ final class Coordinator {
   /** This is also how long a revoked token may still be accepted. */
   private static final Duration REFRESH = Duration.ofMillis(200);
 
+  private static final Duration USES = Duration.ofSeconds(5);
   private static final Duration OUT_OF_TOUCH = Duration.ofSeconds(5);
 
   private final ResultGuard guard = new ResultGuard(Heap::admits);
@@ -76,6 +80,7 @@ final class Coordinator {
   private final Exchanger exchanger;
   private final CoordinatorStorage storage;
   private final NamedDocuments documents;
+  private final ProjectionChooser projections;
   private volatile long refreshedNanos = System.nanoTime() - OUT_OF_TOUCH.toNanos();
 
   private Coordinator(NodeConfig config, NodeIdentity identity, CatalogLink link, Parts parts) {
@@ -91,6 +96,7 @@ final class Coordinator {
         parts.add(
             CoordinatorStorage.start(
                 config.id(), catalog, view, transfers, new QueryTargets(started::join)));
+    projections = new ProjectionChooser(view);
     documents = new NamedDocuments(storage.manifests()::load);
   }
 
@@ -143,7 +149,7 @@ final class Coordinator {
     Routes routes = new Routes();
     StoredResults stored = new StoredResults(catalog, view, transfers::get);
     ResultService results = new ResultService(queries, stored);
-    new QueryRoutes(queries, results, catalog, storage.manifests(), leads).addTo(routes);
+    new QueryRoutes(queries, results, catalog, storage.manifests(), projections, leads).addTo(routes);
     // So far, the only PUT is that of a query.
     routes.wrap(HandlerType.PUT, storage::aheadOfUploads);
     Arrivals arrivals = new Arrivals(view::position, System::nanoTime);
@@ -172,6 +178,10 @@ final class Coordinator {
     var derivations =
         parts.add(new Derivations(catalog, storage.uploads(), queries, stored, transfers::get));
     new DerivationRoutes(derivations, tickets).addTo(routes);
+    new ProjectionRoutes(catalog, view).addTo(routes);
+    var builder = new ProjectionBuilder(config.id(), catalog, view, derivations);
+    parts.add(new Chore("projections", REFRESH, REFRESH, builder::tick));
+    parts.add(new Chore("projection-uses", USES, USES, () -> projections.reportUses(catalog)));
     VotersTokens lastKnown = new VotersTokens(view, voters);
     ApiServer api;
     try {
@@ -234,6 +244,6 @@ final class Coordinator {
         layout instanceof DocumentSet set
             ? new SetLocations(view, versions.named(), set)
             : new VersionLocations(view, versions.own(), (Manifest) layout);
-    return new Evaluator.Opened(layout, dispatcher.executor(queryId, locations), guard, exchanger);
+    return new Evaluator.Opened(layout, dispatcher.executor(queryId, locations), guard, exchanger, projections);
   }
 }

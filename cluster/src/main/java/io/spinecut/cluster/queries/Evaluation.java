@@ -1,5 +1,7 @@
 package io.spinecut.cluster.queries;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Comparator;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.state.QueryVersions;
@@ -41,6 +43,7 @@ final class Evaluation {
 
   private final Execution.Key key;
   private final Query query;
+  private final boolean projects;
   private final Page page;
   private final QueryVersions versions;
   private final Method method;
@@ -49,7 +52,10 @@ final class Evaluation {
   private final CompletableFuture<QueryOutcome> outcome = new CompletableFuture<>();
   private final CompletableFuture<Boolean> needsPin = new CompletableFuture<>();
   private final CompletableFuture<Boolean> pinned = new CompletableFuture<>();
-  private volatile @Nullable ClusterExecutor executor;
+
+  /** That of its versions, and then that of a projection if it reads one. */
+  private final List<ClusterExecutor> executors = new CopyOnWriteArrayList<>();
+
   private volatile boolean passes;
 
   /** Gets a page, given a way to run the query and to learn that it is no longer wanted. */
@@ -77,6 +83,7 @@ final class Evaluation {
   Evaluation(
       Execution.Key key,
       Query query,
+      boolean projects,
       Page page,
       QueryVersions versions,
       Method method,
@@ -85,13 +92,14 @@ final class Evaluation {
     this.method = method;
     this.key = key;
     this.query = query;
+    this.projects = projects;
     this.page = page;
     this.versions = versions;
   }
 
   /** The same, not yet started. */
   Evaluation afresh() {
-    return new Evaluation(key, query, page, versions, method, shortcut);
+    return new Evaluation(key, query, projects, page, versions, method, shortcut);
   }
 
   boolean reads(QueryVersions other) {
@@ -165,21 +173,16 @@ final class Evaluation {
   void stop() {
     if (!outcome.isDone()) {
       outcome.completeExceptionally(stopped());
-      ClusterExecutor running = executor;
-      if (running != null) {
-        running.stop(stopped());
-      }
+      executors.forEach(it -> it.stop(stopped()));
     }
   }
 
   List<SuperstepStats> timeline() {
-    ClusterExecutor running = executor;
-    return running == null ? List.of() : running.timeline();
+    return executors.reversed().stream().flatMap(it -> it.timeline().stream()).toList();
   }
 
   Work work() {
-    ClusterExecutor running = executor;
-    Work work = running == null ? Work.NONE : Work.of(running);
+    Work work = executors.stream().map(Work::of).max(Comparator.comparing(Work::taskNanos)).orElse(Work.NONE);
     return outcome.state() == Future.State.SUCCESS && !outcome.resultNow().hasFailure()
         ? work
         : work.unfinished();
@@ -197,23 +200,36 @@ final class Evaluation {
     }
   }
 
-  private Computed compute(Evaluator evaluator, @Nullable ByteString outputs) {
-    Evaluator.Opened opened = evaluator.open(key.label(), versions);
-    executor = opened.executor();
+  private Evaluator.Opened open(Evaluator evaluator, String label, QueryVersions read) {
+    Evaluator.Opened opened = evaluator.open(label, read);
+    executors.add(opened.executor());
     opened.executor().chargeTo(key.user());
     Duration setback = query.searchesText() ? SEARCH_SETBACK : Duration.ZERO;
     opened.executor().yieldFor(passes ? setback.minus(HEAD_START) : setback);
     if (outcome.isDone()) {
       throw stopped();
     }
-    if (outputs == null || !(opened.layout() instanceof Manifest manifest)) {
-      return new Computed(evaluate(query, opened), ByteString.EMPTY);
-    }
-    var kept = new KeptOutputs(manifest, versions.own().getUploadId(), outputs.toByteArray());
-    return new Computed(evaluate(query.reusing(kept), opened), ByteString.copyFrom(kept.toBytes()));
+    return opened;
   }
 
-  private QueryOutcome evaluate(Query asked, Evaluator.Opened opened) {
+  private Computed compute(Evaluator evaluator, @Nullable ByteString outputs) {
+    Evaluator.Opened opened = open(evaluator, key.label(), versions);
+    var projection =
+        new ProjectionReader(
+            projects ? opened.projections() : null,
+            chooser -> chooser.choose(query, versions.own(), opened.layout()),
+            build -> open(evaluator, key.label() + "/projection", QueryVersions.of(build)),
+            outcome::isDone);
+    if (outputs == null || !(opened.layout() instanceof Manifest manifest)) {
+      return new Computed(evaluate(query, opened, projection), ByteString.EMPTY);
+    }
+    var kept = new KeptOutputs(manifest, versions.own().getUploadId(), outputs.toByteArray());
+    return new Computed(evaluate(query.reusing(kept), opened, projection), ByteString.copyFrom(kept.toBytes()));
+  }
+
+  private QueryOutcome evaluate(Query asked, Evaluator.Opened opened, ProjectionReader projection) {
+    Function<Page, Query.Result> run =
+        each -> projection.run(each, new OwnPin()).orElseGet(() -> opened.run(asked, each, new OwnPin()));
     QueryOutcome.Builder built = QueryOutcome.newBuilder().setEngine(Outcomes.ENGINE);
     try {
       // A pattern that is applied to a parameter alone runs here, and not in a task.
@@ -221,7 +237,7 @@ final class Evaluation {
           Cancellation.computing(
               outcome::isDone,
               () ->
-                  method.get(page, each -> opened.run(asked, each, new OwnPin()), outcome::isDone));
+                  method.get(page, run, outcome::isDone));
       built
           .setAnswer(
               key.laterPage() == null
@@ -231,6 +247,7 @@ final class Evaluation {
           .setColumnType(AnswerJson.columnType(result))
           .setRows(result.answer() instanceof Answer.Table table ? table.total() : 0)
           .addAllHints(result.hints())
+          .addAllProjections(projection.read())
           .setSupersteps(result.supersteps())
           .setTiles(result.reading().tiles())
           .setSkippedTiles(result.reading().skippedTiles())
@@ -243,7 +260,7 @@ final class Evaluation {
       }
       built.setFailure(Failures.encode(e));
     }
-    return built.addAllTimeline(opened.executor().timeline()).build();
+    return built.addAllTimeline(timeline()).build();
   }
 
   private static SpinecutException stopped() {

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.queries;
 
+import io.spinecut.query.ProjectedQuery;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.exchange.Exchanger;
 import io.spinecut.cluster.exchange.Pin;
@@ -14,10 +15,17 @@ import org.jspecify.annotations.Nullable;
 public interface Evaluator {
   /** Without an exchanger, all groups come to the coordinator. */
   record Opened(
-      Layout layout, ClusterExecutor executor, ResultGuard guard, @Nullable Exchanger exchanger) {
+      Layout layout, ClusterExecutor executor, ResultGuard guard, @Nullable Exchanger exchanger, @Nullable ProjectionChooser projections) {
     Query.Result run(Query query, Page page, Pin pin) {
-      SuperstepExecutor workers = exchanger == null ? executor : exchanger.around(executor, pin);
-      return guard.watch(executor, () -> query.run(layout, page, workers));
+      return guard.watch(executor, () -> query.run(layout, page, workers(pin)));
+    }
+
+    Query.Result run(ProjectedQuery query, Page page, Pin pin) {
+      return guard.watch(executor, () -> query.run(layout, page, workers(pin)));
+    }
+
+    private SuperstepExecutor workers(Pin pin) {
+      return exchanger == null ? executor : exchanger.around(executor, pin);
     }
   }
 

@@ -18,7 +18,7 @@ import java.util.OptionalLong;
 /** Writes and reads the parts of a ledger entry that the catalog treats as opaque. */
 final class Outcomes {
   /** Raise this in any release in which a query can have another answer, even by a fix. */
-  static final int ENGINE = 3;
+  static final int ENGINE = 4;
 
   private Outcomes() {}
 
@@ -37,6 +37,16 @@ final class Outcomes {
     }
     QueryOptions options = optionsOf(asked).toBuilder().setAsOf(millis.getAsLong()).build();
     return asked.toBuilder().setAsOf(options.getAsOf()).setOptions(options.toByteString()).build();
+  }
+
+  /** Has a request read no projection, for its later pages either. */
+  static QueryEntry sourceOnly(QueryEntry asked) {
+    QueryOptions options = optionsOf(asked).toBuilder().setSourceOnly(true).build();
+    return asked.toBuilder().setOptions(options.toByteString()).build();
+  }
+
+  static boolean allowsProjections(QueryEntry entry) {
+    return !optionsOf(entry).getSourceOnly();
   }
 
   static boolean isTable(QueryOutcome outcome) {

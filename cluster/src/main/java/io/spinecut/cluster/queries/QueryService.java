@@ -47,6 +47,7 @@ public final class QueryService implements AutoCloseable {
    * @param limit the size of the first page
    * @param storing has a table that takes long stored by the run that gives its first page
    * @param reuse whether the answer may be that of an equal query
+   * @param projections whether it may read any
    * @param bytes what it took as it was sent, or 0 if that is unknown
    * @param visible a glob of the documents that the caller may read, or empty for all
    */
@@ -61,6 +62,7 @@ public final class QueryService implements AutoCloseable {
       @Nullable Storing storing,
       boolean hold,
       boolean reuse,
+      boolean projections,
       long bytes,
       String visible) {
     Request withLimit(int rows) {
@@ -75,6 +77,7 @@ public final class QueryService implements AutoCloseable {
           storing,
           hold,
           reuse,
+          projections,
           bytes,
           visible);
     }
@@ -160,7 +163,8 @@ public final class QueryService implements AutoCloseable {
             .setVisible(request.visible())
             .setOptions(Outcomes.options(request.limit(), request.parameters()))
             .build();
-    QueryEntry asked = Outcomes.asOf(undated, request.asOf());
+    QueryEntry dated = Outcomes.asOf(undated, request.asOf());
+    QueryEntry asked = request.projections() ? dated : Outcomes.sourceOnly(dated);
     Key key = new Key(user, id, null);
     Execution known = executions.get(key);
     if (known != null && asksTheSame(known.entry, asked)) {
@@ -397,6 +401,7 @@ public final class QueryService implements AutoCloseable {
     final Query query;
     Evaluation.Shortcut shortcut = Evaluation.Shortcut.NONE;
     private final Page page;
+    private final boolean projects;
     private final Admission.Ticket ticket;
     private @Nullable Evaluation evaluation;
     private boolean taken;
@@ -406,6 +411,7 @@ public final class QueryService implements AutoCloseable {
       this.query = query;
       this.ticket = ticket;
       this.nanos = nanos;
+      projects = Outcomes.allowsProjections(asked);
       page = key.laterPage() != null ? key.laterPage() : Outcomes.firstPage(asked);
     }
 
@@ -444,7 +450,7 @@ public final class QueryService implements AutoCloseable {
     private Evaluation evaluate(QueryVersions versions) {
       if (evaluation == null || !evaluation.reads(versions)) {
         stop(evaluation);
-        evaluation = new Evaluation(key, query, page, versions, Evaluation.Method.DIRECT, shortcut);
+        evaluation = new Evaluation(key, query, projects, page, versions, Evaluation.Method.DIRECT, shortcut);
       }
       return evaluation;
     }
@@ -456,7 +462,7 @@ public final class QueryService implements AutoCloseable {
           key.laterPage() == null
               ? (first, run, stopped) -> storing.firstPage(pinned, first, run, stopped)
               : (_, run, stopped) -> storing.later(pinned, run, stopped);
-      evaluation = new Evaluation(key, query, page, QueryVersions.of(pinned), method, shortcut);
+      evaluation = new Evaluation(key, query, projects, page, QueryVersions.of(pinned), method, shortcut);
       return evaluation;
     }
 

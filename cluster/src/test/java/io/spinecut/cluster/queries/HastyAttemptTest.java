@@ -67,7 +67,7 @@ class HastyAttemptTest {
         timeout,
         null,
         false,
-        false,
+        false, true,
         0,
         "");
   }

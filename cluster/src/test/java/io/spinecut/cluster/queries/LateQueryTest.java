@@ -74,7 +74,7 @@ class LateQueryTest {
             AMPLE,
             null,
             false,
-            false,
+            false, true,
             0,
             "");
     CallerDeadline.run(

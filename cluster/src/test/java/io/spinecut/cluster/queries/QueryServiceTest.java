@@ -456,7 +456,7 @@ class QueryServiceTest {
             WAIT,
             null,
             false,
-            false,
+            false, true,
             0,
             "");
     for (int id = 0; id < 7; id++) {
@@ -488,7 +488,7 @@ class QueryServiceTest {
             timeout,
             null,
             false,
-            false,
+            false, true,
             0,
             "");
     return queries.submit(USER, "q", request, wait);

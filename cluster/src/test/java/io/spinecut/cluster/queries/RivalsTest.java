@@ -202,6 +202,7 @@ class RivalsTest {
         new Evaluation(
             key,
             Query.parse(entry.getText()),
+ true,
             Page.FIRST,
             QueryVersions.of(entry),
             Evaluation.Method.DIRECT,

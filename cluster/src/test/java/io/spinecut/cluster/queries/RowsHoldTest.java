@@ -106,7 +106,7 @@ class RowsHoldTest {
             QueryService.DEFAULT_TIMEOUT,
             null,
             true,
-            false,
+            false, true,
             0,
             "");
     CompletableFuture<Evaluator.Opened> opened = new CompletableFuture<>();

@@ -58,8 +58,8 @@ public final class Definition {
   }
 
   private static Expr parse(String text) {
-    if (text.length() > MOST_CHARACTERS) {
-      throw refusal("the rows and the key have at most " + MOST_CHARACTERS + " characters each");
+    if (text.length() > MOST_CHARACTERS || text.chars().anyMatch(Character::isISOControl)) {
+      throw refusal("the rows and the key are each one line of at most " + MOST_CHARACTERS + " characters");
     }
     Program program = Parser.parse(text);
     if (!program.functions().isEmpty()) {

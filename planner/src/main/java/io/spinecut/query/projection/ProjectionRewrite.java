@@ -116,12 +116,13 @@ public final class ProjectionRewrite {
     return new Expr.Flwor(at, clauses, flwor.result());
   }
 
-  /** The group of the rows that have no key has no column of it either. */
+  /** The group of the rows without a key has no column of it, but the filters may fail there. */
   private Expr countOfGroups(int at, KeyedRows rows) {
-    List<Expr> predicates = new ArrayList<>(List.of(call("exists", rows.key())));
+    List<Expr> predicates = new ArrayList<>();
     if (!rows.filters().isEmpty()) {
       predicates.add(call("exists", Paths.joined(projection.rows(at, rows.filters()))));
     }
+    predicates.add(call("exists", rows.key()));
     return call("count", projection.groups(at, predicates));
   }
 

@@ -53,6 +53,11 @@ public final class ProjectionText {
         .toList();
   }
 
+  /** About how much longer than its cells a row's text is. */
+  public static long mostBytesOfNames(Projection projection) {
+    return Column.all(projection.columns()).mapToLong(it -> it.column().name().length() + 4).sum();
+  }
+
   /** How many elements or brackets are open around a row. */
   public int depth() {
     return isXml ? 1 : 2;

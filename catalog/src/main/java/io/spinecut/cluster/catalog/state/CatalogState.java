@@ -32,10 +32,10 @@ public final class CatalogState {
    * The newest format that this release reads. Format 2 adds the {@link History}, and answers that
    * come with their pin. Format 3 adds {@link Mandates}, and the other rules that ask {@link
    * Timeline#isGuarded}. Format 4 adds those that ask {@link Timeline#isBinding}, and format 5
-   * those that ask {@link Timeline#isTallied}. Format 6 has {@link Timeline#isFormat6}. The rules
+   * those that ask {@link Timeline#isTallied}. Format 6 has {@link Timeline#isFormat6}, and format 7 {@link Projections}. The rules
    * of a format that has been published never change.
    */
-  public static final int FORMAT = 6;
+  public static final int FORMAT = 7;
 
   /** How long a request's result is kept for its repeats. Clients give up far sooner. */
   private static final long REQUEST_MILLIS = 3_600_000;
@@ -57,6 +57,7 @@ public final class CatalogState {
   private final Placements placementRules;
   private final Documents documents;
   private final Uploads uploads;
+  private final Projections projections;
   private final Ledger ledger;
   private final TokenTable tokens;
   private final Mandates mandates;
@@ -76,6 +77,7 @@ public final class CatalogState {
     placementRules = new Placements(timeline, members, placements);
     documents = new Documents(store, timeline, tallies, placementRules, placements, uploadRecords);
     uploads = new Uploads(store, timeline, tallies, placementRules, documents, uploadRecords);
+    projections = new Projections(store, feed, documents);
     ledger = new Ledger(store, timeline, tallies, documents);
     tokens = new TokenTable(store, timeline, tallies, feed);
     mandates = new Mandates(timeline, members, placements, documents, uploads, tokens);
@@ -142,6 +144,7 @@ public final class CatalogState {
     if (command.hasConvert() && timeline.format() == 1
         || (command.hasHold() || command.hasRecall()) && !timeline.isFormat6()
         || QueryVersions.formatFor(command.getPin().getQuery()) > timeline.format()
+        || command.hasOnProjections() && !timeline.hasProjections()
         || command.hasEndResults() && !timeline.isBinding()
         || sharesFiles(command) && !timeline.isTallied()) {
       // It must stay out of the log, where a voter of the earlier release would stop at it.
@@ -261,6 +264,7 @@ public final class CatalogState {
     timeline.beginEpoch(history.lost().map(Testimony::getMark).map(Mark::getEpoch).orElse(0L));
     history.resume();
     uploads.orphanOpenUploads();
+    projections.retireAll();
     tokens.revokeAll();
     documents.backups().assumeSaved();
     if (timeline.isTallied()) {
@@ -389,7 +393,9 @@ public final class CatalogState {
       case SAVE_PROGRESS -> result.setUpload(uploads.saveProgress(command.getSaveProgress()));
       case GET_PROGRESS -> result.addAllParts(uploads.progress(command.getGetProgress()));
       case COMMIT -> {
+        uploads.get(command.getCommit().getPlacement().getUploadId()).ifPresent(projections::checkCommit);
         result.addVersions(uploads.commit(command.getCommit()));
+        projections.follow(result.getVersions(0));
         workerLists.noteCommit();
       }
       case ABORT_UPLOAD -> result.setUpload(uploads.abort(command.getAbortUpload()));
@@ -408,15 +414,25 @@ public final class CatalogState {
         result.addAllUploadIds(documents.sharedBy(command.getGetUpload()));
       }
       case GET_UPLOAD_STATES -> addUploadStates(command, result);
-      case CONVERT -> result.addVersions(documents.convert(command.getConvert()));
+      case CONVERT -> {
+        result.addVersions(documents.convert(command.getConvert()));
+        projections.follow(result.getVersions(0));
+      }
       case GET_PLACEMENT ->
           placements.get(command.getGetPlacement()).ifPresent(result::setPlacement);
       case CHANGE_PLACEMENT -> changePlacement(command, result);
       case LIST_DOCUMENTS -> result.addAllDocuments(documents.list(command, result));
       case LIST_VERSIONS -> result.addAllVersions(documents.versions(command, result));
       case RESOLVE -> result.addAllVersions(documents.resolveAndHold(command.getResolve()));
-      case REMOVE -> result.addAllVersions(remove(command.getRemove()));
-      case SET_RETENTION -> documents.setRetention(command.getSetRetention());
+      case REMOVE -> {
+        result.addAllVersions(remove(command.getRemove()));
+        projections.follow(command.getRemove().getDocument());
+      }
+      case SET_RETENTION -> {
+        documents.setRetention(command.getSetRetention());
+        projections.follow(command.getSetRetention().getDocument());
+      }
+      case ON_PROJECTIONS -> result.addAllProjections(projections.execute(command.getOnProjections()));
       case PIN -> result.setQuery(ledger.pin(command.getPin()));
       case HOLD -> ledger.holdWithoutId(command.getHold()).putInto(result.getQueryBuilder());
       case RECORD -> result.setQuery(ledger.whole(ledger.record(command.getRecord())));
@@ -501,6 +517,10 @@ public final class CatalogState {
       case MEMBER ->
           members.get(id).ifPresentOrElse(page::addMembers, () -> page.addRemovedMembers(id));
       case TOKEN -> tokens.get(id).ifPresent(page::addTokens);
+      case PROJECTIONS -> {
+        var all = page.addProjectionsBuilder().setDocument(id).addAllEntries(projections.of(id));
+        return all.build().getSerializedSize();
+      }
       case PLACEMENT -> {
         return addPlacement(page, id, whole);
       }

@@ -11,7 +11,9 @@ final class ChangeFeed {
     MEMBER,
     PLACEMENT,
     GROUP,
-    TOKEN
+    TOKEN,
+    /** All of one document's. */
+    PROJECTIONS
   }
 
   record Change(long revision, Subject subject, String id) {}

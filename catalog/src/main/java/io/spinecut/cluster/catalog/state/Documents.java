@@ -101,8 +101,12 @@ final class Documents implements QueryVersions.Source {
   }
 
   List<Document> list(Command list, Result.Builder result) {
-    return documents.page(list, result).stream()
-        .filter(Document::hasLatest)
+    List<Document> page = documents.page(list, result);
+    if (ProjectionName.isHidden(result.getNext())) {
+      result.clearNext();
+    }
+    return page.stream()
+        .filter(document -> document.hasLatest() && !ProjectionName.isHidden(document.getName()))
         .map(document -> document.toBuilder().setLatest(current(document.getLatest())).build())
         .toList();
   }
@@ -189,6 +193,9 @@ final class Documents implements QueryVersions.Source {
     documents.scanFrom(
         prefix,
         (name, document) -> {
+          if (ProjectionName.isHidden(name)) {
+            return false;
+          }
           if (test.test(document)) {
             names.add(name);
           }

@@ -101,6 +101,11 @@ final class Timeline {
     return format() >= 6;
   }
 
+  /** Format 7 has {@link Projections}. */
+  boolean hasProjections() {
+    return format() >= 7;
+  }
+
   void raiseFormat(int format) {
     if (format > CatalogState.FORMAT) {
       throw new IllegalStateException(
