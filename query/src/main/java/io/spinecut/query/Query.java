@@ -30,10 +30,13 @@ import io.spinecut.query.operator.sink.Vocabulary;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Assumptions;
 import io.spinecut.query.physical.Output;
+import io.spinecut.query.projection.Projection;
+import io.spinecut.query.projection.ProjectionRewrite;
 import io.spinecut.query.rewrite.Rewrites;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.results.rows.CellKind;
+import io.spinecut.results.rows.ColumnSurvey;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.results.store.StoredTable;
 import io.spinecut.tree.DocumentName;
@@ -44,14 +47,11 @@ import io.spinecut.tree.memory.Heap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import io.spinecut.results.rows.ColumnSurvey;
-import io.spinecut.query.projection.Projection;
-import io.spinecut.query.projection.ProjectionRewrite;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -471,7 +471,8 @@ public final class Query {
     throw error;
   }
 
-  private static Result result(Driver driver, Prepared prepared, Page page, Supplier<List<ColumnSurvey>> types) {
+  private static Result result(
+      Driver driver, Prepared prepared, Page page, Supplier<List<ColumnSurvey>> types) {
     StoredTable table = driver.store();
     if (table != null) {
       table.widenColumns(types.get());

@@ -1,7 +1,5 @@
 package io.spinecut.cluster.catalog;
 
-import io.spinecut.cluster.catalog.state.ProjectionName;
-import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Changes;
 import io.spinecut.cluster.catalog.proto.Document;
@@ -10,6 +8,7 @@ import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Mandate;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Token;
@@ -17,6 +16,7 @@ import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.proto.WorkerList;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.ProjectionName;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import java.time.Duration;
 import java.util.List;

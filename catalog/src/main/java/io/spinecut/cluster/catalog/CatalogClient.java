@@ -1,7 +1,5 @@
 package io.spinecut.cluster.catalog;
 
-import io.spinecut.cluster.catalog.state.ProjectionName;
-import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.proto.Changes;
 import io.spinecut.cluster.catalog.proto.Command;
@@ -11,6 +9,7 @@ import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Mandate;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Result;
@@ -21,6 +20,7 @@ import io.spinecut.cluster.catalog.proto.WorkerList;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.Limits;
+import io.spinecut.cluster.catalog.state.ProjectionName;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
@@ -356,7 +356,10 @@ final class CatalogClient implements Catalog {
   @Override
   public void failProjection(ProjectionName name, ByteString reason) {
     var failed =
-        ProjectionEntry.newBuilder().setId(name.id()).setFailedVersion(name.version()).setFailure(reason);
+        ProjectionEntry.newBuilder()
+            .setId(name.id())
+            .setFailedVersion(name.version())
+            .setFailure(reason);
     send(command().setOnProjections(onProjections(name.document()).setFail(failed)));
   }
 

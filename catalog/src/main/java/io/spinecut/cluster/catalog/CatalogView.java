@@ -1,17 +1,17 @@
 package io.spinecut.cluster.catalog;
 
-import io.spinecut.cluster.catalog.proto.DocumentProjections;
-import io.spinecut.cluster.catalog.state.ProjectionName;
-import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Changes;
+import io.spinecut.cluster.catalog.proto.DocumentProjections;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.PlacedGroup;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.ProjectionName;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.catalog.state.TokenTable;
 import io.spinecut.tree.error.SpinecutException;
@@ -30,8 +30,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A local copy of the members, placements, projections and tokens, as of the last {@link #refresh}. Reading it
- * costs no round trip and takes no lock. It owns no lasting thread.
+ * A local copy of the members, placements, projections and tokens, as of the last {@link #refresh}.
+ * Reading it costs no round trip and takes no lock. It owns no lasting thread.
  */
 public final class CatalogView {
   /** A point in the catalog's history. */
@@ -54,7 +54,8 @@ public final class CatalogView {
       List<Member> memberList,
       Map<String, List<ProjectionEntry>> projections) {
 
-    static final Copy EMPTY = new Copy(0, 0, 0, Map.of(), Map.of(), Map.of(), Map.of(), List.of(), Map.of());
+    static final Copy EMPTY =
+        new Copy(0, 0, 0, Map.of(), Map.of(), Map.of(), Map.of(), List.of(), Map.of());
 
     Copy with(Changes changes) {
       // Most revisions only overtake tickets.
@@ -68,7 +69,7 @@ public final class CatalogView {
             tokens,
             disks,
             memberList,
- projections);
+            projections);
       }
       Map<String, Member> newMembers = new HashMap<>(members);
       changes.getMembersList().forEach(member -> newMembers.put(member.getId(), member));
@@ -99,7 +100,7 @@ public final class CatalogView {
           newTokens,
           newDisks,
           newMembers.values().stream().sorted(Comparator.comparing(Member::getId)).toList(),
- newProjections);
+          newProjections);
     }
 
     /** A placement that isn't known yet comes whole, later in the feed. */
@@ -195,7 +196,9 @@ public final class CatalogView {
 
   /** Whether a placement's document passes a test. Before format 6 that is unknown, and all do. */
   public boolean isOf(Placement placement, Predicate<String> document) {
-    return !isFormat6() || document.test(ProjectionName.ownerOf(documents.getOrDefault(placement.getUploadId(), "")));
+    return !isFormat6()
+        || document.test(
+            ProjectionName.ownerOf(documents.getOrDefault(placement.getUploadId(), "")));
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.spinecut.cluster.catalog;
 
-import io.spinecut.cluster.catalog.state.ProjectionName;
-import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import static io.spinecut.cluster.catalog.Samples.LEASE;
 import static io.spinecut.cluster.catalog.Samples.USER;
 import static io.spinecut.cluster.catalog.Samples.bytes;
@@ -19,10 +17,12 @@ import io.spinecut.cluster.catalog.proto.Command;
 import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.Proposal;
 import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.state.Conventions;
+import io.spinecut.cluster.catalog.state.ProjectionName;
 import io.spinecut.cluster.security.Tokens;
 import io.spinecut.tree.error.SpinecutException;
 import java.time.Duration;

@@ -87,7 +87,9 @@ final class QueryJson {
             .put("millis", outcome.getNanos() / 1_000_000)
             .put("queuedMillis", outcome.getQueuedNanos() / 1_000_000),
         timeline);
-    outcome.getProjectionsList().forEach(body.withObjectProperty("stats").putArray("projections")::add);
+    outcome
+        .getProjectionsList()
+        .forEach(body.withObjectProperty("stats").putArray("projections")::add);
   }
 
   private static void addTimeline(ObjectNode parent, List<SuperstepStats> timeline) {

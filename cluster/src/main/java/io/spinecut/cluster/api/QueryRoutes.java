@@ -1,7 +1,5 @@
 package io.spinecut.cluster.api;
 
-import io.spinecut.cluster.queries.ProjectionChooser;
-import io.spinecut.tree.Layout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +11,7 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.queries.NamedDocuments;
 import io.spinecut.cluster.queries.PastErrors;
+import io.spinecut.cluster.queries.ProjectionChooser;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.queries.QueryState;
 import io.spinecut.cluster.queries.ResultService;
@@ -22,6 +21,7 @@ import io.spinecut.cluster.security.Role;
 import io.spinecut.cluster.storage.Manifests;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Page;
+import io.spinecut.tree.Layout;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.MemoryUse;
 import io.spinecut.tree.memory.Room;
@@ -183,7 +183,9 @@ public final class QueryRoutes {
       plan =
           projections
               .choose(query, versions.own(), layout)
-              .map(it -> "from the projection %s:\n%s".formatted(it.name().id(), it.query().explain(manifests.load(it.build()))))
+              .map(it ->
+                  "from the projection %s:\n%s"
+                      .formatted(it.name().id(), it.query().explain(manifests.load(it.build()))))
               .orElseGet(() -> query.explain(layout));
     } else {
       plan = query.explain();

@@ -1,13 +1,13 @@
 package io.spinecut.cluster.derive;
 
 import com.google.protobuf.ByteString;
-import io.spinecut.formats.Format;
-import io.spinecut.query.model.Page;
 import io.spinecut.cluster.rounds.Crew;
 import io.spinecut.cluster.rounds.proto.Frame;
 import io.spinecut.cluster.storage.proto.Origin;
+import io.spinecut.formats.Format;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Answer;
+import io.spinecut.query.model.Page;
 import io.spinecut.query.operator.text.Serialization.Declaring;
 import io.spinecut.results.store.Shelf;
 import io.spinecut.tree.DocumentName;

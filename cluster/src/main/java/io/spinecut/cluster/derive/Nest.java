@@ -2,17 +2,13 @@ package io.spinecut.cluster.derive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
 import io.spinecut.cluster.nest.Nesting;
 import io.spinecut.cluster.rounds.Crew;
-import io.spinecut.cluster.rounds.proto.Frame;
 import io.spinecut.cluster.storage.proto.Origin;
-import io.spinecut.formats.Format;
 import io.spinecut.formats.table.JsonCells;
 import io.spinecut.query.Query;
 import io.spinecut.query.Subtrees;
 import io.spinecut.query.model.Answer;
-import io.spinecut.query.operator.text.Serialization.Declaring;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.query.syntax.Parser;
 import io.spinecut.results.rows.Column;

@@ -1,6 +1,5 @@
 package io.spinecut.cluster.node;
 
-import io.spinecut.cluster.queries.ProjectionChooser;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.api.ApiServer;
@@ -16,6 +15,7 @@ import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.queries.Evaluator;
+import io.spinecut.cluster.queries.ProjectionChooser;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.queries.ResultService;
 import io.spinecut.cluster.results.StoredResults;
@@ -63,7 +63,8 @@ final class ApiRehearsal implements AutoCloseable {
     var results =
         new ResultService(queries, new StoredResults(catalog, view, ApiRehearsal::noStorage));
     Routes routes = new Routes();
-    new QueryRoutes(queries, results, catalog, manifests, new ProjectionChooser(view), () -> true).addTo(routes);
+    new QueryRoutes(queries, results, catalog, manifests, new ProjectionChooser(view), () -> true)
+        .addTo(routes);
     var caller = Optional.of(new Caller(QueryService.REHEARSING_USER, Role.READ));
     var guard = new Guard(secret -> caller.filter(_ -> secret.equals(token)), audit);
     server =

@@ -1,8 +1,5 @@
 package io.spinecut.cluster.node;
 
-import io.spinecut.cluster.api.ProjectionRoutes;
-import io.spinecut.cluster.projections.ProjectionBuilder;
-import io.spinecut.cluster.queries.ProjectionChooser;
 import io.javalin.http.HandlerType;
 import io.spinecut.cluster.api.AdminRoutes;
 import io.spinecut.cluster.api.ApiServer;
@@ -11,6 +8,7 @@ import io.spinecut.cluster.api.DerivationRoutes;
 import io.spinecut.cluster.api.DocumentRoutes;
 import io.spinecut.cluster.api.Guard;
 import io.spinecut.cluster.api.Metrics;
+import io.spinecut.cluster.api.ProjectionRoutes;
 import io.spinecut.cluster.api.QueryRoutes;
 import io.spinecut.cluster.api.QueryTargets;
 import io.spinecut.cluster.api.ResultRoutes;
@@ -28,9 +26,11 @@ import io.spinecut.cluster.catalog.proto.Token;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.derive.Derivations;
 import io.spinecut.cluster.exchange.Exchanger;
+import io.spinecut.cluster.projections.ProjectionBuilder;
 import io.spinecut.cluster.queries.AnswerHomes;
 import io.spinecut.cluster.queries.Evaluator;
 import io.spinecut.cluster.queries.NamedDocuments;
+import io.spinecut.cluster.queries.ProjectionChooser;
 import io.spinecut.cluster.queries.QueryService;
 import io.spinecut.cluster.queries.RecentAnswers;
 import io.spinecut.cluster.queries.ResultGuard;
@@ -149,7 +149,8 @@ final class Coordinator {
     Routes routes = new Routes();
     StoredResults stored = new StoredResults(catalog, view, transfers::get);
     ResultService results = new ResultService(queries, stored);
-    new QueryRoutes(queries, results, catalog, storage.manifests(), projections, leads).addTo(routes);
+    new QueryRoutes(queries, results, catalog, storage.manifests(), projections, leads)
+        .addTo(routes);
     // So far, the only PUT is that of a query.
     routes.wrap(HandlerType.PUT, storage::aheadOfUploads);
     Arrivals arrivals = new Arrivals(view::position, System::nanoTime);
@@ -244,6 +245,7 @@ final class Coordinator {
         layout instanceof DocumentSet set
             ? new SetLocations(view, versions.named(), set)
             : new VersionLocations(view, versions.own(), (Manifest) layout);
-    return new Evaluator.Opened(layout, dispatcher.executor(queryId, locations), guard, exchanger, projections);
+    return new Evaluator.Opened(
+        layout, dispatcher.executor(queryId, locations), guard, exchanger, projections);
   }
 }

@@ -367,7 +367,8 @@ final class Warmup implements AutoCloseable {
             manifests.get(Integer.parseInt(versions.own().getDocument())),
             dispatcher.executor(id, new OnOneWorker(versions.own().getDocument())),
             guard,
-            null, null);
+            null,
+            null);
   }
 
   /** An upload through cold code takes several times the CPU, and takes it from queries. */

@@ -118,9 +118,11 @@ public final class ProjectionBuilder {
           || e.kind() == SpinecutException.Kind.NOT_FOUND) {
         throw e;
       }
-      String reason = e.code() + ": " + String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+      String reason =
+          e.code() + ": " + String.valueOf(e.getMessage()).lines().findFirst().orElse("");
       catalog.failProjection(
-          name, ByteString.copyFromUtf8(reason.substring(0, Math.min(reason.length(), LONGEST_FAILURE))));
+          name,
+          ByteString.copyFromUtf8(reason.substring(0, Math.min(reason.length(), LONGEST_FAILURE))));
     }
   }
 

@@ -1,7 +1,5 @@
 package io.spinecut.cluster.queries;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.Comparator;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.spinecut.cluster.catalog.state.QueryVersions;
@@ -19,9 +17,11 @@ import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.error.SpinecutException.Kind;
 import io.spinecut.tree.spine.Manifest;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -182,7 +182,11 @@ final class Evaluation {
   }
 
   Work work() {
-    Work work = executors.stream().map(Work::of).max(Comparator.comparing(Work::taskNanos)).orElse(Work.NONE);
+    Work work =
+        executors.stream()
+            .map(Work::of)
+            .max(Comparator.comparing(Work::taskNanos))
+            .orElse(Work.NONE);
     return outcome.state() == Future.State.SUCCESS && !outcome.resultNow().hasFailure()
         ? work
         : work.unfinished();
@@ -224,20 +228,21 @@ final class Evaluation {
       return new Computed(evaluate(query, opened, projection), ByteString.EMPTY);
     }
     var kept = new KeptOutputs(manifest, versions.own().getUploadId(), outputs.toByteArray());
-    return new Computed(evaluate(query.reusing(kept), opened, projection), ByteString.copyFrom(kept.toBytes()));
+    return new Computed(
+        evaluate(query.reusing(kept), opened, projection), ByteString.copyFrom(kept.toBytes()));
   }
 
   private QueryOutcome evaluate(Query asked, Evaluator.Opened opened, ProjectionReader projection) {
     Function<Page, Query.Result> run =
-        each -> projection.run(each, new OwnPin()).orElseGet(() -> opened.run(asked, each, new OwnPin()));
+        each ->
+            projection
+                .run(each, new OwnPin())
+                .orElseGet(() -> opened.run(asked, each, new OwnPin()));
     QueryOutcome.Builder built = QueryOutcome.newBuilder().setEngine(Outcomes.ENGINE);
     try {
       // A pattern that is applied to a parameter alone runs here, and not in a task.
       Query.Result result =
-          Cancellation.computing(
-              outcome::isDone,
-              () ->
-                  method.get(page, run, outcome::isDone));
+          Cancellation.computing(outcome::isDone, () -> method.get(page, run, outcome::isDone));
       built
           .setAnswer(
               key.laterPage() == null

@@ -1,10 +1,10 @@
 package io.spinecut.cluster.queries;
 
-import io.spinecut.query.ProjectedQuery;
 import io.spinecut.cluster.catalog.state.QueryVersions;
 import io.spinecut.cluster.exchange.Exchanger;
 import io.spinecut.cluster.exchange.Pin;
 import io.spinecut.cluster.scheduler.ClusterExecutor;
+import io.spinecut.query.ProjectedQuery;
 import io.spinecut.query.Query;
 import io.spinecut.query.model.Page;
 import io.spinecut.query.model.SuperstepExecutor;
@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 public interface Evaluator {
   /** Without an exchanger, all groups come to the coordinator. */
   record Opened(
-      Layout layout, ClusterExecutor executor, ResultGuard guard, @Nullable Exchanger exchanger, @Nullable ProjectionChooser projections) {
+      Layout layout,
+      ClusterExecutor executor,
+      ResultGuard guard,
+      @Nullable Exchanger exchanger,
+      @Nullable ProjectionChooser projections) {
     Query.Result run(Query query, Page page, Pin pin) {
       return guard.watch(executor, () -> query.run(layout, page, workers(pin)));
     }

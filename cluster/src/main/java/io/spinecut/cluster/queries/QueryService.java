@@ -450,7 +450,9 @@ public final class QueryService implements AutoCloseable {
     private Evaluation evaluate(QueryVersions versions) {
       if (evaluation == null || !evaluation.reads(versions)) {
         stop(evaluation);
-        evaluation = new Evaluation(key, query, projects, page, versions, Evaluation.Method.DIRECT, shortcut);
+        evaluation =
+            new Evaluation(
+                key, query, projects, page, versions, Evaluation.Method.DIRECT, shortcut);
       }
       return evaluation;
     }
@@ -462,7 +464,8 @@ public final class QueryService implements AutoCloseable {
           key.laterPage() == null
               ? (first, run, stopped) -> storing.firstPage(pinned, first, run, stopped)
               : (_, run, stopped) -> storing.later(pinned, run, stopped);
-      evaluation = new Evaluation(key, query, projects, page, QueryVersions.of(pinned), method, shortcut);
+      evaluation =
+          new Evaluation(key, query, projects, page, QueryVersions.of(pinned), method, shortcut);
       return evaluation;
     }
 

@@ -42,7 +42,7 @@ class FailedQueryCostTest {
         new Evaluation(
             new Execution.Key("first", "q", null),
             Query.parse("count(//a)"),
- true,
+            true,
             Page.FIRST,
             QueryVersions.of(Version.getDefaultInstance()),
             Evaluation.Method.DIRECT,

@@ -67,7 +67,8 @@ class HastyAttemptTest {
         timeout,
         null,
         false,
-        false, true,
+        false,
+        true,
         0,
         "");
   }

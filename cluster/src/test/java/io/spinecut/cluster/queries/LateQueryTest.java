@@ -74,7 +74,8 @@ class LateQueryTest {
             AMPLE,
             null,
             false,
-            false, true,
+            false,
+            true,
             0,
             "");
     CallerDeadline.run(

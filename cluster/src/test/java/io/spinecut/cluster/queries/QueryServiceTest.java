@@ -456,7 +456,8 @@ class QueryServiceTest {
             WAIT,
             null,
             false,
-            false, true,
+            false,
+            true,
             0,
             "");
     for (int id = 0; id < 7; id++) {
@@ -488,7 +489,8 @@ class QueryServiceTest {
             timeout,
             null,
             false,
-            false, true,
+            false,
+            true,
             0,
             "");
     return queries.submit(USER, "q", request, wait);

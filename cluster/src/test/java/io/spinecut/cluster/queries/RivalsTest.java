@@ -202,7 +202,7 @@ class RivalsTest {
         new Evaluation(
             key,
             Query.parse(entry.getText()),
- true,
+            true,
             Page.FIRST,
             QueryVersions.of(entry),
             Evaluation.Method.DIRECT,

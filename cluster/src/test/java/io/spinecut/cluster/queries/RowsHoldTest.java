@@ -106,7 +106,8 @@ class RowsHoldTest {
             QueryService.DEFAULT_TIMEOUT,
             null,
             true,
-            false, true,
+            false,
+            true,
             0,
             "");
     CompletableFuture<Evaluator.Opened> opened = new CompletableFuture<>();

@@ -32,7 +32,8 @@ final class Coverage {
           month-from-dateTime day-from-dateTime hours-from-dateTime minutes-from-dateTime
           seconds-from-dateTime day-of-week format-date format-dateTime to-unix-time from-unix-time
           parse-ietf-date xs:string xs:boolean xs:decimal xs:double xs:float xs:integer xs:long
-          xs:int xs:date xs:dateTime json-type""");
+          xs:int xs:date xs:dateTime json-type\
+          """);
 
   private static final Set<String> AGGREGATES =
       words("sum avg min max median quantile variance stddev variance-pop stddev-pop");
@@ -274,10 +275,9 @@ final class Coverage {
   /** The loop's nodes become those of several rows. */
   private static Scope regrouped(Scope scope, Scope outer, List<String> keys) {
     Map<String, Shape> variables = new HashMap<>(scope.variables);
-    keys.forEach(
-        key -> require(Shape.VALUES.equals(variables.getOrDefault(key, Shape.DOCUMENT))));
-    variables.replaceAll((_, it) ->
-        it.items == Items.VALUES ? it : new Shape(it.items, it.columns, true));
+    keys.forEach(key -> require(Shape.VALUES.equals(variables.getOrDefault(key, Shape.DOCUMENT))));
+    variables.replaceAll(
+        (_, it) -> it.items == Items.VALUES ? it : new Shape(it.items, it.columns, true));
     return new Scope(outer.item, variables);
   }
 

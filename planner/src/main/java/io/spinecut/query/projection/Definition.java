@@ -27,7 +27,8 @@ public final class Definition {
           string concat substring substring-before substring-after normalize-space upper-case
           lower-case translate replace string-length number abs floor ceiling round hash count
           xs:string xs:integer xs:decimal format-date format-dateTime year-from-date
-          year-from-dateTime to-unix-time"""
+          year-from-dateTime to-unix-time\
+          """
               .split("\\s"));
 
   private final String rowsText;
@@ -59,7 +60,8 @@ public final class Definition {
 
   private static Expr parse(String text) {
     if (text.length() > MOST_CHARACTERS || text.chars().anyMatch(Character::isISOControl)) {
-      throw refusal("the rows and the key are each one line of at most " + MOST_CHARACTERS + " characters");
+      throw refusal(
+          "the rows and the key are each one line of at most " + MOST_CHARACTERS + " characters");
     }
     Program program = Parser.parse(text);
     if (!program.functions().isEmpty()) {

@@ -73,7 +73,8 @@ final class ColumnChoice {
             for $node in %s/%s
             let $bytes := string-length(string($node)) + %d * (1 + %s)
             group by $name := name($node) order by count($node) descending
-            return [$name, count($node), sum($bytes), max($bytes)]"""
+            return [$name, count($node), sum($bytes), max($bytes)]\
+            """
                 .formatted(parents, areAttributes ? "@*" : "*", BYTES_PER_NODE, nodes))
         .stream()
         .filter(row -> PLAIN_NAME.matcher(row.getFirst()).matches())

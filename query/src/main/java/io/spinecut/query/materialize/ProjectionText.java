@@ -113,7 +113,9 @@ public final class ProjectionText {
   }
 
   private static @Nullable Slice valueOf(Cells cell) {
-    return cell.kind() == CellKind.EMPTY ? null : new Slice().set(cell.bytes(), cell.start(), cell.end());
+    return cell.kind() == CellKind.EMPTY
+        ? null
+        : new Slice().set(cell.bytes(), cell.start(), cell.end());
   }
 
   /** A null groups with a missing key, so their group has neither. */

@@ -142,7 +142,8 @@ class ProjectionsTest {
             (query, page) -> query.run(source.layout(), page, source.oneThread()).answer());
     var shelf = new MemoryShelf();
     Page all = new Page(0, 0, true).storingOn(shelf);
-    var table = requireNonNull(plan.listing().run(source.layout(), all, source.oneThread()).table());
+    var table =
+        requireNonNull(plan.listing().run(source.layout(), all, source.oneThread()).table());
     var bytes = new ByteArrayOutputStream();
     Projection projection = Projection.fromBytes(plan.projection().toBytes());
     var writer = new ProjectionText(projection, bytes);
@@ -171,7 +172,8 @@ class ProjectionsTest {
         .isEqualTo(
             """
             [{"rows":[{"u":null},{}]},{"u":"a","rows":[{"u":"a"}]},\
-            {"u":"b","rows":[{"u":"b","o":{"z":2.50}},{"u":"b"}]}]""");
+            {"u":"b","rows":[{"u":"b","o":{"z":2.50}},{"u":"b"}]}]\
+            """);
     assertThat(Column.all(built.projection.columns()).map(Column.Located::path))
         .containsExactly("u", "o", "o/z");
   }

@@ -32,8 +32,8 @@ public final class CatalogState {
    * The newest format that this release reads. Format 2 adds the {@link History}, and answers that
    * come with their pin. Format 3 adds {@link Mandates}, and the other rules that ask {@link
    * Timeline#isGuarded}. Format 4 adds those that ask {@link Timeline#isBinding}, and format 5
-   * those that ask {@link Timeline#isTallied}. Format 6 has {@link Timeline#isFormat6}, and format 7 {@link Projections}. The rules
-   * of a format that has been published never change.
+   * those that ask {@link Timeline#isTallied}. Format 6 has {@link Timeline#isFormat6}, and format
+   * 7 {@link Projections}. The rules of a format that has been published never change.
    */
   public static final int FORMAT = 7;
 
@@ -393,7 +393,9 @@ public final class CatalogState {
       case SAVE_PROGRESS -> result.setUpload(uploads.saveProgress(command.getSaveProgress()));
       case GET_PROGRESS -> result.addAllParts(uploads.progress(command.getGetProgress()));
       case COMMIT -> {
-        uploads.get(command.getCommit().getPlacement().getUploadId()).ifPresent(projections::checkCommit);
+        uploads
+            .get(command.getCommit().getPlacement().getUploadId())
+            .ifPresent(projections::checkCommit);
         result.addVersions(uploads.commit(command.getCommit()));
         projections.follow(result.getVersions(0));
         workerLists.noteCommit();
@@ -432,7 +434,8 @@ public final class CatalogState {
         documents.setRetention(command.getSetRetention());
         projections.follow(command.getSetRetention().getDocument());
       }
-      case ON_PROJECTIONS -> result.addAllProjections(projections.execute(command.getOnProjections()));
+      case ON_PROJECTIONS ->
+          result.addAllProjections(projections.execute(command.getOnProjections()));
       case PIN -> result.setQuery(ledger.pin(command.getPin()));
       case HOLD -> ledger.holdWithoutId(command.getHold()).putInto(result.getQueryBuilder());
       case RECORD -> result.setQuery(ledger.whole(ledger.record(command.getRecord())));

@@ -1,0 +1,108 @@
+package io.spinecut.cluster.catalog;
+
+import static io.spinecut.cluster.catalog.Samples.begin;
+import static io.spinecut.cluster.catalog.Samples.commit;
+import static io.spinecut.cluster.catalog.Samples.ingest;
+import static io.spinecut.cluster.catalog.Samples.registerWorkers;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spinecut.cluster.catalog.proto.Command;
+import io.spinecut.cluster.catalog.proto.Document;
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
+import io.spinecut.cluster.catalog.proto.Result;
+import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.CatalogState;
+import io.spinecut.cluster.catalog.state.MemoryStore;
+import io.spinecut.cluster.catalog.state.ProjectionName;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** A build is published only for a version that is kept, and goes with that. */
+class ProjectionsTest {
+  private final CatalogState state = new CatalogState(new MemoryStore());
+  private final Catalog catalog = new CatalogClient(this::apply, new Random(1));
+  private final CatalogView view = new CatalogView(catalog);
+  private long millis;
+
+  ProjectionsTest() {
+    var _ = apply(state.raiseTo(CatalogState.FORMAT));
+    registerWorkers(catalog, 3);
+    ingest(catalog, "doc");
+    catalog.addProjection(ProjectionEntry.newBuilder().setDocument("doc").setId("p").build());
+  }
+
+  private Result apply(Command command) {
+    var stamp =
+        Command.Stamp.newBuilder()
+            .setClockId(1)
+            .setMonotonicMillis(millis)
+            .setWallMillis(StoredLogWriter.WALL + millis);
+    return state.apply(command.toBuilder().setStamp(stamp).build());
+  }
+
+  private static String build(long version) {
+    return new ProjectionName("doc", "p", version).toString();
+  }
+
+  private List<Long> sourcesInView() {
+    view.refresh();
+    return view.projections("doc").stream().map(ProjectionEntry::getSourceVersion).toList();
+  }
+
+  private Upload.State stateLater(Version build) {
+    millis += 60_000;
+    catalog.tokens();
+    return catalog.upload(build.getUploadId()).orElseThrow().getState();
+  }
+
+  @Test
+  void aNewerBuildReplacesAnOlderOneAndNeverTheOtherWay() {
+    Version first = ingest(catalog, build(1));
+    ingest(catalog, "doc");
+    Upload late = begin(catalog, build(2), "");
+    ingest(catalog, "doc");
+    assertThat(sourcesInView()).containsExactly(1L);
+
+    Version third = ingest(catalog, build(3));
+    assertThatThrownBy(() -> commit(catalog, late)).hasMessageContaining("out of date");
+    assertThat(sourcesInView()).containsExactly(3L);
+    assertThat(view.projections().getFirst().getBuild().getUploadId())
+        .isEqualTo(third.getUploadId());
+    assertThat(stateLater(first)).isEqualTo(Upload.State.DELETED);
+    assertThat(catalog.documents()).extracting(Document::getName).containsExactly("doc");
+  }
+
+  @Test
+  void aRetentionOrARemovalOfItsVersionRemovesABuild() {
+    Version first = ingest(catalog, build(1));
+    ingest(catalog, "doc");
+    catalog.setRetention("doc", 1);
+    assertThat(sourcesInView()).containsExactly(0L);
+    assertThat(stateLater(first)).isEqualTo(Upload.State.DELETED);
+
+    catalog.setRetention("doc", 0);
+    Upload late = begin(catalog, build(2), "");
+    ingest(catalog, "doc");
+    catalog.removeVersion("doc", 2);
+    assertThatThrownBy(() -> commit(catalog, late)).hasMessageContaining("out of date");
+  }
+
+  @Test
+  void aRemovedDocumentKeepsNoProjectionForItsNextVersion() {
+    Upload late = begin(catalog, build(1), "");
+    catalog.removeDocument("doc");
+    ingest(catalog, "doc");
+    assertThatThrownBy(() -> commit(catalog, late)).hasMessageContaining("no projection");
+    assertThat(sourcesInView()).isEmpty();
+  }
+
+  @Test
+  void aRestoredCatalogTrustsNoBuild() {
+    ingest(catalog, build(1));
+    state.markRestored();
+    assertThat(catalog.projections("doc")).noneMatch(ProjectionEntry::hasBuild).hasSize(1);
+  }
+}

@@ -1,0 +1,209 @@
+package io.spinecut.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Projections on real nodes: built, read, outdated, removed and lost. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ClusterProjectionsTest {
+  private static final String TOP_USERS =
+      """
+      for $r in /json/_[n mod 2 = 0] group by $u := $r/user
+      order by count($r) descending return [$u, count($r), sum($r/n)]\
+      """;
+  private static final String USERS = "count(distinct-values(/json/_/user))";
+
+  private TestCluster cluster;
+  private ApiUser admin;
+
+  @BeforeAll
+  void start(@TempDir Path dir) {
+    cluster = new TestCluster(dir);
+    admin = cluster.admin("c1");
+  }
+
+  @AfterAll
+  void stop() {
+    cluster.close();
+  }
+
+  private static String lines(int count, IntFunction<String> line) {
+    return IntStream.range(0, count).mapToObj(line).collect(Collectors.joining("\n"));
+  }
+
+  /** Half of them have one user, whose group is then cut into several chunks. */
+  private static String events(int count) {
+    return lines(
+        count, at -> "{\"user\":\"u%d\",\"n\":%d}".formatted(at % 4 < 2 ? 0 : at % 9_973, at));
+  }
+
+  private long store(String name, String format, String text) {
+    return admin
+        .send("PUT", "/v1/documents/" + name + "?format=" + format, text)
+        .expect(201)
+        .path("version")
+        .asLong();
+  }
+
+  private static String pathOf(String document) {
+    return "/v1/documents/" + document + "/projections";
+  }
+
+  private JsonNode add(String document, String rows, String key) {
+    admin.post(pathOf(document), Map.of("rows", rows, "key", key)).expect(200);
+    return settled(document);
+  }
+
+  private JsonNode only(String document) {
+    return admin.get(pathOf(document)).expect(200).path("projections").path(0);
+  }
+
+  private JsonNode settled(String document) {
+    TestCluster.await(() -> !only(document).path("state").asText().equals("pending"));
+    return only(document);
+  }
+
+  private ApiUser.Reply ask(String options, Map<String, ?> body) {
+    return admin.put(
+        "/v1/queries/" + UUID.randomUUID() + "?reuse=false&wait=60000" + options, body);
+  }
+
+  /** Returns the projections that the query read, having checked it against the source. */
+  private List<String> readBy(String document, String query) {
+    return readBy(Map.of("document", document, "query", query));
+  }
+
+  private List<String> readBy(Map<String, ?> body) {
+    JsonNode usual = ask("", body).expect(200);
+    JsonNode plain = ask("&projections=false", body).expect(200);
+    assertThat(plain.at("/stats/projections")).isEmpty();
+    assertThat(usual.path("answer")).isEqualTo(plain.path("answer"));
+    List<String> read = new ArrayList<>();
+    usual.at("/stats/projections").forEach(it -> read.add(it.asText()));
+    return read;
+  }
+
+  @Test
+  void groupsAndDistinctCountsAreReadFromAProjectionOfSeveralChunks() {
+    store("events", "jsonl", events(200_000));
+    JsonNode projection = add("events", "/json/_", "user");
+    String id = projection.path("id").asText();
+    assertThat(projection.path("state").asText()).isEqualTo("ready");
+    assertThat(projection.path("rowCount").asLong()).isEqualTo(200_000);
+
+    assertThat(readBy("events", TOP_USERS)).containsExactly(id);
+    assertThat(readBy("events", USERS)).containsExactly(id);
+    assertThat(readBy("events", "count(distinct-values(/json/_/n))")).isEmpty();
+    JsonNode counted = ask("", Map.of("document", "events", "query", USERS)).expect(200);
+    assertThat(counted.at("/stats/timeline/0/tasks").asInt()).isGreaterThan(1);
+    assertThat(admin.post("/v1/explain", Map.of("document", "events", "query", USERS)).body())
+        .contains("from the projection " + id);
+    TestCluster.await(() -> only("events").path("uses").asLong() == 3);
+
+    admin.delete(pathOf("events") + "/" + id).expect(200);
+    assertThat(readBy("events", USERS)).isEmpty();
+    assertThat(admin.delete(pathOf("events") + "/" + id).refusal(404))
+        .isEqualTo("NO_SUCH_PROJECTION");
+  }
+
+  @Test
+  void soAreThoseOfAChainInXml() {
+    int depth = 50_000;
+    String opens = lines(depth, at -> "<post by='a%d'><n>%d</n>".formatted(at % 777, at));
+    store("chain", "xml", "<f xmlns='urn:f'>" + opens + "</post>".repeat(depth) + "</f>");
+    String id = add("chain", "//post", "@by").path("id").asText();
+    assertThat(readBy("chain", "for $p in //post group by $a := $p/@by return [$a, max($p/n)]"))
+        .containsExactly(id);
+    assertThat(
+            readBy("chain", "for $p in //post[post] group by $a := $p/@by return [$a, count($p)]"))
+        .isEmpty();
+  }
+
+  @Test
+  void eachVersionGetsItsOwnBuildAndNoOtherReadsThat() {
+    long first = store("changing", "jsonl", events(100));
+    String id = add("changing", "/json/_", "user").path("id").asText();
+    long second = store("changing", "jsonl", events(300));
+    var _ = readBy("changing", TOP_USERS);
+    assertThat(settled("changing").path("version").asLong()).isEqualTo(second);
+    assertThat(readBy("changing", TOP_USERS)).containsExactly(id);
+    assertThat(readBy(Map.of("document", "changing", "query", USERS, "version", first))).isEmpty();
+  }
+
+  @Test
+  void anErrorNamesTheNodeOfTheSource() {
+    store("odd", "jsonl", "{\"user\":\"b\",\"n\":\"x\"}\n{\"user\":\"a\",\"n\":\"y\"}");
+    assertThat(add("odd", "/json/_", "user").path("state").asText()).isEqualTo("ready");
+    var body = Map.of("document", "odd", "query", TOP_USERS);
+    assertThat(ask("", body).body())
+        .contains("'x'")
+        .isEqualTo(ask("&projections=false", body).body());
+  }
+
+  @Test
+  void whatCannotBeBuiltSaysWhy() {
+    store("mixed", "jsonl", "{\"user\":1}\n{\"user\":\"a\"}");
+    assertThat(admin.post(pathOf("mixed"), Map.of("rows", "_[a]", "key", "user")).refusal(400))
+        .isEqualTo("BAD_PROJECTION");
+    JsonNode failed = add("mixed", "/json/_", "user");
+    assertThat(failed.path("state").asText()).isEqualTo("failed");
+    assertThat(failed.path("failure").asText()).contains("several types");
+    store("mixed", "jsonl", events(10));
+    assertThat(settled("mixed").path("state").asText()).isEqualTo("ready");
+  }
+
+  @Test
+  void itIsInNoListAndItsFilesGoWithItsDocument() {
+    store("hidden", "jsonl", events(100));
+    Set<Path> files = filesOfBuild("hidden");
+    assertThat(admin.get("/v1/documents").body()).contains("hidden").doesNotContain("~");
+    String names = "collection('*hidden*') ! document-uri(.)";
+    assertThat(ask("", Map.of("document", "hidden", "query", names)).body()).doesNotContain("~");
+    admin.delete("/v1/documents/hidden").expect(200);
+    TestCluster.await(() -> files.stream().noneMatch(Files::exists));
+    store("hidden", "jsonl", events(100));
+    assertThat(only("hidden").isMissingNode()).isTrue();
+  }
+
+  @Test
+  void theSourceAnswersIfEveryCopyIsLost() {
+    store("lost", "jsonl", events(1_000));
+    filesOfBuild("lost").forEach(ClusterProjectionsTest::delete);
+    assertThat(readBy("lost", TOP_USERS)).isEmpty();
+  }
+
+  private Set<Path> filesOfBuild(String document) {
+    Set<Path> before = Set.copyOf(cluster.heldFiles());
+    assertThat(add(document, "/json/_", "user").path("state").asText()).isEqualTo("ready");
+    Set<Path> added =
+        cluster.heldFiles().stream().filter(it -> !before.contains(it)).collect(Collectors.toSet());
+    assertThat(added).isNotEmpty();
+    return added;
+  }
+
+  private static void delete(Path file) {
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
