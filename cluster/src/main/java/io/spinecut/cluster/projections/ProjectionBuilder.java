@@ -73,7 +73,7 @@ public final class ProjectionBuilder {
     restingUntil.values().removeIf(until -> until - now < 0);
     view.projections().stream()
         .filter(it -> isDue(it) && !restingUntil.containsKey(keyOf(it)))
-        .min(Comparator.comparing(it -> it.hasBuild() ? it.getBuild().getCommittedAt() : 0L))
+        .min(Comparator.comparingLong(it -> it.hasBuild() ? it.getBuild().getCommittedAt() : 0L))
         .filter(_ -> hasLease())
         .ifPresent(due -> build = Thread.ofVirtual().name("projection").start(() -> build(due)));
   }

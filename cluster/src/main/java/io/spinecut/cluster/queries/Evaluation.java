@@ -185,7 +185,7 @@ final class Evaluation {
     Work work =
         executors.stream()
             .map(Work::of)
-            .max(Comparator.comparing(Work::taskNanos))
+            .max(Comparator.comparingLong(Work::taskNanos))
             .orElse(Work.NONE);
     return outcome.state() == Future.State.SUCCESS && !outcome.resultNow().hasFailure()
         ? work

@@ -177,7 +177,7 @@ class ClusterProjectionsTest {
     assertThat(admin.get("/v1/documents").body()).contains("hidden").doesNotContain("~");
     String names = "collection('*hidden*') ! document-uri(.)";
     assertThat(ask("", Map.of("document", "hidden", "query", names)).body()).doesNotContain("~");
-    admin.delete("/v1/documents/hidden").expect(200);
+    admin.remove("/v1/documents/hidden").expect(200);
     TestCluster.await(() -> files.stream().noneMatch(Files::exists));
     store("hidden", "jsonl", events(100));
     assertThat(only("hidden").isMissingNode()).isTrue();

@@ -22,7 +22,7 @@ final class Paths {
     }
     List<Expr> steps = new ArrayList<>(steps(path.left()));
     steps.add(path.right());
-    return steps;
+    return List.copyOf(steps);
   }
 
   static Expr joined(List<Expr> steps) {

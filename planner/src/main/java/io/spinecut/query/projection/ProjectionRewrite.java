@@ -26,7 +26,7 @@ public final class ProjectionRewrite {
   private static final String ROWS = "projected rows";
 
   private final Projection projection;
-  private final Map<Expr, Expr> replacements = new IdentityHashMap<>();
+  private final IdentityHashMap<Expr, Expr> replacements = new IdentityHashMap<>();
 
   private ProjectionRewrite(Projection projection) {
     this.projection = projection;

@@ -53,7 +53,7 @@ final class ColumnChoice {
     candidates.sort(
         Comparator.comparing((Candidate it) -> !namesInKey.contains(it.name))
             .thenComparing(it -> it.bytes > MOST_MEAN_BYTES * it.count)
-            .thenComparing(it -> -it.count));
+            .thenComparingLong(it -> -it.count));
     List<Column> columns = new ArrayList<>();
     for (Candidate candidate : candidates) {
       if (left > 0 && column(parents, candidate, level) instanceof Column column) {
