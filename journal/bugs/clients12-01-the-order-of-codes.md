@@ -15,6 +15,6 @@
 **Left.** One node's or group's distinct codes come in text order unless they are sorted. Versions that `--into` renames to `$v` are plain strings, since the stored answer doesn't know where a column came from. A fix for each is left to try.
 
 A model testing the queries found three more. Versions that a wildcard reached sorted as amounts (queries12/04), so such an order now refuses a code such as `3.10`.
-Two are open, with a fix left to try and a test that is expected to fail: timestamps go by their parts beside one cell that is no time (queries12/05), and `1,000` and `True` are keys of their own (queries12/09).
+The other two, queries12/05 and 09, [went with the codes](growth-05-a-table-and-its-export.md), as did the fixes and tests here.
 
 **Tests.** `CodeOrderTest` and `ClusterDerivationTest.versionsKeepTheirOrderUnderAnotherNameOfVersions`. One case of `TablesTest` had expected the text order, and now expects the other.

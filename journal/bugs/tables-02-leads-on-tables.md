@@ -23,7 +23,9 @@ Going by chunk doesn't survive compaction. It needs a mark on each cell, and so 
 **An attempt that was undone (queries11/01, queries11/02).** Any column with both `3.9` and `3.10`, and nothing that only amounts have, was taken for a numbering. A model testing the queries showed that prices then compared by parts, so 12.25 was above 12.3, and that the verdict depended on how the rows were split into files.
 Signs that merge across files mended the second. But the prices `3.5` and `3.10` have the very cells of two releases, so any such guess answers one of them wrongly, and an append could change the type of stored cells.
 
-**Open.** Under any other name, `3.1` and `3.10` are one number, and no fix is possible, as that shows. A `version` with neither text nor a last zero, such as `3.9` and `3.11`, is still amounts.
+**Since then** [codes have been deleted](../no-codes.md), with the tests of them below.
+
+**Open at the time.** Under any other name, `3.1` and `3.10` are one number, and no fix is possible, as that shows. A `version` with neither text nor a last zero, such as `3.9` and `3.11`, is still amounts.
 Sorting a node's or a group's distinct codes had [a bug of its own](versions-01-distinct-codes-sorted-as-text.md).
 
 Both follow the data model, which makes `3.10` a code only "in a CSV column that also holds text". A column of nothing but numbers has amounts.

@@ -4,8 +4,8 @@ import io.spinecut.formats.json.JsonWriter;
 import io.spinecut.formats.source.Output;
 import io.spinecut.formats.xml.XmlWriter;
 import io.spinecut.tree.Chunk;
-import io.spinecut.tree.Codes;
 import io.spinecut.tree.DocumentVisitor;
+import io.spinecut.tree.UnquotedStrings;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.format.v3.DocumentWalk;
 import io.spinecut.tree.spine.Manifest;
@@ -45,7 +45,7 @@ public final class Exporter {
         output ->
             format == Format.XML
                 ? new XmlWriter(output)
-                : new JsonWriter(output, format == Format.JSONL, codes(manifest)));
+                : new JsonWriter(output, format == Format.JSONL, unquoted(manifest)));
   }
 
   /**
@@ -61,7 +61,8 @@ public final class Exporter {
       OutputStream out)
       throws IOException {
     boolean xml = Format.parse(manifest.format()) == Format.XML;
-    write(manifest, chunks, out, output -> new SubtreeFilter(roots, output, xml, codes(manifest)));
+    write(
+        manifest, chunks, out, output -> new SubtreeFilter(roots, output, xml, unquoted(manifest)));
   }
 
   /** Writes the root element of an XML document without its children, and flushes. */
@@ -70,8 +71,8 @@ public final class Exporter {
     write(manifest, chunks, out, output -> new RootFilter(new XmlWriter(output)));
   }
 
-  private static Codes codes(Manifest manifest) {
-    return Codes.storedAsNumbers(manifest.profile());
+  private static UnquotedStrings unquoted(Manifest manifest) {
+    return UnquotedStrings.in(manifest.profile());
   }
 
   private static void write(

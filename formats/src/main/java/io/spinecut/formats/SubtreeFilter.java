@@ -4,11 +4,11 @@ import io.spinecut.formats.json.JsonWriter;
 import io.spinecut.formats.source.Output;
 import io.spinecut.formats.xml.NamespaceScope;
 import io.spinecut.formats.xml.XmlWriter;
-import io.spinecut.tree.Codes;
 import io.spinecut.tree.DocumentVisitor;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.UnquotedStrings;
 import java.util.PrimitiveIterator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ final class SubtreeFilter implements DocumentVisitor {
   private final PrimitiveIterator.OfLong roots;
   private final Output out;
   private final boolean xml;
-  private final Codes codes;
+  private final UnquotedStrings unquoted;
   private final NamespaceScope scope = new NamespaceScope();
 
   /** Null between subtrees. */
@@ -31,8 +31,8 @@ final class SubtreeFilter implements DocumentVisitor {
   private long rootDepth;
   private boolean owesNamespaces;
 
-  SubtreeFilter(PrimitiveIterator.OfLong roots, Output out, boolean xml, Codes codes) {
-    this.codes = codes;
+  SubtreeFilter(PrimitiveIterator.OfLong roots, Output out, boolean xml, UnquotedStrings unquoted) {
+    this.unquoted = unquoted;
     this.roots = roots;
     this.out = out;
     this.xml = xml;
@@ -60,7 +60,7 @@ final class SubtreeFilter implements DocumentVisitor {
     declareNamespaces();
     depth++;
     if (position++ == wanted) {
-      writer = xml ? new XmlWriter(out) : new JsonWriter(out, false, codes);
+      writer = xml ? new XmlWriter(out) : new JsonWriter(out, false, unquoted);
       rootDepth = depth;
       owesNamespaces = true;
     }

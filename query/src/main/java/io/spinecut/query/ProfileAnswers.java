@@ -1,12 +1,12 @@
 package io.spinecut.query;
 
-import io.spinecut.tree.Codes;
 import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.StringForms;
+import io.spinecut.tree.UnquotedStrings;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
 import java.util.BitSet;
@@ -84,19 +84,11 @@ final class ProfileAnswers implements Profile {
   }
 
   @Override
-  public boolean isNumbering(String name) {
-    return (Boolean)
+  public UnquotedStrings unquoted(LabelTest test) {
+    return (UnquotedStrings)
         known.computeIfAbsent(
-            List.of("numbering", name),
-            _ -> answerer.apply((it, out) -> out.writeBoolean(it.isNumbering(name))).readBoolean());
-  }
-
-  @Override
-  public Codes codes(LabelTest test) {
-    return (Codes)
-        known.computeIfAbsent(
-            List.of("codes", test),
-            _ -> Codes.from(answerer.apply((it, out) -> it.codes(test).write(out))));
+            List.of("unquoted", test),
+            _ -> UnquotedStrings.from(answerer.apply((it, out) -> it.unquoted(test).write(out))));
   }
 
   @Override

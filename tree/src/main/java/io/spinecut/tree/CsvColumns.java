@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 /**
  * The columns whose cells came without a type, and what each holds. A cell is stored as what it
  * spells, since a later file or append may be the first to show that its column holds {@link
- * Codes}.
+ * UnquotedStrings}.
  */
 public record CsvColumns(Map<String, Content> byName) {
   public static final CsvColumns NONE = new CsvColumns(Map.of());
@@ -97,40 +97,6 @@ public record CsvColumns(Map<String, Content> byName) {
         .collect(Collectors.toSet());
   }
 
-  /**
-   * Those of a document that a query made of these. It may have renamed amounts with a remark among
-   * them, so every name that has both numerals and words goes on being ordered as they were.
-   *
-   * @param strings the names under which its sources have strings from a format that has types
-   * @param namesVersions tells the names under which renamed versions keep their order
-   */
-  public CsvColumns handedOn(
-      Profile made, Description names, Set<String> strings, Predicate<String> namesVersions) {
-    Optional<Content> versions =
-        byName.values().stream().filter(it -> it.hasText && it.isNumbering).reduce(Content::or);
-    Content amounts = new Content(true, true);
-    Map<String, Content> all = new HashMap<>(byName);
-    boolean hasAmounts = byName.containsValue(amounts);
-    for (Description.Name name :
-        hasAmounts || versions.isPresent() ? names.names() : List.<Description.Name>of()) {
-      if (name.kind() != NodeKind.ELEMENT || strings.contains(name.name())) {
-        continue;
-      }
-      StringForms forms = made.stringForms(LabelTest.named(NodeKind.ELEMENT, name.name()));
-      if (versions.isPresent()
-          && namesVersions.test(name.name())
-          && name.types().contains(JsonType.STRING)
-          && !forms.mayHave(StringKind.TIMESTAMP)) {
-        all.putIfAbsent(name.name(), versions.get());
-      } else if (hasAmounts
-          && forms.mayHave(StringKind.NUMERAL)
-          && forms.mayHave(StringKind.OTHER)) {
-        all.putIfAbsent(name.name(), amounts);
-      }
-    }
-    return new CsvColumns(all);
-  }
-
   /** Those whose content passes a test. */
   public CsvColumns only(Predicate<Content> test) {
     Map<String, Content> kept = new HashMap<>(byName);
@@ -138,24 +104,17 @@ public record CsvColumns(Map<String, Content> byName) {
     return new CsvColumns(kept);
   }
 
-  /** The names of the columns of codes that have a stored label which passes the test. */
-  public List<String> codes(LabelTest test) {
+  /** The names of the {@link UnquotedStrings} whose stored labels pass a test. */
+  public List<String> unquoted(LabelTest test) {
     Collection<String> names = test.name() == null ? byName.keySet() : List.of(test.name());
     return names.stream()
         .filter(name ->
-            byName.get(name) instanceof Content content
-                && content.hasText
-                && (passes(test, name, JsonType.STRING)
-                    || (content.hasNumbers && passes(test, name, JsonType.NUMBER))))
+            isUnquoted(name) && test.matches(new Label(NodeKind.ELEMENT, name, JsonType.NUMBER)))
         .toList();
   }
 
-  public boolean isNumbering(String name) {
-    return byName.get(name) instanceof Content content && content.isNumbering && content.hasText;
-  }
-
-  private static boolean passes(LabelTest test, String name, JsonType type) {
-    return test.matches(new Label(NodeKind.ELEMENT, name, type));
+  public boolean isUnquoted(String name) {
+    return byName.get(name) instanceof Content content && content.hasText && content.hasNumbers;
   }
 
   /**

@@ -156,25 +156,20 @@ public final class DocumentSet implements Layout {
     }
 
     @Override
-    public boolean isNumbering(String name) {
-      return some.stream().anyMatch(it -> it.profile.isNumbering(name));
-    }
-
-    @Override
-    public Codes codes(LabelTest test) {
+    public UnquotedStrings unquoted(LabelTest test) {
       Map<List<String>, List<Integer>> byNames = new LinkedHashMap<>();
       for (Member member : some) {
         List<String> names =
-            member.profile.codes(test).groups().stream()
+            member.profile.unquoted(test).groups().stream()
                 .flatMap(it -> it.names().stream())
                 .toList();
         if (member.profile.mayOccur(test)) {
           byNames.computeIfAbsent(names, _ -> new ArrayList<>()).add(member.index);
         }
       }
-      return new Codes(
+      return new UnquotedStrings(
           byNames.entrySet().stream()
-              .map(it -> new Codes.Group(it.getValue(), it.getKey()))
+              .map(it -> new UnquotedStrings.Group(it.getValue(), it.getKey()))
               .toList());
     }
 

@@ -36,14 +36,9 @@ public interface Profile {
     return StringForms.ANY;
   }
 
-  /** The columns of codes that have a stored label which passes. This answer is exact. */
-  default Codes codes(LabelTest test) {
-    return Codes.NONE;
-  }
-
-  /** Whether a column of this name holds codes among which 3.10 follows 3.9. */
-  default boolean isNumbering(String name) {
-    return false;
+  /** Those that have a stored label which passes. This answer is exact. */
+  default UnquotedStrings unquoted(LabelTest test) {
+    return UnquotedStrings.NONE;
   }
 
   /** For a {@link DocumentSet}, its versions. */

@@ -19,6 +19,7 @@ import io.spinecut.cluster.rpc.RpcErrors;
 import io.spinecut.cluster.storage.Chore;
 import io.spinecut.cluster.storage.Concurrency;
 import io.spinecut.formats.source.SourceDigest;
+import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.memory.Heap;
 import java.security.MessageDigest;
@@ -280,14 +281,14 @@ public final class Derivations implements AutoCloseable {
     StoredSource.Runner runner =
         (read, query, page) ->
             queries.answerUnrecorded(request.user(), read, query, page, job.assembly::isStopped);
-    Assembly.SourceColumns columns = job.assembly.columnsOf(versions.all());
+    CsvColumns durations = job.assembly.durationsOf(versions.all());
     Derivation.Outcome outcome;
     try (var source = new StoredSource(versions, uploads.exports(), job.crew, runner)) {
       outcome = request.derivation().draft(source, job.crew);
     }
     job.crew.begin("sealing", 0);
     job.assembly.commit(
-        outcome.origin().setSourceVersion(versions.own().getNumber()).build(), columns);
+        outcome.origin().setSourceVersion(versions.own().getNumber()).build(), durations);
     return outcome.hints();
   }
 

@@ -41,7 +41,10 @@ public final class Nest implements Derivation {
     this.rows = rows;
     this.id = id;
     this.parent = parent;
-    this.query = listing("");
+    this.query =
+        Query.parse(
+            "for $row in (%s)\nreturn [$row/(%s),\n$row/(%s),\nserialize($row)]"
+                .formatted(rows, id, parent));
     this.children = children;
     String key = children.orElse(DEFAULT_CHILDREN);
     if (key.isEmpty() || key.length() > LONGEST_KEY || !UTF_8.newEncoder().canEncode(key)) {
@@ -51,12 +54,6 @@ public final class Nest implements Derivation {
   }
 
   /** {@code step} is applied to each id. */
-  private Query listing(String step) {
-    return Query.parse(
-        "for $row in (%s)\nreturn [$row/(%s)%s,\n$row/(%s)%s,\nserialize($row)]"
-            .formatted(rows, id, step, parent, step));
-  }
-
   @Override
   public List<Object> identity() {
     return List.of("nest", query.text(), children.orElse(DEFAULT_CHILDREN));
@@ -91,10 +88,7 @@ public final class Nest implements Derivation {
     if (!source.isXml()) {
       requireFreeKey(source);
     }
-    if (pairAsWritten(source, table.columns())) {
-      Query written = Subtrees.declaring(listing(" ! string()"), root.rows());
-      table = Objects.requireNonNull(read(source, written).table());
-    }
+    requirePlainIds(source, table.columns());
     try (var nesting =
         new Nesting(
             crew,
@@ -123,20 +117,14 @@ public final class Nest implements Derivation {
     }
   }
 
-  /**
-   * Whether ids are strings on one side, and on the other numbers of which one is written as such a
-   * string, but not in its shortest form. So it is where only one column of CSV holds codes.
-   */
-  private boolean pairAsWritten(Source source, List<Column> columns) {
+  /** Refuses a text such as 1.0 on one side, if the other has that number. */
+  private void requirePlainIds(Source source, List<Column> columns) {
     var types = EnumSet.of(columns.get(0).type(), columns.get(1).type());
     if (!types.remove(Column.Type.STRING) || types.isEmpty() || types.contains(Column.Type.EMPTY)) {
-      return false;
+      return;
     }
     String odd =
         "(for $row in (%s) return $row/(%s) ! string()[matches(., '^-?[0-9]+([.][0-9]*0|[.0-9]*[eE][+-]?[0-9]+)$')])";
-    if (holds(source, Query.parse(odd.formatted(rows, id) + " = " + odd.formatted(rows, parent)))) {
-      return true;
-    }
     boolean idIsText = columns.getFirst().type() == Column.Type.STRING;
     String byValue =
         "%s ! number() = (for $row in (%s) return $row/(%s) ! number())"
@@ -146,7 +134,6 @@ public final class Nest implements Derivation {
           "BAD_ROWS",
           "a text such as '1.0' may or may not mean the id 1: give number(…) or string(…) for both --id and --parent");
     }
-    return false;
   }
 
   private static boolean holds(Source source, Query test) {

@@ -15,20 +15,20 @@ import io.spinecut.formats.Format;
 import io.spinecut.formats.Passage;
 import io.spinecut.formats.SliceChain;
 import io.spinecut.formats.SliceReport;
-import io.spinecut.formats.input.ColumnNames;
 import io.spinecut.formats.input.SkippedLines;
 import io.spinecut.tree.CsvColumns;
-import io.spinecut.tree.JsonType;
+import io.spinecut.tree.LabelTest;
+import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.spine.Manifest;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -224,50 +224,31 @@ public final class Assembly {
     }
   }
 
-  /** What {@link CsvColumns#handedOn} needs of a derivation's sources. */
-  public record SourceColumns(CsvColumns csv, Set<String> strings) {}
-
-  /**
-   * What some versions know of their columns of CSV, less those of numbers that another has with
-   * types.
-   */
-  public SourceColumns columnsOf(List<Version> sources) {
-    CsvColumns all =
-        sources.stream()
-            .map(it -> manifests.load(it).csvColumns())
-            .reduce(CsvColumns.NONE, CsvColumns::plus);
-    CsvColumns untyped = all;
-    Set<String> strings = new HashSet<>();
-    for (Version source : all.isEmpty() ? List.<Version>of() : sources) {
-      Manifest manifest = manifests.load(source);
-      var stored = new StoredChunks(services, source, manifest);
-      var surveys = new Surveys(services, upload, stored::file, stored::folders, () -> {});
-      // Those with text are kept in any case.
-      Set<String> names = untyped.only(it -> !it.hasText()).byName().keySet();
-      untyped = untyped.without(surveys.typedNames(names, manifest, 0));
-      strings.addAll(manifest.csvColumns().otherNames(manifest.description(), JsonType.STRING));
-    }
-    return new SourceColumns(untyped.plus(all.only(CsvColumns.Content::hasText)), strings);
-  }
-
   /**
    * Makes the version from the drafts.
    *
-   * @param columns those of its sources, whose codes it has as strings, but orders as they did
+   * @param durations what {@link #durationsOf} gave for its sources
    */
-  public void commit(Origin origin, SourceColumns columns) {
+  public void commit(Origin origin, CsvColumns durations) {
     requireWanted();
     var finisher = new Finisher(services, manifests, upload, chain, slices, origin);
-    Manifest sealed = finisher.sealAll();
-    CsvColumns handed =
-        columns.csv.handedOn(
-            sealed.profile(), sealed.description(), columns.strings, ColumnNames::isOfVersions);
-    // Codes were written as strings, so a number under their name has come with a type.
-    Set<String> names = handed.only(it -> it.hasText() || it.hasSeconds()).byName().keySet();
-    var surveys =
-        new Surveys(services, upload, finisher::fileOf, finisher::copiesOf, finisher::heartbeat);
-    Manifest manifest = sealed.with(handed.without(surveys.typedNames(names, sealed, 0)));
-    var _ = finisher.commit(manifest, SkippedLines.NONE, Optional.empty());
+    var _ =
+        finisher.commit(finisher.sealAll().with(durations), SkippedLines.NONE, Optional.empty());
+  }
+
+  /** The columns that are known to hold seconds in each of some versions that has their name. */
+  public CsvColumns durationsOf(List<Version> sources) {
+    List<Manifest> all = sources.stream().map(manifests::load).toList();
+    Map<String, CsvColumns.Content> durations = new HashMap<>();
+    all.forEach(it -> durations.putAll(it.csvColumns().byName()));
+    durations.keySet().removeIf(name -> !all.stream().allMatch(it -> hasOnlySeconds(it, name)));
+    return new CsvColumns(durations);
+  }
+
+  private static boolean hasOnlySeconds(Manifest source, String name) {
+    return source.csvColumns().byName().get(name) instanceof CsvColumns.Content content
+        ? content.equals(CsvColumns.Content.SECONDS)
+        : !source.profile().mayOccur(LabelTest.named(NodeKind.ELEMENT, name));
   }
 
   /**

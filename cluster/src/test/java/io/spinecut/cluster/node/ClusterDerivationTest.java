@@ -152,7 +152,7 @@ class ClusterDerivationTest {
   }
 
   @Test
-  void codesStayCodesBesideNamesThatAreNotListed() {
+  void stringsStayStringsBesideNamesThatAreNotListed() {
     String question = "q".repeat(200);
     csv("survey", question + "\n5\n");
     admin
@@ -164,7 +164,7 @@ class ClusterDerivationTest {
     csv("fees", question + "," + fee + "\n1,1000\n2,7\n3,waived\n");
     into("fees", "copy", "/json/_").expect(201);
     into("copy", "sorted", "sort(//%s) ! string()".formatted(fee)).expect(201);
-    assertThat(content("sorted")).isEqualTo("\"7\"\n\"1000\"\n\"waived\"");
+    assertThat(content("sorted")).isEqualTo("\"1000\"\n\"7\"\n\"waived\"");
   }
 
   @Test
@@ -174,12 +174,11 @@ class ClusterDerivationTest {
     admin.send("POST", "/v1/documents/typed/append?format=csv", key + "\nx\n2\n").expect(201);
     assertThat(content("typed")).contains(":1}");
 
-    csv("coded", key + "\nx\n2\n");
+    csv("mixed", key + "\nx\n2\n");
     String row = "{\"%s\":1}".formatted(key);
-    admin.send("POST", "/v1/documents/coded/append?format=jsonl", row).expect(400);
 
     lines("number", row);
-    into("coded", "both", "(/json/_, doc('number')/json/_)").expect(201);
+    into("mixed", "both", "(/json/_, doc('number')/json/_)").expect(201);
     assertThat(content("both")).contains(":1}", ":\"2\"}");
   }
 
@@ -215,14 +214,20 @@ class ClusterDerivationTest {
   }
 
   @Test
-  void versionsKeepTheirOrderUnderAnotherNameOfVersions() {
+  void aStoredAnswerOrdersVersionsOnlyByTheirKeys() {
     csv("hosts", "version\n1.9.0\n1.10.0\n1.2.3\n");
     into(
             "hosts",
             "counts",
             "for $r in /json/_ group by $py_version := $r/version return [$py_version, count($r)]")
         .expect(201);
-    into("counts", "latest", "sort(//py_version)[last()] ! string()").expect(201);
+    assertThat(into("counts", "latest", "sort(//py_version)").refusal(400))
+        .isEqualTo("MISLEADING_STRING");
+    into(
+            "counts",
+            "latest",
+            "(for $v in //py_version order by natural-key($v) return string($v))[last()]")
+        .expect(201);
     assertThat(content("latest")).isEqualTo("\"1.10.0\"");
   }
 
@@ -241,7 +246,7 @@ class ClusterDerivationTest {
   }
 
   @Test
-  void theStringsOfJsonDoNotBecomeCodes() {
+  void aTableThatIsReadDoesNotChangeTheOrderOfOtherStrings() {
     csv("zips", "zip\n02134\n10001\n");
     lines("hashes", "{\"h\":\"72\"}{\"h\":\"0a\"}");
     into("hashes", "copy", "/json/_[exists(doc('zips')//zip)]").expect(201);

@@ -19,7 +19,6 @@ public final class ColumnNames {
               + "|(countr|count|cit|categor|compan|industr|entit)(y|ies)");
   private static final Pattern NUMBERING =
       Pattern.compile("(?i)(version|release|revision|section|chapter|clause)s?|ver");
-  private static final Pattern VERSIONS = Pattern.compile("(?i)versions?|ver");
 
   private ColumnNames() {}
 
@@ -31,18 +30,9 @@ public final class ColumnNames {
 
   /** Whether it names a numbering in which 3.10 follows 3.9. */
   static boolean isOfNumbering(String name) {
-    return endsIn(NUMBERING, name);
-  }
-
-  /** The same for a word that never names an amount, as {@code section} and {@code release} may. */
-  public static boolean isOfVersions(String name) {
-    return endsIn(VERSIONS, name);
-  }
-
-  private static boolean endsIn(Pattern word, String name) {
     List<String> words =
         BETWEEN_WORDS.splitAsStream(name).filter(it -> !it.matches("(?i)no|nr|number|id")).toList();
-    return !words.isEmpty() && word.matcher(words.getLast()).matches();
+    return !words.isEmpty() && NUMBERING.matcher(words.getLast()).matches();
   }
 
   /** Without the spaces of any kind, and the invisible marks, at its ends. */

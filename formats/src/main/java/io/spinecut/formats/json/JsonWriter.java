@@ -1,12 +1,12 @@
 package io.spinecut.formats.json;
 
 import io.spinecut.formats.source.Output;
-import io.spinecut.tree.Codes;
 import io.spinecut.tree.DocumentVisitor;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.UnquotedStrings;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -35,7 +35,7 @@ public final class JsonWriter implements DocumentVisitor {
 
   private final Output out;
   private final boolean lines;
-  private final Codes codes;
+  private final UnquotedStrings unquoted;
 
   /** The depths, in pages, at which the open value is a member whose key is {@code _}. */
   private final Map<Long, BitSet> oddMembers = new HashMap<>();
@@ -46,12 +46,12 @@ public final class JsonWriter implements DocumentVisitor {
   private boolean wroteLine;
 
   public JsonWriter(Output out, boolean lines) {
-    this(out, lines, Codes.NONE);
+    this(out, lines, UnquotedStrings.NONE);
   }
 
   /** For the stored nodes of one document. */
-  public JsonWriter(Output out, boolean lines, Codes codes) {
-    this.codes = codes;
+  public JsonWriter(Output out, boolean lines, UnquotedStrings unquoted) {
+    this.unquoted = unquoted;
     this.out = out;
     this.lines = lines;
   }
@@ -77,7 +77,7 @@ public final class JsonWriter implements DocumentVisitor {
         oddMembers.computeIfAbsent(depth / PAGE_LEVELS, _ -> new BitSet()).set(levelInPage());
       }
     }
-    switch (codes.read(label).type()) {
+    switch (unquoted.read(label).type()) {
       case OBJECT -> out.write('{');
       case ARRAY -> out.write('[');
       case STRING -> out.write('"');
@@ -106,7 +106,7 @@ public final class JsonWriter implements DocumentVisitor {
     if (label.kind() != NodeKind.ELEMENT || (lines && depth == 1)) {
       return;
     }
-    switch (codes.read(label).type()) {
+    switch (unquoted.read(label).type()) {
       case OBJECT -> out.write('}');
       case ARRAY -> out.write(']');
       case STRING -> out.write('"');

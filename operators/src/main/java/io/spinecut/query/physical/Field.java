@@ -5,8 +5,8 @@ import io.spinecut.query.column.Numbers;
 import io.spinecut.query.column.Texts;
 import io.spinecut.query.model.Answer;
 import io.spinecut.results.rows.CellKind;
-import io.spinecut.tree.Codes;
 import io.spinecut.tree.Label;
+import io.spinecut.tree.UnquotedStrings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -52,7 +52,7 @@ public record Field(List<Case> cases) {
    * @param whole which of the node's values aren't cut short
    * @param narrowed gives a column that is good only on some rows, and may cost far less
    * @param member if the node is an attribute or the text of the row's element, its label
-   * @param codes the columns whose numbers show as strings
+   * @param unquoted the columns whose numbers show as strings
    */
   public record NodeCase(
       Operator<long[]> when,
@@ -60,7 +60,7 @@ public record Field(List<Case> cases) {
       Whole whole,
       Function<Operator<long[]>, Operator<Texts>> narrowed,
       @Nullable Label member,
-      Codes codes)
+      UnquotedStrings unquoted)
       implements Case {
     public static final int TEXT_CODE_POINTS = 200;
 
@@ -108,7 +108,7 @@ public record Field(List<Case> cases) {
                           it.whole,
                           it.narrowed,
                           it.member,
-                          it.codes);
+                          it.unquoted);
                   case ReferenceCase it ->
                       new ReferenceCase(it.when, it.narrowed.apply(rows), it.narrowed);
                   default -> each;

@@ -13,12 +13,13 @@ import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Labels;
 import io.spinecut.query.logical.Program;
-import io.spinecut.query.lower.value.CodeColumns;
+import io.spinecut.query.lower.value.UnquotedCells;
 import io.spinecut.results.rows.Column;
 import io.spinecut.results.rows.ColumnSurvey;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.Profile;
+import io.spinecut.tree.UnquotedStrings;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -241,10 +242,15 @@ public final class ColumnTypes {
             JSON)
         .forEach((stored, shown) -> {
           if (profile.mayHaveType(test, stored)) {
-            boolean isCode = shown != JSON && CodeColumns.cover(items.nodes(), profile);
-            types.add(isCode ? STRING : shown);
+            types.add(shown);
           }
         });
+    if (UnquotedCells.cover(items.nodes(), profile)) {
+      types.removeIf(type -> (type == INTEGER || type == BOOLEAN) && !items.types().contains(type));
+    }
+    if (!UnquotedStrings.among(profile, test).isEmpty()) {
+      types.add(STRING);
+    }
     return new ItemKinds(Labels.NONE, types, Math.max(items.places(), profile.places(test)));
   }
 

@@ -9,7 +9,6 @@ import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.Route;
 import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atom.Numeric;
-import io.spinecut.query.lower.value.CodeColumns;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.DistinctValues;
 import io.spinecut.query.lower.value.Equijoin;
@@ -621,8 +620,7 @@ final class Flwors {
         typed.put(
             name, Keys.toGroupBy(tuples, Singles.singleOfEachType(tuples, tuples.variable(name)))));
     List<Atom> keys = new ArrayList<>(owned == null ? List.of() : owned.keys());
-    int ofOwners = keys.size();
-    int first = ofOwners;
+    int first = keys.size();
     typed.values().forEach(keys::addAll);
     if (!bound.containsAll(names)) {
       throw Refusal.unsupported("'group by' takes variables of its own FLWOR: write $key := ...");
@@ -652,7 +650,7 @@ final class Flwors {
                       List.of(),
                       false));
     }
-    order = CodeColumns.orderOf(grouped, groups.keys().subList(ofOwners, keys.size()));
+    order = List.of();
     return grouped;
   }
 

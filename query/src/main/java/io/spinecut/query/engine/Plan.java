@@ -392,6 +392,7 @@ public final class Plan {
       // What is wrong only with many strings together comes last.
       int source =
           output.checks().get(at).code().equals(StringChecks.CODE)
+                  && output.checks().get(at).failing().scope() == Operator.Scope.CONSTANT
               ? Integer.MAX_VALUE
               : GroupSources.sourceOf(graph, graph.id(checks.get(at)));
       for (Shortlist.Entry entry : frame.get(checks.get(at)).entries()) {

@@ -69,6 +69,10 @@ record Comparison(Relation relation) {
       return unequal(container);
     }
     if (left.type() == JsonType.BOOLEAN || right.type() == JsonType.BOOLEAN) {
+      Untyped other = left.type() == JsonType.BOOLEAN ? right : left;
+      if (other.type() == JsonType.STRING && spellsTruth(other.text())) {
+        throw other.fault("TYPE_ERROR", "a string that spells a Boolean");
+      }
       return left.type() == right.type()
           ? ofConverted(left.asBoolean(), right.asBoolean())
           : !left.isBlank()
@@ -87,6 +91,10 @@ record Comparison(Relation relation) {
     return isEquality()
         ? ofTyped(StringRule.instant(left.text()), StringRule.instant(right.text()))
         : ofTyped(StringRule.clock(left.text()), StringRule.clock(right.text()));
+  }
+
+  static boolean spellsTruth(String text) {
+    return text.matches("[tT]rue|[fF]alse|TRUE|FALSE");
   }
 
   /** Values of different types are unequal, and have no order. */

@@ -86,6 +86,7 @@ final class Functions {
               Moment.of(atom).map(it -> BigDecimal.valueOf(it.local().getDayOfWeek().getValue())));
       case "format-date", "format-dateTime" ->
           dated(atom -> pictured(atom, name).map(moment -> moment.format(text(1))));
+      case "natural-key" -> Values.atom(first()).flatMap(VersionRule::naturalKey).stream().toList();
       case "parse-ietf-date" -> dated(IetfDate::parse);
       case "year-from-date",
           "month-from-date",
@@ -210,6 +211,9 @@ final class Functions {
   }
 
   private List<Object> aggregate(String name) {
+    if (!name.equals("sum") && !name.equals("avg")) {
+      VersionRule.checkExtremes(Values.atomize(first()));
+    }
     List<Object> atoms = new ArrayList<>();
     for (Object atom : Values.atomize(first())) {
       if (atom instanceof Untyped untyped) {

@@ -128,6 +128,7 @@ final class StringRule {
     final Side equatedLeft = new Side();
     final Side equatedRight = new Side();
     final List<Untyped> keys = new ArrayList<>();
+    final List<Untyped> besideTruths = new ArrayList<>();
     boolean sorts;
   }
 
@@ -182,17 +183,28 @@ final class StringRule {
     Use use = uses.computeIfAbsent(place, _ -> new Use());
     use.keys.addAll(nodes(atoms));
     use.sorts = sorts;
+    if (sorts) {
+      VersionRule.checkSortKeys(atoms);
+    }
   }
 
   void noteComparison(Expr.Comparison comparison, List<Object> left, List<Object> right) {
     if (isOrder(comparison)) {
+      VersionRule.checkOrder(left, right);
+      VersionRule.checkOrder(right, left);
       Use use = uses.computeIfAbsent(comparison, _ -> new Use());
       use.left.addAll(nodes(left));
       use.right.addAll(nodes(right));
       noteLiterals(use, left, right);
       noteLiterals(use, right, left);
     } else {
+      VersionRule.checkEquality(left, right);
+      VersionRule.checkEquality(right, left);
       Use use = uses.computeIfAbsent(comparison, _ -> new Use());
+      use.besideTruths.addAll(
+          right.stream().anyMatch(Boolean.class::isInstance) ? nodes(left) : List.of());
+      use.besideTruths.addAll(
+          left.stream().anyMatch(Boolean.class::isInstance) ? nodes(right) : List.of());
       use.equatedLeft.add(left.stream().filter(it -> !askingForText.contains(it)).toList(), words);
       use.equatedRight.add(
           right.stream().filter(it -> !askingForText.contains(it)).toList(), words);
@@ -302,8 +314,16 @@ final class StringRule {
       Set<String> keys = texts(use.keys, JsonType.STRING);
       if ((texts(use.keys, JsonType.STRING, JsonType.NONE).stream().anyMatch(StringRule::isNumeral)
               && !texts(use.keys, JsonType.NUMBER).isEmpty())
+          || (keys.stream().anyMatch(StringRule::isAmount)
+              && !use.sorts
+              && !texts(use.keys, JsonType.NUMBER).isEmpty())
+          || (keys.stream().anyMatch(Comparison::spellsTruth)
+              && !use.sorts
+              && !texts(use.keys, JsonType.BOOLEAN).isEmpty())
           || (use.sorts && misleadsEitherWay(keys, keys))
           || (use.sorts && !texts(use.keys, JsonType.NUMBER).isEmpty() && belongAmongNumbers(keys))
+          || (texts(use.besideTruths, JsonType.STRING).stream().anyMatch(Comparison::spellsTruth)
+              && texts(use.besideTruths, JsonType.BOOLEAN).isEmpty())
           || use.equatedLeft.misleadsBeside(use.equatedRight)
           || use.equatedRight.misleadsBeside(use.equatedLeft)
           || misleadsEitherWay(texts(use.left, JsonType.STRING), texts(use.right, JsonType.STRING))
@@ -332,6 +352,9 @@ final class StringRule {
         && otherDate
         && !strings.isEmpty()
         && strings.stream().allMatch(StringRule::isIso)) {
+      return true;
+    }
+    if (differ(strings, Set.of(literal), StringRule::isNumeral, StringRule::digits)) {
       return true;
     }
     if (!isIso(literal)) {

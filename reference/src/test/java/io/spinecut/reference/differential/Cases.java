@@ -119,6 +119,17 @@ final class Cases {
         .ask(random, () -> grammar.derive("question", 4, random));
   }
 
+  /** Records with dotted numerals under the name of a version, and under another. */
+  static Cases ofVersions(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Notation notation = random.nextInt(3) == 0 ? Notation.XML : Notation.JSON;
+    String kind = List.of("strings", "numbers", "words", "flags").get(random.nextInt(4));
+    Grammar grammar = new Grammar(List.of("versions.grammar"), Map.of("kind", kind), Map.of());
+    Derivation document = grammar.derive(notation.toString(), random.nextInt(4, 30), random);
+    return new Cases(notation, new Source(grammar, document, text -> text, grammar))
+        .ask(random, () -> grammar.derive("question", 4, random));
+  }
+
   /** Two lists of records with keys of one of several kinds, and joins of them. */
   static Cases ofJoins(long seed) {
     return ofLists(seed, "query", 0);

@@ -47,6 +47,11 @@ class EngineAgainstEvaluatorTest {
   }
 
   @Test
+  void versionsAgree() {
+    check("versions", 200, 0.03, Cases::ofVersions);
+  }
+
+  @Test
   void joinsAgree() {
     check("joins", 850, 0.03, Cases::ofJoins);
   }

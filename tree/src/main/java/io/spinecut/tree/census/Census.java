@@ -1,6 +1,5 @@
 package io.spinecut.tree.census;
 
-import io.spinecut.tree.Codes;
 import io.spinecut.tree.CsvColumns;
 import io.spinecut.tree.Description;
 import io.spinecut.tree.JsonType;
@@ -10,6 +9,7 @@ import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Numeral;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.StringForms;
+import io.spinecut.tree.UnquotedStrings;
 import io.spinecut.tree.bits.Bloom;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
@@ -79,13 +79,8 @@ public final class Census implements Profile {
   }
 
   @Override
-  public boolean isNumbering(String name) {
-    return columns.isNumbering(name);
-  }
-
-  @Override
-  public Codes codes(LabelTest test) {
-    return columns.isEmpty() ? Codes.NONE : Codes.of(columns.codes(test));
+  public UnquotedStrings unquoted(LabelTest test) {
+    return columns.isEmpty() ? UnquotedStrings.NONE : UnquotedStrings.of(columns.unquoted(test));
   }
 
   public void merge(Census other) {
@@ -210,7 +205,7 @@ public final class Census implements Profile {
             new Description.Name(
                 key.kind(),
                 key.name(),
-                types(tally),
+                typesAsRead(key, tally),
                 !tally.incomplete,
                 tally.count,
                 tally.values,
@@ -352,6 +347,16 @@ public final class Census implements Profile {
   private static Set<JsonType> types(Tally tally) {
     Set<JsonType> types = EnumSet.allOf(JsonType.class);
     types.removeIf(type -> (tally.types >> type.ordinal() & 1) == 0);
+    return Collections.unmodifiableSet(types);
+  }
+
+  private Set<JsonType> typesAsRead(Key key, Tally tally) {
+    Set<JsonType> types = EnumSet.noneOf(JsonType.class);
+    types.addAll(types(tally));
+    if (columns.isUnquoted(key.name())
+        && types.removeAll(Set.of(JsonType.NUMBER, JsonType.BOOLEAN))) {
+      types.add(JsonType.STRING);
+    }
     return Collections.unmodifiableSet(types);
   }
 

@@ -62,8 +62,8 @@ public final class FieldReader {
   private static String form(Field.Case each) {
     return each.getClass().getSimpleName()
         + (each instanceof Field.NodeCase node && node.member() != null ? " of a member" : "")
-        + (each instanceof Field.NodeCase node && !node.codes().isEmpty()
-            ? " " + node.codes()
+        + (each instanceof Field.NodeCase node && !node.unquoted().isEmpty()
+            ? " " + node.unquoted()
             : "");
   }
 

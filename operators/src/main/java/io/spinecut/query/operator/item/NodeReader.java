@@ -5,13 +5,13 @@ import io.spinecut.query.model.Answer;
 import io.spinecut.query.operator.scalar.Nodes;
 import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Frame;
-import io.spinecut.tree.Codes;
 import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.TileLimits;
+import io.spinecut.tree.UnquotedStrings;
 import io.spinecut.tree.bits.Characters;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.LinkedHashMap;
@@ -35,7 +35,7 @@ final class NodeReader {
   private final Texts texts;
   private final Field.Whole whole;
   private final @Nullable Label member;
-  private final Codes asStrings;
+  private final UnquotedStrings asStrings;
   private final int[] codes;
   private final List<Label> labels;
   private int read;
@@ -45,7 +45,7 @@ final class NodeReader {
     this.texts = frame.get(shown.column());
     this.whole = shown.whole();
     this.member = shown.member();
-    this.asStrings = shown.codes();
+    this.asStrings = shown.unquoted();
 
     rows = frame.owner() instanceof Frame owner ? owner : frame;
     codes = frame.scratch().ints();

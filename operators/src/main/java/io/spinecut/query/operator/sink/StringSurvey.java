@@ -52,7 +52,7 @@ public final class StringSurvey extends Sink<Sightings> {
     DATES_AND_A_WORD,
     /** Amounts and minus infinity, which may belong before a number. */
     AMOUNTS,
-    /** The rows hold JSON numbers. */
+    /** Only the earliest of the rows, which counts as a JSON number. */
     NUMBERS
   }
 

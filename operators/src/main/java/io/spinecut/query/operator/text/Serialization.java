@@ -9,9 +9,9 @@ import io.spinecut.query.operator.scan.Scans;
 import io.spinecut.query.physical.Frame;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.wire.Wire;
-import io.spinecut.tree.Codes;
 import io.spinecut.tree.Recording;
 import io.spinecut.tree.Slice;
+import io.spinecut.tree.UnquotedStrings;
 import io.spinecut.tree.bits.Bits;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -48,19 +48,20 @@ public final class Serialization extends TextScan<byte[], Texts> {
   private static final byte[] NOTHING = {};
 
   private final int mostRecorded;
-  private final Codes codes;
+  private final UnquotedStrings unquoted;
   private final Declaring declaring;
 
   /**
    * @param wanted elements, or the document node
    * @param mostBytes a text that is longer than this is right only so far
    */
-  public Serialization(Operator<long[]> wanted, int mostBytes, Codes codes, Declaring declaring) {
+  public Serialization(
+      Operator<long[]> wanted, int mostBytes, UnquotedStrings unquoted, Declaring declaring) {
     super(
         "serialization",
         declaring == Declaring.ITS_SCOPE_AND_A_DEFAULT
-            ? List.of(mostBytes, codes, declaring.function())
-            : codes.isEmpty() ? mostBytes : List.of(mostBytes, codes),
+            ? List.of(mostBytes, unquoted, declaring.function())
+            : unquoted.isEmpty() ? mostBytes : List.of(mostBytes, unquoted),
         new Source(
             Nodes.labelled(Subtrees.ROWS),
             declaring == Declaring.NOTHING ? Strings.EMPTY : new NamespaceScan(mostBytes),
@@ -70,7 +71,7 @@ public final class Serialization extends TextScan<byte[], Texts> {
             /* isWhole= */ false),
         NOTHING);
     this.mostRecorded = Recording.GROWTH * (mostBytes + 1);
-    this.codes = codes;
+    this.unquoted = unquoted;
     this.declaring = declaring;
   }
 
@@ -78,7 +79,7 @@ public final class Serialization extends TextScan<byte[], Texts> {
     return new Subtrees(
         frame.tile(),
         mostRecorded,
-        label -> codes.read(frame::document, label),
+        label -> unquoted.read(frame::document, label),
         declaring != Declaring.NOTHING);
   }
 

@@ -41,7 +41,6 @@ import io.spinecut.query.physical.Constant;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Output;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -188,9 +187,7 @@ final class Joins {
       return null;
     }
     if (kind == Arranged.Kind.DISTINCT) {
-      return InstantKeys.areNeeded(items) || DistinctValues.haveCodes(items)
-          ? null
-          : JoinsWithinTile.Keys.VALUE;
+      return InstantKeys.areNeeded(items) ? null : JoinsWithinTile.Keys.VALUE;
     }
     return keys.size() == 2
             && !keys.getFirst().descending()
@@ -263,10 +260,7 @@ final class Joins {
   private ItemSets distinct(Context context, Value atoms, boolean backward) {
     var _ = ItemTypes.oneType(context, atoms);
     Dates.requireOneZoneEach(context, atoms);
-    ItemSet.Union union =
-        union(
-            Collections.nCopies(DistinctValues.haveCodes(atoms) ? 2 : 1, SortKey.DOCUMENT_ORDER),
-            backward);
+    ItemSet.Union union = union(List.of(SortKey.DOCUMENT_ORDER), backward);
     ItemSets sets =
         new ItemSets(
             union,
@@ -276,9 +270,7 @@ final class Joins {
                 new Carried<>(union),
                 (inner, item) -> {
                   Atom atom = ((Atom) item).here();
-                  return placed(
-                          inner, DistinctValues.orderAmong(inner, atom, atoms), atom, backward)
-                      .cells();
+                  return placed(inner, List.of(SortKey.ascending(atom)), atom, backward).cells();
                 }));
     return InstantKeys.areNeeded(atoms) ? InstantKeys.onceEach(sets, backward) : sets;
   }

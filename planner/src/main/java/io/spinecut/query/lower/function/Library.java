@@ -91,6 +91,7 @@ public final class Library {
     NumberFunctions.register(library);
     MathFunctions.register(library);
     StringFunctions.register(library);
+    NaturalKeys.register(library);
     DateFunctions.register(library);
     return library;
   }

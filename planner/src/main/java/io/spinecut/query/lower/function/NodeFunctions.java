@@ -12,12 +12,12 @@ import io.spinecut.query.lower.value.Atom;
 import io.spinecut.query.lower.value.Atom.Textual;
 import io.spinecut.query.lower.value.Atom.Truth;
 import io.spinecut.query.lower.value.Atoms;
-import io.spinecut.query.lower.value.CodeColumns;
 import io.spinecut.query.lower.value.Context;
 import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.NodeSets;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Text;
+import io.spinecut.query.lower.value.UnquotedCells;
 import io.spinecut.query.lower.value.Value;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.operator.scalar.InDocuments;
@@ -26,16 +26,16 @@ import io.spinecut.query.operator.text.Serialization;
 import io.spinecut.query.operator.text.Serialization.Declaring;
 import io.spinecut.tree.JsonType;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 
 /** The functions of nodes as such, rather than of their values. */
 final class NodeFunctions {
   private NodeFunctions() {}
 
   static void register(Library library) {
-    library.addOfItem("name", (context, value) -> text(context, value, self -> name(self, false)));
     library.addOfItem(
-        "local-name", (context, value) -> text(context, value, self -> name(self, true)));
+        "name", (context, value) -> text(context, value, (_, self) -> name(self, false)));
+    library.addOfItem(
+        "local-name", (context, value) -> text(context, value, (_, self) -> name(self, true)));
     library.addOfItem(
         "json-type", (context, value) -> text(context, value, NodeFunctions::jsonType));
     library.addOfItem(
@@ -71,8 +71,9 @@ final class NodeFunctions {
   }
 
   /** A string of at most one node, which is "" if there is none. */
-  private static Atom text(Context context, Value value, Function<Nodes, Text> function) {
-    Atom found = ofNode(context, value, (_, self) -> Textual.of(function.apply(self)));
+  private static Atom text(
+      Context context, Value value, BiFunction<Context, Nodes, Text> function) {
+    Atom found = ofNode(context, value, (inner, self) -> Textual.of(function.apply(inner, self)));
     return Atoms.apply(context, found, (_, atom) -> Textual.of(Atoms.text(atom)));
   }
 
@@ -82,8 +83,10 @@ final class NodeFunctions {
         : Text.of(self.isOwnText() ? "" : Text.Name.of(local, self.attribute()));
   }
 
-  private static Text jsonType(Nodes self) {
-    return self.attribute() != null ? Text.of("") : new Text.TypeName();
+  private static Text jsonType(Context context, Nodes self) {
+    return self.attribute() != null
+        ? Text.of("")
+        : Text.choose(UnquotedCells.rows(context), Text.of("string"), new Text.TypeName());
   }
 
   private static Atom hasChildren(Context context, Nodes self) {
@@ -107,7 +110,7 @@ final class NodeFunctions {
         new Serialization(
             asked.and(nested.not()).operator(),
             Text.MAX_BYTES,
-            CodeColumns.below(context),
+            UnquotedCells.below(context),
             hasXml ? declaring : Declaring.NOTHING);
     var tooLong = Strings.longerThan(Text.MAX_BYTES, text);
     context.check(

@@ -18,13 +18,13 @@ import io.spinecut.query.lower.value.Extremes;
 import io.spinecut.query.lower.value.ItemTypes;
 import io.spinecut.query.lower.value.Mapping;
 import io.spinecut.query.lower.value.Nulls;
-import io.spinecut.query.lower.value.Numberings;
 import io.spinecut.query.lower.value.Selection;
 import io.spinecut.query.lower.value.Sequences;
 import io.spinecut.query.lower.value.Singles;
 import io.spinecut.query.lower.value.Tables;
 import io.spinecut.query.lower.value.Truths;
 import io.spinecut.query.lower.value.Value;
+import io.spinecut.query.lower.value.VersionNumbers;
 import io.spinecut.query.operator.scalar.Arithmetic;
 import io.spinecut.query.syntax.Otherwise;
 import java.util.ArrayList;
@@ -104,7 +104,7 @@ final class SequenceFunctions {
   }
 
   private static Value quantile(Context context, Value value, Brackets.Target target) {
-    Numberings.refuseExtremes(context, Sequences.atomize(context, value));
+    VersionNumbers.refuseExtremes(context, Sequences.atomize(context, value));
     Value numbers = numbers(context, value);
     Mask nan = anyNan(context, numbers);
     return new Numeric(
@@ -160,7 +160,7 @@ final class SequenceFunctions {
     if (sample instanceof Truth || (sample instanceof Textual text && !text.untyped())) {
       return Singles.isAtMostOne(atoms) ? atoms : Extremes.extremeOfAll(context, atoms, greatest);
     }
-    Numberings.refuseExtremes(context, atoms);
+    VersionNumbers.refuseExtremes(context, atoms);
     return total(
         context, numbers(context, atoms, true), greatest ? Gathers.MAXIMUM : Gathers.MINIMUM);
   }

@@ -105,7 +105,7 @@ public final class Coercions {
   }
 
   /** The value where it is neither null nor blank. */
-  static Textual filled(Context context, Textual value) {
+  public static Textual filled(Context context, Textual value) {
     Mask strings = ofType(value, JsonType.NONE, JsonType.STRING).present();
     Mask blank =
         strings.isNone() ? Mask.NONE : strings.and(value.text().blank(context.where(strings)));
@@ -119,29 +119,34 @@ public final class Coercions {
   }
 
   /** Fails the query on the strings that spreadsheets and Python write for Booleans. */
-  static void refuseSpelledTruths(Context context, Textual value) {
-    // Among codes, the usual spellings are strings too.
-    Stream<String> usual =
-        value.types().strings().mayBeAmounts() ? Stream.of("true", "false") : Stream.empty();
-    refuseTruths(context, value, usual);
-  }
-
-  /** The same for codes that are compared as written, where {@code true} does equal a Boolean. */
   static void refuseCapitalTruths(Context context, Textual value) {
-    refuseTruths(context, value, Stream.empty());
+    refuseTruths(context, value, spelled(context, value, "True", "False", "TRUE", "FALSE"));
   }
 
-  private static void refuseTruths(Context context, Textual value, Stream<String> usual) {
-    Mask spelled =
-        Stream.concat(usual, Stream.of("True", "False", "TRUE", "FALSE"))
-            .map(word -> isWord(context.where(value.present()), value.text(), word))
-            .reduce(Mask.NONE, Mask::or);
+  /** The same with those that JSON writes. */
+  static void refuseSpelledTruths(Context context, Textual value) {
+    refuseTruths(context, value, spelledTruths(context, value));
+  }
+
+  private static void refuseTruths(Context context, Textual value, Mask rows) {
     Atoms.refuseValue(
         context,
         value.text(),
-        value.present().and(spelled),
+        rows,
         "TYPE_ERROR",
-        "a string that spells a Boolean never equals one: write lower-case(x) = 'true'");
+        "a string that spells a Boolean never equals one: write lower-case(x) = 'true', or"
+            + " lower-case on both sides");
+  }
+
+  static Mask spelledTruths(Context context, Textual value) {
+    return spelled(context, value, "true", "false", "True", "False", "TRUE", "FALSE");
+  }
+
+  private static Mask spelled(Context context, Textual value, String... words) {
+    return Stream.of(words)
+        .map(word -> isWord(context.where(value.present()), value.text(), word))
+        .reduce(Mask.NONE, Mask::or)
+        .and(value.present());
   }
 
   /** The rows whose value is a JSON string that spells false. */

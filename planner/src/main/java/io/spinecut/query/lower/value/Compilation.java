@@ -24,7 +24,6 @@ import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Operator;
 import io.spinecut.query.physical.Output;
 import io.spinecut.query.physical.Parts;
-import io.spinecut.tree.Codes;
 import io.spinecut.tree.DocumentList;
 import io.spinecut.tree.DocumentName;
 import io.spinecut.tree.JsonType;
@@ -32,6 +31,7 @@ import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Profile;
 import io.spinecut.tree.StringForms;
+import io.spinecut.tree.UnquotedStrings;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -164,13 +164,8 @@ public final class Compilation {
     }
 
     @Override
-    public boolean isNumbering(String name) {
-      return stored.isNumbering(name);
-    }
-
-    @Override
-    public Codes codes(LabelTest test) {
-      return stored.codes(test);
+    public UnquotedStrings unquoted(LabelTest test) {
+      return stored.unquoted(test);
     }
 
     @Override

@@ -50,7 +50,7 @@ public final class DistinctValues {
   public static Value distinct(Context context, Value value) {
     Value all = Sequences.atomize(context, value);
     StringChecks.ofKey(context, all, true);
-    Value atoms = Keys.toTellApart(context, CodeColumns.asKeys(context, all), !all.isConstant());
+    Value atoms = Keys.toTellApart(context, all, !all.isConstant());
     if (!all.isConstant()) {
       if (Singles.isAtMostOne(atoms)) {
         return atoms;
@@ -82,7 +82,7 @@ public final class DistinctValues {
               Comparisons.general(
                   rows, Relation.EQUAL, text, Origins.only(detached, atoms, false)));
     }
-    return new Table(rows, CodeColumns.orderOf(rows, groups.keys()), key);
+    return new Table(rows, List.of(), key);
   }
 
   /** The distinct values of each row's own sequence, on rows of their own. */
@@ -103,14 +103,11 @@ public final class DistinctValues {
 
   /** The same along any path, for as many as a set holds. */
   static Value asParts(Context context, Value atoms) {
-    if (haveCodes(atoms)) {
-      return inOrderOf(context, atoms, (rows, value) -> codeKey(rows, value, atoms), false);
-    }
     ItemSets sets = ItemSets.of(context, ItemSets.DISTINCT, atoms);
     return valuesOn(checked(context, sets, atoms).parts(context), context, atoms);
   }
 
-  /** Each row's own distinct values, sorted. Only timestamps and codes may not come in order. */
+  /** Each row's own distinct values, sorted. Only timestamps may not come in order. */
   public static Value sorted(Context context, Arranged distinct, boolean descending) {
     if (Keys.sortAsSpelled(distinct)) {
       StringChecks.ofSortKey(context, distinct);
@@ -121,15 +118,15 @@ public final class DistinctValues {
         atoms instanceof Members members
             ? GroupMembers.distinct(context, members)
             : InstantKeys.shownAmong(context, atoms);
-    StringChecks.ofSortKey(context, CodeColumns.asOrdered(context, shown));
+    StringChecks.ofSortKey(context, shown);
     if (!(atoms instanceof Members)) {
-      return inOrderOf(context, atoms, (rows, value) -> sortKey(rows, value, atoms), descending);
+      return inOrderOf(context, atoms, (_, value) -> sortKey(value, atoms), descending);
     }
     return OwnOrder.sort(
         context,
         shown,
-        (rows, item, _, keys) -> {
-          keys.add(new SortKey(sortKey(rows, (Atom) item, atoms), descending, false));
+        (_, item, _, keys) -> {
+          keys.add(new SortKey(sortKey((Atom) item, atoms), descending, false));
           return item;
         });
   }
@@ -142,32 +139,11 @@ public final class DistinctValues {
         checked(context, sets, atoms).partsByLastValues(context, descending), context, atoms);
   }
 
-  private static Atom sortKey(Context rows, Atom one, Value all) {
-    Atom value = codeKey(rows, one, all);
+  private static Atom sortKey(Atom one, Value all) {
+    Atom value = one.here();
     return InstantKeys.areNeeded(all) && value instanceof Atom.Textual text
         ? ClockOrder.shortened(text)
         : value;
-  }
-
-  /** Its form follows from all the values, which in a list may come from several names. */
-  private static Atom codeKey(Context rows, Atom one, Value all) {
-    return (Atom)
-        (Numberings.areAll(all)
-            ? Numberings.keys(rows, one.here())
-            : CodeColumns.asOrdered(rows, one.here()));
-  }
-
-  /** Whether some atoms may be codes, which aren't in the order of their text. */
-  public static boolean haveCodes(Value atoms) {
-    return Numberings.areAll(atoms) || StringFacts.among(atoms).mayBeAmounts();
-  }
-
-  /** The order of distinct values, on the rows of one of them. It has one key more for codes. */
-  public static List<SortKey> orderAmong(Context rows, Atom one, Value all) {
-    return haveCodes(all)
-        ? List.of(
-            SortKey.ascending(codeKey(rows.where(one.present()), one, all)), SortKey.ascending(one))
-        : List.of(SortKey.ascending(one));
   }
 
   private static ItemSets checked(Context context, ItemSets all, Value atoms) {

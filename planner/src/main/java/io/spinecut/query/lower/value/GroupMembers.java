@@ -167,8 +167,8 @@ public final class GroupMembers {
     return OwnOrder.sort(
         context,
         firsts.withoutOverlap(firsts.body()),
-        (rows, item, _, keys) -> {
-          keys.addAll(DistinctValues.orderAmong(rows, (Atom) item, atoms));
+        (_, item, _, keys) -> {
+          keys.add(SortKey.ascending((Atom) item));
           return item;
         });
   }

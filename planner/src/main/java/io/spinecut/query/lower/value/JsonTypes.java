@@ -122,7 +122,7 @@ record JsonTypes(Map<JsonType, Mask> masks, StringFacts strings, Origins origins
                       .or(Mask.of(document).and(any.scan(Axis.CHILD)));
                 })
             .having(StringFacts.of(profile.stringForms(labels.toTest())));
-    return CodeColumns.read(stored, labels, profile);
+    return UnquotedCells.read(stored, labels, profile);
   }
 
   private static Set<JsonType> possible(Labels labels, Profile profile) {

@@ -71,7 +71,6 @@ public final class Keys {
   public static List<Atom> toGroupBy(Context context, List<Atom> alternatives) {
     List<Atom> keys = alternatives.stream().map(atom -> checked(context, atom)).toList();
     StringChecks.ofKey(context, new Items(List.copyOf(keys), true), false);
-    keys = keys.stream().map(key -> (Atom) CodeColumns.asKeys(context, key)).toList();
     Set<JsonType> possible = possibleTypes(keys.getFirst());
     if (keys.size() == 1 || !(possible.contains(NUMBER) || possible.contains(BOOLEAN))) {
       return keys;
@@ -93,7 +92,7 @@ public final class Keys {
   public static Atom toSortBy(Context context, Value value) {
     List<Atom> each =
         Singles.singleOfEachType(context, value).stream()
-            .map(atom -> (Atom) CodeColumns.asOrdered(context, checked(context, atom)))
+            .map(atom -> checked(context, atom))
             .toList();
     StringChecks.ofSortKey(context, new Items(List.copyOf(each), true));
     each = each.stream().map(atom -> ClockOrder.key(context, atom)).toList();
@@ -108,8 +107,7 @@ public final class Keys {
 
   /** Whether distinct values are to be sorted in the order in which they come. */
   public static boolean sortAsSpelled(Value distinct) {
-    StringFacts strings = StringFacts.among(distinct);
-    return !(strings.forms().mayMixLayouts() || strings.mayBeAmounts() || strings.areNumberings());
+    return !StringChecks.forms(distinct).mayMixLayouts();
   }
 
   private static Textual asJson(Context context, Atom atom) {

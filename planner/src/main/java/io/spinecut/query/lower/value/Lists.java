@@ -14,6 +14,7 @@ import io.spinecut.query.lower.value.Value.Members;
 import io.spinecut.query.lower.value.Value.Nodes;
 import io.spinecut.query.lower.value.Value.Table;
 import io.spinecut.query.physical.Field;
+import io.spinecut.tree.UnquotedStrings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -52,12 +53,13 @@ public final class Lists {
     }
     PartRows parts =
         PartRows.ofValues(rows, indexes.stream().map(it -> Fields.key(rows, it)).toList());
-    // The way to an owner forgets its name, by which codes are known.
-    boolean hasCodes = !context.compilation().profile().codes(seen.toTest()).isEmpty();
+    // The way to an owner forgets its name, by which unquoted strings are known.
+    boolean needsName =
+        !UnquotedStrings.among(context.compilation().profile(), seen.toTest()).isEmpty();
     return new Table(
         rows.enter(parts),
         List.of(SortKey.ascending(parts.value(indexes.getFirst()))),
-        all.along(hasCodes ? parts.toOwner().keep(Mask.of(seen)) : parts.toOwner()));
+        all.along(needsName ? parts.toOwner().keep(Mask.of(seen)) : parts.toOwner()));
   }
 
   /**

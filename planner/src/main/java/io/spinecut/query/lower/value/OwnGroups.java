@@ -57,7 +57,7 @@ public record OwnGroups(Context owners, Each each, Context rows) {
     return new Arranged(
         new Each(each.over().along(each.over().route().keep(first)), item),
         Arranged.Kind.SORTED,
-        SortKey.then(DistinctValues.orderAmong(rows, item, each), rows.naturalOrder()));
+        SortKey.then(List.of(SortKey.ascending(item)), rows.naturalOrder()));
   }
 
   /** The owners that have a value in both of their sequences. */

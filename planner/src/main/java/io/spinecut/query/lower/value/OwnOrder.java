@@ -67,8 +67,8 @@ public final class OwnOrder {
       return sort(
           context,
           GroupMembers.distinct(context, members),
-          (rows, item, _, keys) -> {
-            keys.addAll(SortKey.reversed(DistinctValues.orderAmong(rows, (Atom) item, members)));
+          (_, item, _, keys) -> {
+            keys.addAll(SortKey.reversed(List.of(SortKey.ascending((Atom) item))));
             return item;
           });
     }

@@ -17,10 +17,10 @@ import io.spinecut.query.physical.Field;
 import io.spinecut.query.physical.Field.NodeCase;
 import io.spinecut.query.physical.Field.Whole;
 import io.spinecut.query.physical.Operator;
-import io.spinecut.tree.Codes;
 import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
 import io.spinecut.tree.NodeKind;
+import io.spinecut.tree.UnquotedStrings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -50,17 +50,18 @@ final class References {
 
   private static NodeCase json(Context context, Mask present) {
     Mask shown = context.live();
-    Codes codes = CodeColumns.below(context);
+    UnquotedStrings unquoted = UnquotedCells.below(context);
     if (!context.compilation().showsWholeValues()) {
       Function<Mask, Operator<Texts>> start =
-          rows -> new Serialization(rows.operator(), NodeCase.TEXT_BYTES, codes, Declaring.NOTHING);
+          rows ->
+              new Serialization(rows.operator(), NodeCase.TEXT_BYTES, unquoted, Declaring.NOTHING);
       return new NodeCase(
           present.operator(),
           start.apply(shown),
           Whole.NOTHING,
           few -> start.apply(Mask.of(few).and(shown)),
           null,
-          Codes.NONE);
+          UnquotedStrings.NONE);
     }
     Mask nested = Reach.ANCESTOR.gather(Gathers.SUM, Amounts.ONE.where(shown)).atLeast(MOST_NESTED);
     context.check(
@@ -72,8 +73,9 @@ final class References {
             + " quadratic: list outermost(...), or some members of each, as in [$x/id, $x/text]");
     Operator<Texts> text =
         new Serialization(
-            shown.and(nested.not()).operator(), Text.MAX_BYTES, codes, Declaring.NOTHING);
-    return new NodeCase(present.operator(), text, Whole.EVERYTHING, _ -> text, null, Codes.NONE);
+            shown.and(nested.not()).operator(), Text.MAX_BYTES, unquoted, Declaring.NOTHING);
+    return new NodeCase(
+        present.operator(), text, Whole.EVERYTHING, _ -> text, null, UnquotedStrings.NONE);
   }
 
   private static Field withText(Context context, Nodes self, JsonTypes types, Mask scalars) {
@@ -95,7 +97,7 @@ final class References {
             Whole.EVERYTHING,
             _ -> text,
             member(self),
-            CodeColumns.on(context)),
+            UnquotedCells.on(context)),
         start(context.where(others), self, present, others, Whole.ATTRIBUTES));
   }
 
@@ -122,7 +124,7 @@ final class References {
             Strings.choose(
                 withText.operator(), narrowed == null ? start : narrowed.apply(few), Strings.EMPTY),
         member(self),
-        CodeColumns.on(context));
+        UnquotedCells.on(context));
   }
 
   private static @Nullable Label member(Nodes self) {

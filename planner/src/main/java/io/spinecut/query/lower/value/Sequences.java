@@ -75,7 +75,9 @@ public final class Sequences {
             value,
             (inner, item, _) ->
                 switch (item) {
-                  case Nodes self -> Atoms.valueOf(inner, self);
+                  case Nodes self ->
+                      VersionNumbers.noted(
+                          Atoms.valueOf(inner, self), context, value, inner.labelsOf(self));
                   case Row row -> atomize(inner, new Items(row.members(), false));
                   default -> Origins.withoutMatches(item);
                 });

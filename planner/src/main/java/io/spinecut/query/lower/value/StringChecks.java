@@ -42,6 +42,7 @@ public final class StringChecks {
 
   /** For the atoms that are one key of a sort. */
   public static void ofSortKey(Context context, Value atoms) {
+    VersionNumbers.refuseSort(context, atoms);
     ofXmlBesideJson(context, atoms, false);
     StringForms forms = forms(atoms);
     boolean partlyQuoted = forms.mayHave(StringKind.NUMERAL) && mayBe(atoms, NUMBER);
@@ -79,6 +80,53 @@ public final class StringChecks {
     if (forms(atoms).mayHave(StringKind.NUMERAL)) {
       ofTextBesideNumbers(context, atoms, STRING, isSequence);
     }
+    if (mayBe(atoms, NUMBER) && forms(atoms).mayHave(StringKind.AMOUNT)) {
+      List<StringSurvey> strings = survey(context, atoms, Aim.AMOUNTS, NO_FORM, STRING);
+      List<StringSurvey> numbers = survey(context, atoms, Aim.NUMBERS, NO_FORM, NUMBER);
+      check(
+          context,
+          List.of("amounts as keys", isSequence),
+          strings,
+          numbers,
+          frame ->
+              StringVerdicts.onAmountKey(found(frame, strings), found(frame, numbers), isSequence));
+    }
+    if (mayBe(atoms, BOOLEAN) && forms(atoms).mayHave(StringKind.OTHER)) {
+      List<StringSurvey> strings = surveyOfTruths(context, atoms);
+      List<StringSurvey> truths = survey(context, atoms, Aim.NUMBERS, NO_FORM, BOOLEAN);
+      check(
+          context,
+          List.of("truths as keys", isSequence),
+          strings,
+          truths,
+          frame ->
+              StringVerdicts.onTruthKey(found(frame, strings), found(frame, truths), isSequence));
+    }
+  }
+
+  /** For an equality with a Boolean that is no node's value. */
+  static void ofTruthTest(Context context, Value nodes) {
+    if (forms(nodes).mayHave(StringKind.OTHER)) {
+      List<StringSurvey> strings = surveyOfTruths(context, nodes);
+      List<StringSurvey> truths = survey(context, nodes, Aim.NUMBERS, NO_FORM, BOOLEAN);
+      check(
+          context,
+          List.of("truth test"),
+          strings,
+          truths,
+          frame -> StringVerdicts.onTruthTest(found(frame, strings), found(frame, truths)));
+    }
+  }
+
+  /** Finds the earliest string that spells a Boolean. */
+  private static List<StringSurvey> surveyOfTruths(Context context, Value atoms) {
+    Value spelled =
+        Sequences.convertUntyped(
+            context,
+            atoms,
+            (there, value) ->
+                value.where(Coercions.spelledTruths(there, Coercions.ofType(value, STRING))));
+    return survey(context, spelled, Aim.NUMBERS, NO_FORM, STRING);
   }
 
   /** As keys, XML's values are text. */
@@ -91,8 +139,7 @@ public final class StringChecks {
   private static void ofTextBesideNumbers(
       Context context, Value atoms, JsonType text, boolean isSequence) {
     if (mayBe(atoms, NUMBER) && mayBe(atoms, text)) {
-      List<StringSurvey> strings =
-          survey(context, CodeColumns.asKeys(context, atoms), Aim.NUMERALS, NO_FORM, text);
+      List<StringSurvey> strings = survey(context, atoms, Aim.NUMERALS, NO_FORM, text);
       List<StringSurvey> numbers = survey(context, atoms, Aim.NUMBERS, NO_FORM, NUMBER);
       check(
           context,
@@ -127,7 +174,12 @@ public final class StringChecks {
       List<StringSurvey> values =
           isDate(text)
               ? survey(beside, nodes, Aim.UNLIKE_A_DATE, usualForm(literal), STRING, BOOLEAN)
-              : survey(beside, nodes, Aim.UNTIL_A_WORD, NO_FORM, STRING);
+              : survey(
+                  beside,
+                  nodes,
+                  isNumeral(literal) ? Aim.ANY_KIND : Aim.UNTIL_A_WORD,
+                  NO_FORM,
+                  STRING);
       check(
           context,
           List.of("literal", literal),
@@ -182,6 +234,12 @@ public final class StringChecks {
     return strings instanceof Textual text
         && text.text().constant() instanceof Constant<String> literal
         && literal.map("is a date", it -> StringKind.of(formOf(it)).beginsAsIsoDate()).decide();
+  }
+
+  private static boolean isNumeral(Constant<String> literal) {
+    return literal
+        .map("is a numeral", it -> StringKind.of(formOf(it)) == StringKind.NUMERAL)
+        .decide();
   }
 
   /** Whether it is one string that stands in the query, and has four digits. */

@@ -45,6 +45,42 @@ final class StringVerdicts {
             + found(List.of(quoted)));
   }
 
+  static Optional<String> onAmountKey(Sightings strings, Sightings numbers, boolean isSequence) {
+    return strings
+        .of(AMOUNT)
+        .findFirst()
+        .filter(_ -> !numbers.all().isEmpty())
+        .map(amount ->
+            ("a key is a number in some records, and in others has a unit, grouped digits or a"
+                        + " decimal comma: write %1$snumber(replace(%2$s, '[^0-9.-]', '')), or for a decimal comma"
+                        + " %1$snumber(translate(replace(%2$s, '[^0-9,-]', ''), ',', '.'));"
+                        + " or %1$sstring(%2$s) to take them all as text")
+                    .formatted(
+                        isSequence ? name(amount) + "/" : "", isSequence ? "." : name(amount))
+                + found(List.of(amount)));
+  }
+
+  static Optional<String> onTruthKey(Sightings strings, Sightings truths, boolean isSequence) {
+    return strings.all().stream()
+        .findFirst()
+        .filter(_ -> !truths.all().isEmpty())
+        .map(word ->
+            "a key is a Boolean in some records, and a string that spells one in others: write "
+                + (isSequence ? "%s/lower-case(.)" : "lower-case(%s)").formatted(name(word))
+                + found(List.of(word)));
+  }
+
+  /** Where no value is a Boolean, the strings that spell one are what the test is about. */
+  static Optional<String> onTruthTest(Sightings strings, Sightings truths) {
+    return strings.all().stream()
+        .findFirst()
+        .filter(_ -> truths.all().isEmpty())
+        .map(word ->
+            "a string that spells a Boolean never equals one: write lower-case(%s) = 'true'"
+                    .formatted(name(word))
+                + found(List.of(word)));
+  }
+
   static Optional<String> onSortKey(Sightings strings, Sightings numbers) {
     return onKey(strings, numbers, false).or(() -> onNodes(strings, strings));
   }
@@ -225,7 +261,12 @@ final class StringVerdicts {
     if (!literal.kind().beginsAsIsoDate()) {
       String also =
           literal.kind() == NUMERAL ? ", and the number without quotes" : ", on both sides";
-      return onSides(values, other, List.of(values), also);
+      // A quoted number as a bound misleads on numerals whatever words are among them.
+      return onSides(values, other, List.of(values), also)
+          .or(() ->
+              disagreeing(values, other, NUMERAL)
+                  .map(pair ->
+                      numbers(NUMERAL, List.of(firstName(values, NUMERAL)), also) + found(pair)));
     }
     return values.all().stream()
         .filter(it -> !it.kind().beginsAsIsoDate())

@@ -100,14 +100,15 @@ final class ValueComparison {
   private Mask withTyped(Value nodes, Value others) {
     Supplier<Mask> any = () -> Sequences.exists(context, others);
     refuseContainers(nodes, any);
+    if (isOrder()) {
+      VersionNumbers.refuseOrder(context, nodes, others);
+    }
     Mask holds =
         switch (ItemTypes.sample(others)) {
           case Numeric number when Atoms.isNumber(number) -> {
             refuseNonNumbers(nodes, any, NONE, STRING, NUMBER, BOOLEAN);
-            if (isOrder()) {
-              Numberings.refuseBeside(context, nodes, others);
-            } else {
-              Numberings.refuseEqual(context, nodes, others);
+            if (!isOrder()) {
+              VersionNumbers.refuseEqual(context, nodes, others);
             }
             yield typed.apply(numbers(nodes, NONE, STRING, NUMBER, BOOLEAN, NULL), others);
           }
@@ -121,9 +122,6 @@ final class ValueComparison {
                   others);
           case Truth _ -> withTruths(nodes, others, any);
           default -> {
-            if (isOrder() && Numberings.areAll(nodes)) {
-              yield typed.apply(byParts(nodes), Numberings.keysOfStrings(context, others));
-            }
             if (isOrder()) {
               refuseOrder(
                   nodes,
@@ -200,7 +198,6 @@ final class ValueComparison {
             ? ChosenLiterals.apart(context, strings)
             : List.of(strings)) {
       StringChecks.ofOrderAgainst(context, nodes, part);
-      CodeColumns.refuseOrderAgainst(context, nodes, part);
       holds = holds.or(withStrings(nodes, part));
     }
     return holds;
@@ -255,7 +252,10 @@ final class ValueComparison {
     if (isOrder()) {
       refuseOrder(nodes, any, "only a Boolean can be ordered against a Boolean", NUMBER, STRING);
     } else {
-      check(nodes, any, Coercions::refuseSpelledTruths, STRING);
+      check(nodes, any, Coercions::refuseCapitalTruths, STRING);
+      if (mayBe(nodes, STRING)) {
+        StringChecks.ofTruthTest(context.where(any.get()), nodes);
+      }
     }
     Value truths =
         convert(
@@ -266,31 +266,6 @@ final class ValueComparison {
   }
 
   private Mask withNodes(Value left, Value right, ValueComparison backward) {
-    if (isOrder() && (Numberings.areAll(left) || Numberings.areAll(right))) {
-      refuseContainers(left, () -> Sequences.exists(context, right));
-      refuseContainers(right, () -> Sequences.exists(context, left));
-      return typed.apply(byParts(left), byParts(right));
-    }
-    if (isOrder()) {
-      return byTypes(
-          CodeColumns.asOrdered(context, left), CodeColumns.asOrdered(context, right), backward);
-    }
-    if (!CodeColumns.areAll(left) && !CodeColumns.areAll(right)) {
-      return byTypes(left, right, backward);
-    }
-    check(left, () -> has(right, NUMBER), CodeColumns::refuseOtherSpellings, STRING);
-    check(right, () -> has(left, NUMBER), CodeColumns::refuseOtherSpellings, STRING);
-    check(left, () -> has(right, BOOLEAN), Coercions::refuseCapitalTruths, STRING);
-    check(right, () -> has(left, BOOLEAN), Coercions::refuseCapitalTruths, STRING);
-    return byTypes(
-        CodeColumns.asStrings(context, left), CodeColumns.asStrings(context, right), backward);
-  }
-
-  private Value byParts(Value nodes) {
-    return spellings(Numberings.keys(context, nodes), NONE, STRING);
-  }
-
-  private Mask byTypes(Value left, Value right, ValueComparison backward) {
     Mask holds = oneWay(left, right).or(backward.oneWay(right, left));
     if (isOrder()) {
       StringChecks.ofOrder(context, left, right);
@@ -378,7 +353,9 @@ final class ValueComparison {
     refuseContainers(nodes, any);
     if (!isOrder()) {
       check(nodes, () -> has(others, OBJECT), Coercions::refuseObjects, OBJECT);
+      check(nodes, () -> has(others, BOOLEAN), Coercions::refuseSpelledTruths, STRING);
     } else {
+      VersionNumbers.refuseOrder(context, nodes, others);
       refuseOrder(nodes, nonBooleans, "a Boolean can only be ordered against a Boolean", BOOLEAN);
     }
     refuseNonNumbers(nodes, () -> has(others, NUMBER), NONE, STRING, NUMBER);
@@ -405,13 +382,11 @@ final class ValueComparison {
 
   private void refuseNonNumbers(Value nodes, Supplier<Mask> beside, JsonType... types) {
     if (ItemTypes.anyUntyped(nodes, value -> value.text().mayBeNonNumeric())) {
-      String advice =
-          Coercions.NUMBER_ADVICE
-              + (StringFacts.among(nodes).mayBeAmounts()
-                  ? "; to order codes as text, use string() on both sides"
-                  : "");
       check(
-          nodes, beside, (there, value) -> Coercions.refuseNonNumbers(there, value, advice), types);
+          nodes,
+          beside,
+          (there, value) -> Coercions.refuseNonNumbers(there, value, Coercions.NUMBER_ADVICE),
+          types);
     }
   }
 

@@ -9,13 +9,14 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * The CSV columns that also hold text, so that their {@code 10e2}, {@code 3.10} and {@code true}
- * are strings, though they are stored as numbers and Booleans.
+ * The names whose values are strings, though some are stored as numbers or Booleans. Release 0.5.0
+ * stored {@code 10e2}, {@code 3.10} and {@code true} so in a table's column that also has text, and
+ * listed those columns in the manifest. Readers give them the type that they have in an export.
  *
  * @param groups the documents that have the same such columns. An only group stands for all
  */
-public record Codes(List<Group> groups) {
-  public static final Codes NONE = new Codes(List.of());
+public record UnquotedStrings(List<Group> groups) {
+  public static final UnquotedStrings NONE = new UnquotedStrings(List.of());
 
   /** Some of a query's documents by their indexes, and the sorted names of their columns. */
   public record Group(List<Integer> documents, List<String> names) implements Predicate<Label> {
@@ -29,30 +30,26 @@ public record Codes(List<Group> groups) {
     }
   }
 
-  public Codes {
+  public UnquotedStrings {
     groups = groups.stream().allMatch(it -> it.names.isEmpty()) ? List.of() : List.copyOf(groups);
   }
 
   /** Those of one document. The names are sorted. */
-  public static Codes of(List<String> names) {
-    return new Codes(List.of(new Group(List.of(0), names)));
+  public static UnquotedStrings of(List<String> names) {
+    return new UnquotedStrings(List.of(new Group(List.of(0), names)));
   }
 
-  /** Those among some labels that have cells which are stored as numbers or Booleans. */
-  public static Codes storedAsNumbers(Profile profile, LabelTest labels) {
-    return profile.codes(labels.ofTypes(JsonType.NUMBER, JsonType.BOOLEAN));
+  /** Those among some labels. */
+  public static UnquotedStrings among(Profile profile, LabelTest labels) {
+    return profile.unquoted(labels.ofTypes(JsonType.NUMBER, JsonType.BOOLEAN));
   }
 
-  public static Codes storedAsNumbers(Profile profile) {
-    return storedAsNumbers(profile, LabelTest.of(NodeKind.ELEMENT));
+  public static UnquotedStrings in(Profile profile) {
+    return among(profile, LabelTest.of(NodeKind.ELEMENT));
   }
 
   public boolean isEmpty() {
     return groups.isEmpty();
-  }
-
-  public boolean anyHas(String name) {
-    return groups.stream().anyMatch(it -> it.has(name));
   }
 
   public boolean allHave(String name) {
@@ -87,8 +84,8 @@ public record Codes(List<Group> groups) {
     }
   }
 
-  public static Codes from(ByteReader in) {
-    return new Codes(Stream.generate(() -> group(in)).limit(in.readCount()).toList());
+  public static UnquotedStrings from(ByteReader in) {
+    return new UnquotedStrings(Stream.generate(() -> group(in)).limit(in.readCount()).toList());
   }
 
   private static Group group(ByteReader in) {
