@@ -15,11 +15,14 @@ The document that a query is sent to and its first such call keep 0.4.0's number
 Only a document that one of the query's collections has is now offset, whichever document is asked (`SeveralDocumentsTest.randomNumbersDoNotDependOnWhichDocumentIsAsked`).
 Offsetting every document by its name would be simpler to state, but would change every sample that 0.4.0 drew, and so mix those sets too.
 
-**Left.** Two documents that are read without `collection` have the same numbers at the same positions, as in 0.4.0. A document has other numbers in a collection. The recursive calls inside one recursion count as one caller, since a fold has one result for each node.
+**Left.** The recursive calls inside one recursion count as one caller, since a fold has one result for each node.
 
 **Cost.** One look-up in an array for each number. It wasn't timed.
 
-**Tests.** `loops.xml.xq`, an example in `SeveralDocumentsTest`, and `loops.grammar`. Two more there are expected to fail.
+**Tests.** `loops.xml.xq`, an example in `SeveralDocumentsTest`, and `loops.grammar`.
 
-**Still open** (clients11/01). The second fix narrowed the manual, and the promise is back. For two versions that 0.4.0 stored, both halves can't hold: each must keep its numbers, and those are the same.
-For new documents they can, and that fix is left to try: an ingest stores a seed from the name, which appends, compactions and conversions pass on, and which is 0 where it is missing. It changes the manifest.
+**Third fix** (clients11/01). The second had left two documents with the same numbers, and one document with other numbers in a collection. Now every position is offset by its document's name.
+A seed in the manifest would have kept old samples, but changes the format, and leaves stored documents wrong for good. So samples change once, as the changelog says.
+
+Dropping the test for a collection wasn't enough: a query with no `doc()` ran on a bare manifest, which has no name. A query that draws now runs on a set of one document, as one with `base-uri` does, in exports and `--under` too.
+It is still lowered as for one document, so its passes are the same. `eval` takes the name from the file's. `ClusterSamplesTest` asks for one sample in five ways.

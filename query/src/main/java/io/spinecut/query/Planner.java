@@ -17,6 +17,7 @@ import io.spinecut.query.lower.value.Scrutiny;
 import io.spinecut.query.lower.value.SetPlan;
 import io.spinecut.query.physical.Assumptions;
 import io.spinecut.query.physical.Output;
+import io.spinecut.query.rewrite.RandomCalls;
 import io.spinecut.query.rewrite.Rewrites;
 import io.spinecut.query.wire.Wire;
 import io.spinecut.tree.DocumentName;
@@ -100,7 +101,7 @@ final class Planner {
               plan.contains(it ->
                   it instanceof Expr.Call call && call.name().matches("contains|matches|replace")),
               plan.documentNames(),
-              plan.namesDocuments(),
+              plan.namesDocuments() || RandomCalls.areIn(plan),
               weight(form.bytes().capacity()));
         });
   }

@@ -232,7 +232,7 @@ public final class Query {
     return accepted.documentNames();
   }
 
-  /** Whether it runs only on a {@link DocumentSet}, which has to have those. */
+  /** Whether it needs a {@link DocumentSet}, for those or for its own document's name. */
   public boolean namesDocuments() {
     return accepted.namesDocuments();
   }
@@ -524,7 +524,8 @@ public final class Query {
   }
 
   private void requireDocuments(Layout layout) {
-    if (namesDocuments() != layout instanceof DocumentSet) {
+    // Without a set, random() takes the document's name to be empty.
+    if (layout instanceof DocumentSet ? !namesDocuments() : accepted.plan().namesDocuments()) {
       throw SpinecutException.invalid(
           "UNSUPPORTED",
           "this takes nodes of one document, so it can't use doc, collection, document-uri or base-uri");

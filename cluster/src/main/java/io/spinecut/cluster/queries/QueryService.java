@@ -254,7 +254,9 @@ public final class QueryService implements AutoCloseable {
    */
   public Query.Result answerUnrecorded(
       String user, Version version, Query query, Page page, BooleanSupplier abandoned) {
-    return answerUnrecorded(user, QueryVersions.of(version), query, page, abandoned);
+    boolean needsOwnName = query.namesDocuments() && query.documentNames().isEmpty();
+    var versions = new QueryVersions(version, needsOwnName ? List.of(version) : List.of());
+    return answerUnrecorded(user, versions, query, page, abandoned);
   }
 
   /** The same for a query that may name other documents. */

@@ -47,6 +47,11 @@ public final class RandomCalls {
         && call.arguments().isEmpty();
   }
 
+  /** Whether a rewritten plan draws numbers, for which it needs its documents' names. */
+  public static boolean areIn(Program plan) {
+    return plan.contains(it -> it instanceof Expr.Call call && call.name().equals(FUNCTION));
+  }
+
   Program bind(Program program) {
     return calls.isEmpty() ? program : program.map(body -> bind(body, List.of()));
   }

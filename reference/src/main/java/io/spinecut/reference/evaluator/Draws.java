@@ -98,13 +98,9 @@ final class Draws {
     return BigDecimal.valueOf(state, 15);
   }
 
-  private long offset(TreeNode node) {
-    if (program.documentNames().stream()
-        .noneMatch(it -> it.isCollection() && it.matches(node.version().name()))) {
-      return 0;
-    }
+  private static long offset(TreeNode node) {
     long offset = 0;
-    for (char letter : node.version().name().toCharArray()) {
+    for (char letter : node.documentName().toCharArray()) {
       offset = next(offset + letter);
     }
     return offset;

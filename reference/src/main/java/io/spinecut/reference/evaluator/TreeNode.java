@@ -131,6 +131,11 @@ public final class TreeNode {
     return root().naming instanceof Naming known ? known.all : List.of(root());
   }
 
+  /** Empty if the document has none. */
+  String documentName() {
+    return root().naming instanceof Naming known ? known.version.name() : "";
+  }
+
   public DocumentList.Entry version() {
     if (!(root().naming instanceof Naming known)) {
       throw SpinecutException.invalid("UNSUPPORTED", "the document has no name");

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Random queries whose paths start in any of four versions, of which two share their chunks. */
 class SeveralDocumentsTest {
@@ -202,19 +201,23 @@ class SeveralDocumentsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clients11/01: only a collection offsets them",
-      withExceptions = AssertionError.class)
   void documentsOfOtherNamesGetOtherRandomNumbers() {
     assertThat(draw("doc('a')")).isNotEqualTo(draw("doc('b-2')"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "clients11/01: a collection offsets them",
-      withExceptions = AssertionError.class)
   void aVersionKeepsItsRandomNumbersInACollection() {
     assertThat(draw("collection('a')")).isEqualTo(draw("doc('a')"));
+  }
+
+  @Test
+  void aQueryThatNamesNoDocumentDrawsByItsOwnName() {
+    var list = new DocumentList(VERSIONS.subList(0, 1), 0);
+    Trial alone = Trial.of("[1, 2, 3]", Notation.JSON, IntStream.of(3));
+    for (Cut cut : alone.cuts()) {
+      assertThat(Cut.together(list, List.of(cut)).run(Query.parse("/json/_/random()")))
+          .isEqualTo(draw("doc('a')"));
+    }
   }
 
   private static Outcome draw(String start) {

@@ -65,17 +65,11 @@ final class RandomNumbers {
             .where(elements));
   }
 
-  /**
-   * In a collection each follows from the document's name. None depends on which is the query's
-   * own.
-   */
+  /** Each follows from its document's name alone. */
   private static long[] offsets(Compilation compilation) {
     return compilation.profile().documents().entries().stream()
         .map(DocumentList.Entry::name)
-        .mapToLong(name ->
-            compilation.isInCollection(name)
-                ? name.chars().asLongStream().reduce(0, (all, it) -> mix(all + it))
-                : 0)
+        .mapToLong(name -> name.chars().asLongStream().reduce(0, (all, it) -> mix(all + it)))
         .toArray();
   }
 
