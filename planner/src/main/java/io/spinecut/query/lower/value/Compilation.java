@@ -82,7 +82,6 @@ public final class Compilation {
   private final Scrutiny scrutiny;
   private final boolean expanded;
   private final boolean namesDocuments;
-  private final List<DocumentName> documentNames;
   private final List<Output.Check> checks = new ArrayList<>();
   private boolean lacksRows;
   private boolean gathersByKey;
@@ -121,7 +120,6 @@ public final class Compilation {
       boolean expanded,
       Program plan) {
     this.namesDocuments = plan.namesDocuments();
-    this.documentNames = plan.documentNames();
     this.scrutiny = scrutiny;
     this.arguments = arguments;
     this.profile = expanded ? new ExpandedProfile(profile) : profile;
@@ -191,11 +189,6 @@ public final class Compilation {
   /** Whether the rows may be those of several documents, side by side. */
   public boolean namesDocuments() {
     return namesDocuments;
-  }
-
-  /** Whether a {@code collection} of the query has the document of a name. */
-  public boolean isInCollection(String document) {
-    return documentNames.stream().anyMatch(it -> it.isCollection() && it.matches(document));
   }
 
   /** To the node of the query's own document. */
@@ -509,6 +502,18 @@ public final class Compilation {
     int kept = Math.min(text.codePointCount(0, text.length()), QUOTED_CHARACTERS);
     String start = text.substring(0, text.offsetByCodePoints(0, kept));
     return start.replaceAll("\\p{Cc}", " ") + (start.length() < text.length() ? "..." : "");
+  }
+
+  /** Makes further checks the witnesses of those after the first so many, if there are any. */
+  void addWitnesses(int kept, String code, Runnable checking) {
+    int end = checks.size();
+    if (end > kept) {
+      checking.run();
+      List<Output.Check> made = checks.subList(end, checks.size());
+      List<Output.Check> witnesses = made.stream().filter(it -> it.code().equals(code)).toList();
+      made.clear();
+      checks.subList(kept, end).replaceAll(it -> it.code().equals(code) ? it.with(witnesses) : it);
+    }
   }
 
   public int checkCount() {

@@ -28,6 +28,11 @@ import java.util.function.Supplier;
  * comparison and no check.
  */
 final class ValueComparison {
+  private static final String AS_TEXT =
+      ", since it is compared with one. To compare both as text, write string(a) = string(b), and"
+          + " a != '' to keep nulls apart";
+  private static final String ODD_NUMBER = ". Or that number is the odd one out";
+
   private final Context context;
   private final Relation relation;
 
@@ -106,7 +111,7 @@ final class ValueComparison {
     Mask holds =
         switch (ItemTypes.sample(others)) {
           case Numeric number when Atoms.isNumber(number) -> {
-            refuseNonNumbers(nodes, any, NONE, STRING, NUMBER, BOOLEAN);
+            refuseNonNumbers(nodes, any, Coercions.NUMBER_ADVICE, NONE, STRING, NUMBER, BOOLEAN);
             if (!isOrder()) {
               VersionNumbers.refuseEqual(context, nodes, others);
             }
@@ -358,7 +363,7 @@ final class ValueComparison {
       VersionNumbers.refuseOrder(context, nodes, others);
       refuseOrder(nodes, nonBooleans, "a Boolean can only be ordered against a Boolean", BOOLEAN);
     }
-    refuseNonNumbers(nodes, () -> has(others, NUMBER), NONE, STRING, NUMBER);
+    refuseWordsBesideNumbers(nodes, others);
     return unequal(nodes, any, OBJECT).or(unequal(nodes, nonBooleans, BOOLEAN));
   }
 
@@ -380,14 +385,46 @@ final class ValueComparison {
     }
   }
 
-  private void refuseNonNumbers(Value nodes, Supplier<Mask> beside, JsonType... types) {
-    if (ItemTypes.anyUntyped(nodes, value -> value.text().mayBeNonNumeric())) {
+  private void refuseNonNumbers(
+      Value nodes, Supplier<Mask> beside, String advice, JsonType... types) {
+    if (mayHaveWords(nodes)) {
       check(
-          nodes,
-          beside,
-          (there, value) -> Coercions.refuseNonNumbers(there, value, Coercions.NUMBER_ADVICE),
-          types);
+          nodes, beside, (there, value) -> Coercions.refuseNonNumbers(there, value, advice), types);
     }
+  }
+
+  /**
+   * If the numbers' side may have words too, either value may be the odd one, so both are shown.
+   */
+  private void refuseWordsBesideNumbers(Value nodes, Value others) {
+    int checks = context.compilation().checkCount();
+    String advice = isOrder() ? Coercions.NUMBER_ADVICE : AS_TEXT;
+    refuseNonNumbers(nodes, () -> has(others, NUMBER), advice, NONE, STRING, NUMBER);
+    if (mayBe(others, STRING) && mayHaveWords(others)) {
+      String code = "NOT_A_NUMBER";
+      BiConsumer<Context, Textual> show =
+          (there, number) ->
+              Atoms.refuseValue(there, number.text(), number.present(), code, ODD_NUMBER);
+      context
+          .compilation()
+          .addWitnesses(checks, code, () -> check(others, () -> hasWords(nodes), show, NUMBER));
+    }
+  }
+
+  private static boolean mayHaveWords(Value nodes) {
+    return ItemTypes.anyUntyped(nodes, value -> value.text().mayBeNonNumeric());
+  }
+
+  private Mask hasWords(Value nodes) {
+    return Sequences.exists(
+        context,
+        convert(
+            Mask.ALL,
+            nodes,
+            (there, value) -> {
+              Textual text = Coercions.ofType(value, NONE, STRING);
+              return text.where(Coercions.nonNumeric(there, text));
+            }));
   }
 
   private void refuseOrder(Value nodes, Supplier<Mask> beside, String message, JsonType... types) {
