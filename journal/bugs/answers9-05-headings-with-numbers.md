@@ -19,3 +19,5 @@ The data model decides between the two: a first row of data is never taken for t
 **Cost.** Such headings need `sep=,` above them, which 0.4.0 didn't. Two cases of the test, `Fruit,2023` and `Crop,2023`, moved from the read to the refused.
 
 **Tests.** `CsvHeadingTest`, of which `aHeadingThatCouldBeARowIsRead` is expected to fail.
+
+**In 0.6.0.** The refusal names `--header` and `--no-header`, so the file needs no edit. `TableOptionsTest.aStopNamesTheOptionThatSettlesIt` replaces the test that was expected to fail.

@@ -15,3 +15,5 @@ And labels were learned only in the first 200 rows, though signed rates meet the
 **Tests.** Cases of `CsvHeadingTest.isReadAsMeant`, `aTotalOfZerosHidesNoLaterOne` and `aCategoryMayComeLate`.
 
 **Still open.** That mend refuses `Male,0`, `Total,0`, `Male,1`, `Total,1` again, and its test had been given another input. A reviewing model noticed. The first input is back as `CsvHeadingTest.aCategoryMayHappenToHaveTheSums`, which is expected to fail.
+
+**In 0.6.0.** Only the last row can be totals, it is never skipped as a bad line, and `--skip-last 0` keeps it ([column types](../column-types.md)). That test passes.

@@ -10,3 +10,5 @@
 **No bug.** The JSON string `"true"` is unequal to `true()` because JSON values keep their types, as the data model says. In CSV, `true` is a Boolean.
 
 **Tests.** `CsvHeadingTest.aFirstRowOfWordsIsNotTakenForTheHeading` and `totalsAreNoRowUnderAnyLabel`, which are expected to fail.
+
+**In 0.6.0.** Both are the documented rule, and `--no-header` and `--skip-last` settle them ([column types](../column-types.md)). The two tests gave way to `aFirstLineOfNothingButWordsIsTheHeading`, `totalsUnderAnUnknownLabelAreARow` and cases of `TableOptionsTest`.

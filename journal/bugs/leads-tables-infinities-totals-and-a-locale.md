@@ -14,3 +14,5 @@
 **Tests.** `CsvHeadingTest.theFourthLineIsNoRow` and `TablesTest.aPathThatTheLocaleCannotSpellIsRefused`.
 
 **Open (queries12/07).** Totals of `1200,5` and `300,25`, of `1.200` and `300`, and of rounded whole numbers are stored. A second sum that reads each cell the German way is left to try. Slack for whole numbers would refuse small counts by chance. `totalsAreFoundAmongDecimalCommas` is expected to fail.
+
+**In 0.6.0.** A last row of totals is found among rounded whole numbers, grouped digits and decimal commas, which closes queries12/07 ([column types](../column-types.md), `CsvHeadingTest.theFourthLineIsNoRow`).

@@ -33,3 +33,5 @@ Both follow the data model, which makes `3.10` a code only "in a CSV column that
 **Cost.** The new refusals. Nothing was timed.
 
 **Tests.** `CodeColumnsTest`, of which `andUnderAnyOtherName` and `versionsNeedNoTenthToShowIt` are expected to fail, `CsvHeadingTest`, `TablesTest` and `lookalikes.jsonl.xq`.
+
+**In 0.6.0.** A name gives no type. `3.10` among numbers under a name such as `version` stops the ingest, and `--type COLUMN=string` keeps it apart from `3.1` under any name ([column types](../column-types.md), `ColumnTypesTest`).
