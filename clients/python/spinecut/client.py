@@ -263,12 +263,13 @@ class Client:
         timeout: float | None = None,
         on_progress: Callable[[Json], object] | None = None,
         reuse: bool = True,
+        projections: bool = True,
     ) -> Result:
         """Waits for a scalar, or for the first page of a table. Ctrl-C cancels the query.
 
         `timeout` is in seconds. `on_progress` is given the API's progress about once a second.
         `parameters` has the values of the external variables. Without `reuse` the query runs even
-        if an equal one has the answer.
+        if an equal one has the answer, and without `projections` it reads only the document itself.
         """
         body = _body(document, text, version, parameters, limit)
 
@@ -279,7 +280,9 @@ class Client:
                 + _TIMEOUT_GRACE_SECONDS
             )
             try:
-                return self._submit(chosen, body, on_progress, False, timeout, reuse)
+                return self._submit(
+                    chosen, body, on_progress, False, timeout, reuse, projections=projections
+                )
             except SpinecutError as error:
                 if id is None and error.code == "DEADLINE_EXCEEDED":
                     # Nobody will ask again under this ID, which would keep its version for a week.
@@ -530,6 +533,28 @@ class Client:
         """A version's names and depths, as the API gives them."""
         return self._cluster.send(Request("GET", _path("documents", document, version=version)))
 
+    def projections(self, document: str, *, wait: bool = False) -> list[Json]:
+        """A document's projections, as the API gives them. `wait` lasts until none is pending."""
+        request = Request("GET", _path("documents", document, "projections"))
+        while True:
+            listed: list[Json] = self._cluster.send(request)["projections"]
+            if not wait or all(each["state"] != "pending" for each in listed):
+                return listed
+            time.sleep(_WAIT_MILLIS / 1000)
+
+    def add_projection(self, document: str, rows: str, key: str) -> Json:
+        """Asks for a projection of the rows on a path, by a key that starts at a row."""
+        path = _path("documents", document, "projections", ticket=self._ticket())
+        return self._cluster.send(_with_json("POST", path, json.dumps({"rows": rows, "key": key})))
+
+    def drop_projection(self, document: str, id: str) -> None:
+        path = _path("documents", document, "projections", id, ticket=self._ticket())
+        self._cluster.send(Request("DELETE", path))
+
+    def _ticket(self) -> str:
+        """Makes a change safe to send again."""
+        return str(self._cluster.send(Request("GET", "/v1/ticket"))["ticket"])
+
     def status(self) -> Json:
         """The cluster's health, as the API gives it."""
         return self._cluster.send(Request("GET", "/v1/status"))
@@ -543,8 +568,10 @@ class Client:
         timeout: float | None = None,
         reuse: bool = True,
         hold: bool = False,
+        projections: bool = True,
     ) -> Result:
         flags = {"store": "true" if store else None, "reuse": None if reuse else "false"}
+        flags["projections"] = None if projections else "false"
         path = _path("queries", id, hold="true" if hold else None, wait=_WAIT_MILLIS, **flags)
         request = _with_json("PUT", path, body)
         if timeout is not None:
@@ -680,7 +707,10 @@ def _path(collection: str, name: str, *below: str, **parameters: str | int | Non
     if not name.strip("."):
         raise ValueError(f"{name!r} is not a name")
     given = {key: value for key, value in parameters.items() if value is not None}
-    return "/".join(["/v1", collection, quote(name, safe=""), *below]) + f"?{urlencode(given, doseq=True)}"
+    return (
+        "/".join(["/v1", collection, quote(name, safe=""), *below])
+        + f"?{urlencode(given, doseq=True)}"
+    )
 
 
 def _with_timeout(request: Request, seconds: float) -> Request:

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     them
  * @param reuse whether the answer may come from an equal query on the same version
  * @param asOf null for now; otherwise "latest" means, for every document, what it did at this time
+ * @param projections whether it may read any, which never changes its answer
  */
 public record QueryRequest(
     String id,
@@ -23,7 +24,21 @@ public record QueryRequest(
     @Nullable Integer limit,
     Map<String, ?> parameters,
     boolean reuse,
-    @Nullable Instant asOf) {
+    @Nullable Instant asOf,
+    boolean projections) {
+  /** A query that may read projections. */
+  public QueryRequest(
+      String id,
+      String document,
+      String query,
+      @Nullable Long version,
+      @Nullable Integer limit,
+      Map<String, ?> parameters,
+      boolean reuse,
+      @Nullable Instant asOf) {
+    this(id, document, query, version, limit, parameters, reuse, asOf, true);
+  }
+
   /** A query as of now. */
   public QueryRequest(
       String id,
@@ -59,22 +74,30 @@ public record QueryRequest(
   }
 
   public QueryRequest withId(String newId) {
-    return new QueryRequest(newId, document, query, version, limit, parameters, reuse, asOf);
+    return new QueryRequest(
+        newId, document, query, version, limit, parameters, reuse, asOf, projections);
   }
 
   public QueryRequest withVersion(long newVersion) {
-    return new QueryRequest(id, document, query, newVersion, limit, parameters, reuse, asOf);
+    return new QueryRequest(
+        id, document, query, newVersion, limit, parameters, reuse, asOf, projections);
   }
 
   public QueryRequest withLimit(int newLimit) {
-    return new QueryRequest(id, document, query, version, newLimit, parameters, reuse, asOf);
+    return new QueryRequest(
+        id, document, query, version, newLimit, parameters, reuse, asOf, projections);
   }
 
   public QueryRequest withParameters(Map<String, ?> values) {
-    return new QueryRequest(id, document, query, version, limit, values, reuse, asOf);
+    return new QueryRequest(id, document, query, version, limit, values, reuse, asOf, projections);
   }
 
   public QueryRequest withReuse(boolean allowed) {
-    return new QueryRequest(id, document, query, version, limit, parameters, allowed, asOf);
+    return new QueryRequest(
+        id, document, query, version, limit, parameters, allowed, asOf, projections);
+  }
+
+  public QueryRequest withProjections(boolean allowed) {
+    return new QueryRequest(id, document, query, version, limit, parameters, reuse, asOf, allowed);
   }
 }

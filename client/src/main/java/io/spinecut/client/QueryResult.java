@@ -47,6 +47,11 @@ public record QueryResult(JsonObject json) {
     return json.texts("hints");
   }
 
+  /** The IDs of the projections that gave the answer. */
+  public List<String> projections() {
+    return json.object("stats").texts("projections");
+  }
+
   public Stats stats() {
     JsonObject stats = json.object("stats");
     return new Stats(

@@ -45,7 +45,7 @@ final class Retries {
       Thread.sleep(PAUSE);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new ApiException(0, "INTERRUPTED", "the upload was interrupted", true, e);
+      throw new ApiException(0, "INTERRUPTED", "the wait was interrupted", true, e);
     }
   }
 }

@@ -80,6 +80,9 @@ public final class SpinecutClient {
     if (!query.reuse()) {
       request.parameter("reuse", false);
     }
+    if (!query.projections()) {
+      request.parameter("projections", false);
+    }
     return await(request.json(body), progress);
   }
 
@@ -228,6 +231,35 @@ public final class SpinecutClient {
   public DocumentVersion describe(String document, @Nullable Long version) {
     return new DocumentVersion(
         transport.call(new Request("GET", "documents", document).parameter("version", version)));
+  }
+
+  public List<Projection> projections(String document) {
+    return transport
+        .call(new Request("GET", "documents", document, "projections"))
+        .objects("projections")
+        .stream()
+        .map(Projection::new)
+        .toList();
+  }
+
+  /** The same, once none is pending. */
+  public List<Projection> awaitProjections(String document) {
+    List<Projection> all = projections(document);
+    while (all.stream().anyMatch(it -> it.state().equals("pending"))) {
+      Retries.pause();
+      all = projections(document);
+    }
+    return all;
+  }
+
+  /** Asks for a projection of the rows on a path, by a key that starts at a row. */
+  public Projection addProjection(String document, String rows, String key) {
+    Request request = new Request("POST", "documents", document, "projections");
+    return new Projection(change(request.json(Map.of("rows", rows, "key", key))));
+  }
+
+  public void dropProjection(String document, String id) {
+    change(new Request("DELETE", "documents", document, "projections", id));
   }
 
   /** The plan that a query has on a document's latest version, in words. */

@@ -24,6 +24,7 @@ public final class Commands {
           "ls",
           "rm",
           "keep",
+          "projections",
           "status",
           "generate",
           "bench",
@@ -77,6 +78,7 @@ public final class Commands {
       case "ls" -> new ListCommand(terminal);
       case "rm" -> new RemoveCommand(terminal);
       case "keep" -> new KeepCommand(terminal);
+      case "projections" -> new ProjectionsCommand(terminal);
       case "forget" -> new ForgetCommand(terminal);
       case "status" -> new StatusCommand(terminal);
       case "generate" -> new GenerateCommand(terminal);

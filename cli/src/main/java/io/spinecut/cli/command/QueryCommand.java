@@ -62,6 +62,9 @@ final class QueryCommand extends ClientCommand {
   @Option(names = "--no-reuse", description = "Run it even if an equal query has the answer.")
   boolean noReuse;
 
+  @Option(names = "--no-projections", description = "Read only the document itself.")
+  boolean noProjections;
+
   @Option(
       names = "--into",
       paramLabel = "NEW",
@@ -123,7 +126,16 @@ final class QueryCommand extends ClientCommand {
     Function<String, QueryResult> ask =
         queryId -> {
           var request =
-              new QueryRequest(queryId, document, text, version, pageRows, values, !noReuse, time);
+              new QueryRequest(
+                  queryId,
+                  document,
+                  text,
+                  version,
+                  pageRows,
+                  values,
+                  !noReuse,
+                  time,
+                  !noProjections);
           return await(
               progress ->
                   storing

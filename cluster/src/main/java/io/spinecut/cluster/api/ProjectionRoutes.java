@@ -24,8 +24,10 @@ public final class ProjectionRoutes {
 
   private final Catalog catalog;
   private final CatalogView view;
+  private final Tickets tickets;
 
-  public ProjectionRoutes(Catalog catalog, CatalogView view) {
+  public ProjectionRoutes(Catalog catalog, CatalogView view, Tickets tickets) {
+    this.tickets = tickets;
     this.catalog = catalog;
     this.view = view;
   }
@@ -49,26 +51,25 @@ public final class ProjectionRoutes {
   }
 
   private void add(Context context, Caller caller) throws IOException {
-    Requests.allowOnly(context);
+    Requests.allowOnly(context, Tickets.PARAMETER);
     JsonNode body = Requests.body(context, "rows", "key");
     var definition = new Definition(Requests.text(body, "rows"), Requests.text(body, "key"));
     Guard.audit(context, "query", definition.rowsText() + "\n" + definition.keyText());
-    ProjectionEntry added =
-        catalog.addProjection(
-            ProjectionEntry.newBuilder()
-                .setDocument(document(context, caller))
-                .setId(definition.id())
-                .setRows(definition.rowsText())
-                .setKey(definition.keyText())
-                .build());
-    Json.reply(context, 200, json(added));
+    ProjectionEntry wanted =
+        ProjectionEntry.newBuilder()
+            .setDocument(document(context, caller))
+            .setId(definition.id())
+            .setRows(definition.rowsText())
+            .setKey(definition.keyText())
+            .build();
+    Json.reply(context, 200, json(tickets.carryOut(context, it -> it.addProjection(wanted))));
   }
 
   private void drop(Context context, Caller caller) throws IOException {
     Requests.allowNoBody(context);
-    Requests.allowOnly(context);
+    Requests.allowOnly(context, Tickets.PARAMETER);
     String id = Requests.name("a projection's ID", context.pathParam("id"));
-    catalog.dropProjection(document(context, caller), id);
+    tickets.run(context, it -> it.dropProjection(document(context, caller), id));
     view.refresh();
     Json.reply(context, 200, Json.object().put("id", id).put("dropped", true));
   }

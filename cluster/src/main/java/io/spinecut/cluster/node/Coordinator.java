@@ -179,7 +179,7 @@ final class Coordinator {
     var derivations =
         parts.add(new Derivations(catalog, storage.uploads(), queries, stored, transfers::get));
     new DerivationRoutes(derivations, tickets).addTo(routes);
-    new ProjectionRoutes(catalog, view).addTo(routes);
+    new ProjectionRoutes(catalog, view, tickets).addTo(routes);
     var builder = new ProjectionBuilder(config.id(), catalog, view, derivations);
     parts.add(new Chore("projections", REFRESH, REFRESH, builder::tick));
     parts.add(new Chore("projection-uses", USES, USES, () -> projections.reportUses(catalog)));
