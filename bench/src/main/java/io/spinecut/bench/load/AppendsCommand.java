@@ -146,6 +146,7 @@ public final class AppendsCommand extends BaseCommand {
     for (int append = 0; append < appends; append++) {
       byte[] added = text(way, eachBytes, random).toBytes();
       Upload upload = Upload.of(name, format, sized(new ByteArrayInputStream(added), added.length));
+      upload = way.notation == Notation.XML ? upload.droppingRootAttributes() : upload;
       long start = System.nanoTime();
       last =
           client.ingest(

@@ -56,12 +56,14 @@ record StoredTypes(
     found.forEach((name, all) -> {
       Set<ColumnType> types = EnumSet.allOf(ColumnType.class);
       types.removeIf(it -> !all.contains(jsonType(it)));
-      // Up to 0.5.0 a word for a missing value stayed a string among the numbers.
-      if (types.size() > 1
-          && manifest.csvColumns().byName().get(name) instanceof CsvColumns.Content cells
-          && cells.hasNumbers()
-          && !cells.hasText()) {
-        types.remove(ColumnType.STRING);
+      // Up to 0.5.0 a string of digits was stored as a number, and N/A among numbers as a string.
+      if (manifest.csvColumns().byName().get(name) instanceof CsvColumns.Content cells
+          && cells.hasNumbers()) {
+        if (cells.hasText()) {
+          types = Set.of(ColumnType.STRING);
+        } else if (types.size() > 1) {
+          types.remove(ColumnType.STRING);
+        }
       }
       if (types.size() == 1) {
         columns.put(name, types.iterator().next());

@@ -1,0 +1,51 @@
+package io.spinecut.cluster.ingest;
+
+import static io.spinecut.tree.ColumnType.BOOLEAN;
+import static io.spinecut.tree.ColumnType.NUMBER;
+import static io.spinecut.tree.ColumnType.STRING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.spinecut.formats.Format;
+import io.spinecut.formats.IngestOptions;
+import io.spinecut.formats.LocalIngest;
+import io.spinecut.tree.CsvColumns;
+import io.spinecut.tree.CsvColumns.Content;
+import io.spinecut.tree.spine.Manifest;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class StoredTypesTest {
+  private static final String ROWS =
+      """
+      {"id":3.10,"price":5,"ok":true,"note":null}
+      {"id":"A1","price":"N/A","ok":null,"note":null}
+      """;
+
+  private final Manifest manifest =
+      LocalIngest.inMemory(ROWS, IngestOptions.of(Format.JSONL)).manifest();
+
+  @Test
+  void nullsAndMixedValuesFixNoType() {
+    assertThat(withoutQueries(manifest).exact()).isEqualTo(Map.of("ok", BOOLEAN));
+  }
+
+  @Test
+  void aTableFromBeforeOneTypeAColumnHasTheTypesThatItWasReadWith() {
+    var columns = Map.of("id", new Content(true, true), "price", new Content(false, true));
+    StoredTypes older = withoutQueries(manifest.with(new CsvColumns(columns)));
+    assertThat(older.exact()).isEqualTo(Map.of("id", STRING, "price", NUMBER, "ok", BOOLEAN));
+    older.requireAlike(Map.of("id", STRING, "price", NUMBER, "note", NUMBER));
+    assertThatThrownBy(() -> older.requireAlike(Map.of("id", NUMBER)))
+        .hasMessageContaining("--type 'id=string'");
+  }
+
+  private static StoredTypes withoutQueries(Manifest flat) {
+    return new StoredTypes(
+        flat,
+        true,
+        () -> {
+          throw new AssertionError("the census of a flat table is enough");
+        });
+  }
+}
