@@ -43,6 +43,6 @@ A saved slice grows by about 1.5 KiB. Versions and clients of earlier releases h
 Up to 0.5.0, one client could still send parts of two files after one beginning, and name no sum. Let C be the first half of file A and the second half of B. A client that mixes A and B, and one that sends C, make the same requests, so the cluster stores both or neither.
 We chose both, to keep released clients working. That was the wrong trade: a parameter costs less than a version that nobody wrote.
 
-**Fix, in 0.6.0.** Every commit that would make or return a version needs the checksum, repeats included. A malformed source gets its error without one, since its client may have stopped reading. A version of the first release has none to compare.
+**Fix, in 0.6.0.** Every commit that would make or return a version needs the checksum, repeats included. A source that is saved only up to an error gets that error without one, since its client may have stopped reading. A version of the first release has none to compare.
 
 **Test.** `RivalRequestsTest.rangesOfTwoFilesAfterOneBeginning…`, which had been expected to fail. `Twins` now requires that a bare commit is refused.

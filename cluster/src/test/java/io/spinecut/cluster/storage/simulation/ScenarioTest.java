@@ -417,7 +417,7 @@ final class ScenarioTest {
                 null,
                 new ByteArrayInputStream(malformed.source()));
     assertThat(call(range).complete()).isTrue();
-    Io<Version> commit = () -> uploads.commit("ada", id, OptionalLong.empty());
+    Io<Version> commit = () -> uploads.commit("ada", id, malformed.checksum());
     for (Io<?> request : List.<Io<?>>of(commit, commit, () -> uploads.status("ada", id), range)) {
       assertThatThrownBy(() -> call(request)).hasMessage(malformed.outcome());
       stage.heal();
