@@ -2,6 +2,7 @@ package io.spinecut.query.lower;
 
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Labels;
+import io.spinecut.query.lower.path.Mask;
 import io.spinecut.query.lower.path.PositionRange;
 import io.spinecut.query.lower.value.Compilation;
 import io.spinecut.query.lower.value.Context;
@@ -28,13 +29,13 @@ final class Defaults {
         || !context.compilation().profile().mayHaveType(Labels.ELEMENTS.toTest(), JsonType.NULL)) {
       return;
     }
-    Context unsettled = context;
+    Mask found = Mask.NONE;
     for (int at = 0; at < parts.size() - 1; at++) {
       if (!isAnyChild(parts.get(at))) {
         Value first = Selection.select(context, values.get(at), PositionRange.FIRST, false);
-        Nulls.refuse(unsettled, first, MESSAGE);
+        Nulls.refuse(context.liveOnly(found.not()), first, MESSAGE);
       }
-      unsettled = unsettled.liveOnly(Sequences.exists(context, values.get(at)).not());
+      found = found.or(Sequences.exists(context, values.get(at)));
     }
   }
 
