@@ -16,6 +16,7 @@ Chosen: the census if the target is the root, no row holds an array or object an
 Parquet has types of its own but for the columns in its folders. Its rows are often nested, so it takes the census only, and the commit's check catches what that gets wrong.
 
 A name with mixed types has none. To call it a string would have quoted the appended numbers of any JSON that once had an `"N/A"`. The exception is a column that came from CSV as numbers, where 0.5.0 kept `N/A` as a string.
+Its columns of codes are strings whatever the census says. The first draft missed that, passed every test, and refused each append to a table that the real 0.5.0 had stored. `StoredTypesTest` now has the case.
 
 ## Races
 
