@@ -55,7 +55,11 @@ class NestingTest(unittest.TestCase):
     def test_ids_in_csv_are_as_written(self) -> None:
         rows = b"id,up\n4e51,\n1.1,4e51\n1.10,4e51\n1.10.1,1.10\n"
         self.client.ingest("steps", rows, format="csv")
-        tree = self.client.nest("steps", "plan", rows="/json/_", id="id", parent="up")
+        with self.assertRaisesRegex(SpinecutError, "may or may not mean"):
+            self.client.nest("steps", "plan", rows="/json/_", id="id", parent="up")
+        tree = self.client.nest(
+            "steps", "plan", rows="/json/_", id="string(id)", parent="string(up)"
+        )
         self.assertEqual(tree.orphans, 0)
         above = "string-join(//_[id = '1.10.1']/ancestor::_/id, ' ')"
         self.assertEqual(self.client.scalar("plan", above), "4e51 1.10")
