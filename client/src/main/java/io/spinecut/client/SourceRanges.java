@@ -132,13 +132,16 @@ final class SourceRanges {
   }
 
   /**
-   * A checksum of the length, any recipe, and evenly spread samples. The source must have a size.
+   * A checksum of the length, and the recipe or evenly spread samples. The source must have a size.
    */
   long fingerprint() {
     long size = source.size().orElseThrow();
     CRC32C checksum = new CRC32C();
     checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(0, size));
-    source.recipe().ifPresent(recipe -> checksum.update(recipe.getBytes(UTF_8)));
+    if (source.recipe().isPresent()) {
+      checksum.update(source.recipe().get().getBytes(UTF_8));
+      return checksum.getValue();
+    }
     long step = Math.max(SAMPLE_BYTES, Math.ceilDiv(size, SAMPLES));
     for (long end = size; end > 0; end -= step) {
       long start = Math.max(0, end - SAMPLE_BYTES);
