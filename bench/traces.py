@@ -5,6 +5,9 @@ usage:
   bench/traces.py phases FILE SECOND...   waits and work between those seconds
   bench/traces.py passes FILE FORM        each pass of the queries whose form has that word
   bench/traces.py ratios FILE OTHER       each form's median wait and task time, OTHER / FILE
+  bench/traces.py table FILE FOLDER MS    where the time went, by the machines' logs and samples
+                                          in FOLDER, if a round trip between them takes MS
+  bench/traces.py load FOLDER START END   the same for a load between those times (date +%s)
 """
 
 import json
@@ -15,6 +18,9 @@ from collections import defaultdict
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
+
+from breakdown import print_table
+from machines import print_load, quantile, read_machines
 
 Query = dict[str, Any]
 
@@ -33,12 +39,12 @@ def phases(queries: list[Query], seconds: list[float]) -> None:
         some = [query for query in queries if start <= query["second"] < end]
         if not some:
             continue
-        waits = sorted(query["waitMillis"] for query in some)
+        waits = [query["waitMillis"] for query in some]
         hedged, retried, disk = (
             sum(query["stats"].get(name, 0) for query in some)
             for name in ("hedgedTasks", "retriedTasks", "diskBytes")
         )
-        quantiles = [waits[math.ceil(len(waits) * part) - 1] for part in (0.5, 0.9, 0.99)]
+        quantiles = [quantile(waits, part) for part in (0.5, 0.9, 0.99)]
         work = sum(map(task_millis, some)) / 1e3
         row = [start, len(some), *quantiles, work, hedged, retried, disk / 1e6]
         print("\t".join(f"{cell:.0f}" for cell in row))
@@ -87,5 +93,9 @@ if __name__ == "__main__":
             passes(read(trace), word)
         case ["ratios", trace, other]:
             ratios(read(trace), read(other))
+        case ["table", trace, folder, round_trip]:
+            print_table(read(trace), read_machines(folder), float(round_trip))
+        case ["load", folder, start, end]:
+            print_load(read_machines(folder), float(start), float(end))
         case _:
             sys.exit(__doc__)

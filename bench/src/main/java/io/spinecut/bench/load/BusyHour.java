@@ -53,10 +53,11 @@ public final class BusyHour {
   private final Testbed testbed;
   private final BusyHourOptions options;
   private final Terminal terminal;
-  private final Trace trace = new Trace();
+  private final Trace trace;
   private long startNanos;
 
-  BusyHour(Testbed testbed, BusyHourOptions options, Terminal terminal) {
+  BusyHour(Testbed testbed, BusyHourOptions options, Terminal terminal) throws IOException {
+    this.trace = new Trace(options.trace);
     this.testbed = testbed;
     this.options = options;
     this.terminal = terminal;
@@ -81,7 +82,6 @@ public final class BusyHour {
     }
     if (options.alone > 0) {
       new BusyHourReport(options, idle, playAlone(schedule), List.of()).print(terminal);
-      trace.write(options.trace);
       return;
     }
     List<Arrival> arrivals = schedule.draw();
@@ -101,7 +101,6 @@ public final class BusyHour {
             largest / 1e9 / testbed.cores(),
             reingest == null ? "no re-ingest" : reingest.finish()));
     new BusyHourReport(options, idle, outcomes, faults).print(terminal);
-    trace.write(options.trace);
   }
 
   private List<? extends GeneratedDocument> documents(long largest) throws IOException {

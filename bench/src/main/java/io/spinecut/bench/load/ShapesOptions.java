@@ -71,13 +71,12 @@ final class ShapesOptions {
     if (testbed.ingestOnly()) {
       return;
     }
-    Trace trace = new Trace();
+    Trace trace = new Trace(traceFile);
     var comparison = new ShapeComparison(testbed, warmups, trace);
     for (QueryClass queryClass : classes.chosen()) {
       comparison.measure(specimens, queryClass, runs.count());
     }
     comparison.report(terminal);
-    trace.write(traceFile);
   }
 
   private List<SyntheticDocument> documents(Testbed testbed) {

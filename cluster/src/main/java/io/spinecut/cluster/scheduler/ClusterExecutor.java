@@ -154,14 +154,17 @@ public final class ClusterExecutor implements SuperstepExecutor.Streaming {
       dispatcher.run(_ -> run.suspectTasks().map(numbers).forEach(suspects::set));
       return again;
     } finally {
-      dispatcher.run(scheduler -> {
-        if (!run.result().isDone()) {
-          scheduler.abandon(
-              run, SpinecutException.unavailable("CANCELLED", "the query has failed"));
-        }
-        ended.add(scheduler.stats(run));
-        current = null;
-      });
+      SuperstepStats stats =
+          dispatcher.call(scheduler -> {
+            if (!run.result().isDone()) {
+              scheduler.abandon(
+                  run, SpinecutException.unavailable("CANCELLED", "the query has failed"));
+            }
+            ended.add(scheduler.stats(run));
+            current = null;
+            return ended.getLast();
+          });
+      TimingLog.superstep(run, stats);
     }
   }
 

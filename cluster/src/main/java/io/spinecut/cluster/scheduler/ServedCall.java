@@ -41,6 +41,8 @@ final class ServedCall {
   /** Completes when nothing more will be sent. */
   final CompletableFuture<Boolean> over = new CompletableFuture<>();
 
+  final TimingLog.CallTimes times;
+
   volatile @Nullable LargeRequest arriving;
 
   private final Session session;
@@ -72,6 +74,7 @@ final class ServedCall {
       Merger merger,
       TaskPool pool) {
     this.request = request;
+    this.times = new TimingLog.CallTimes(request.getQueryId());
     this.session = session;
     this.engine = engine;
     this.merger = merger;
@@ -80,6 +83,7 @@ final class ServedCall {
 
   /** Puts the tasks in line. {@code sinceNanos} is when their query began. */
   synchronized void enqueue(byte[] sharedBytes, List<TaskRequest.Task> all, long sinceNanos) {
+    times.begin(sharedBytes);
     held = !session.isReady();
     unended = all.size();
     unsent = all.size();
@@ -97,6 +101,7 @@ final class ServedCall {
 
   void end() {
     if (over.complete(true)) {
+      times.release();
       session.remove(this);
       pool.with(queue -> {
         if (entry != null) {
@@ -139,8 +144,10 @@ final class ServedCall {
   }
 
   /** Runs a turn on a thread of the pool, and returns how many of its tasks it got to. */
-  int run(TaskQueue.Turn<ServedCall> turn) {
+  int run(TaskQueue.Turn<ServedCall> turn, TimingLog.ThreadClock clock) {
     runningTasks.incrementAndGet();
+    times.hold();
+    clock.start();
     List<Result> results = new ArrayList<>(turn.count());
     long nanos = 0;
     do {
@@ -152,8 +159,13 @@ final class ServedCall {
       results.replaceAll(it -> it.toBuilder().setNanos((long) (own * it.getNanos())).build());
     }
     List<Result> due = add(results, turn.entry().isUrgent());
+    if (!due.isEmpty() && request.getMergeable() && !over.isDone()) {
+      due = merger.mergeBatch(shared, due);
+    }
+    clock.change(times, TimingLog.Activity.RUNNING);
+    times.release();
     if (!due.isEmpty()) {
-      send(request.getMergeable() && !over.isDone() ? merger.mergeBatch(shared, due) : due);
+      send(due);
     }
     runningTasks.decrementAndGet();
     return results.size();

@@ -1,5 +1,6 @@
 package io.spinecut.cluster.scheduler;
 
+import io.spinecut.cluster.scheduler.TimingLog.Activity;
 import io.spinecut.query.exchange.Fetcher;
 import io.spinecut.tree.disk.DiskUse;
 import java.util.ArrayDeque;
@@ -58,6 +59,7 @@ final class TaskPool implements AutoCloseable {
 
   private final class TaskThread extends Thread implements DiskUse.Waiter, Fetcher.Waiter {
     private final Condition wanted = lock.newCondition();
+    private final TimingLog.ThreadClock clock = new TimingLog.ThreadClock();
     private TaskQueue.@Nullable Turn<ServedCall> turn;
 
     TaskThread(String name) {
@@ -68,19 +70,25 @@ final class TaskPool implements AutoCloseable {
     @Override
     public void run() {
       for (turn = take(null, 0, wanted); turn != null; ) {
-        turn = take(turn, turn.entry().call.run(turn), wanted);
+        turn = take(turn, turn.entry().call.run(turn, clock), wanted);
       }
     }
 
     @Override
     public void setFetching(boolean isFetching) {
+      note(isFetching ? Activity.FETCHING_ROWS : Activity.RUNNING);
       with(_ -> queue.setFetching(isFetching));
     }
 
     @Override
     public void setWaiting(boolean isWaiting) {
       TaskQueue.Entry<ServedCall> entry = Objects.requireNonNull(turn).entry();
+      note(isWaiting ? Activity.READING_DISK : Activity.RUNNING);
       with(_ -> queue.setReading(entry, isWaiting, System.nanoTime()));
+    }
+
+    private void note(Activity next) {
+      clock.change(Objects.requireNonNull(turn).entry().call.times, next);
     }
   }
 
