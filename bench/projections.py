@@ -114,7 +114,7 @@ class Cluster:
 
 
 def main(size: str = "1GB", launcher: str = "./spinecut") -> None:
-    projects = subprocess.run([launcher, "projections", "-h"], capture_output=True).returncode == 0
+    projects = b"projections" in subprocess.check_output([launcher, "--help"])
     with tempfile.TemporaryDirectory() as folder:
         cluster = Cluster(launcher, folder)
         try:
