@@ -80,30 +80,15 @@ public record Output(Result result, List<Check> checks, boolean expanded, boolea
    *
    * @param subject a value to quote, or the node
    * @param message makes the message from the subject on that row
-   * @param witnesses raise nothing, but the message also shows the row that one of them finds
    */
   public record Check(
       Operator<long[]> failing,
       Field subject,
       String code,
       BiFunction<Answer.Cell, Arguments, String> message,
-      Doubt doubt,
-      List<Check> witnesses) {
-    public Check(
-        Operator<long[]> failing,
-        Field subject,
-        String code,
-        BiFunction<Answer.Cell, Arguments, String> message,
-        Doubt doubt) {
-      this(failing, subject, code, message, doubt, List.of());
-    }
-
+      Doubt doubt) {
     public Check with(Doubt other) {
-      return new Check(failing, subject, code, message, other, witnesses);
-    }
-
-    public Check with(List<Check> others) {
-      return new Check(failing, subject, code, message, doubt, others);
+      return new Check(failing, subject, code, message, other);
     }
   }
 

@@ -56,10 +56,7 @@ public final class Plan {
 
   private final Output output;
   private final WantedRows page;
-
-  /** Those of the output's checks, and then those of their witnesses. */
   private final List<Listing> checks;
-
   private final List<Listed> parts;
   private final List<List<Spool>> spools;
   private final Graph graph;
@@ -100,7 +97,7 @@ public final class Plan {
     parts = new ArrayList<>();
     spools = new ArrayList<>();
     byLineage = new ConcurrentHashMap<>();
-    for (Output.Check check : checksAndWitnesses()) {
+    for (Output.Check check : output.checks()) {
       checks.add(
           new Listing(new Output.Part(check.failing(), List.of(check.subject()), List.of()), 1));
     }
@@ -366,7 +363,7 @@ public final class Plan {
   }
 
   boolean fails(Frame frame, Predicate<String> codes) {
-    for (int at = 0; at < output.checks().size(); at++) {
+    for (int at = 0; at < checks.size(); at++) {
       if (codes.test(output.checks().get(at).code())
           && !frame.get(checks.get(at)).entries().isEmpty()) {
         return true;
@@ -376,7 +373,7 @@ public final class Plan {
   }
 
   List<Output.Doubt> doubts(Frame frame) {
-    return IntStream.range(0, output.checks().size())
+    return IntStream.range(0, checks.size())
         .filter(at -> !frame.get(checks.get(at)).entries().isEmpty())
         .mapToObj(at -> output.checks().get(at).doubt())
         .toList();
@@ -387,7 +384,7 @@ public final class Plan {
     Shortlist.Entry earliest = null;
     Output.Check failed = null;
     int earliestSource = 0;
-    for (int at = 0; at < output.checks().size(); at++) {
+    for (int at = 0; at < checks.size(); at++) {
       if (isSure && output.checks().get(at).doubt().join() != 0) {
         continue;
       }
@@ -410,32 +407,9 @@ public final class Plan {
       }
     }
     if (earliest != null && failed != null) {
-      String message = message(failed, earliest, frame);
-      int end = message.contains("\n") ? message.indexOf('\n') : message.length();
       throw SpinecutException.invalid(
           failed.code(),
-          message.substring(0, end) + testimony(failed, frame) + message.substring(end));
+          failed.message().apply(earliest.values().getFirst().cell(), frame.arguments()));
     }
-  }
-
-  /** The first line from the first of a check's witnesses that has found a row. */
-  private String testimony(Output.Check failed, Frame frame) {
-    List<Output.Check> all = checksAndWitnesses();
-    return failed.witnesses().stream()
-        .flatMap(witness ->
-            frame.get(checks.get(all.indexOf(witness))).entries().stream()
-                .flatMap(entry -> message(witness, entry, frame).lines()))
-        .findFirst()
-        .orElse("");
-  }
-
-  private static String message(Output.Check check, Shortlist.Entry entry, Frame frame) {
-    return check.message().apply(entry.values().getFirst().cell(), frame.arguments());
-  }
-
-  private List<Output.Check> checksAndWitnesses() {
-    List<Output.Check> all = new ArrayList<>(output.checks());
-    output.checks().forEach(check -> all.addAll(check.witnesses()));
-    return all;
   }
 }

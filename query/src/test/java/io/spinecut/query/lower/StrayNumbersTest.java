@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Keys of one type but for one value, which the error has to show. */
+/** Keys of one type but for one value. */
 class StrayNumbersTest {
   private static final List<LocalDocument> COMMENTS =
       cuts(
@@ -43,25 +43,24 @@ class StrayNumbersTest {
           count(/json/_[%s]) => parent => link => 1
           count(/json/_[%s]) => link => parent => 1
           """)
-  void aNumberAmongWordsIsShownWithARewriteThatWorks(
-      String form, String a, String b, String answer) {
+  void aNumberAmongWordsGetsARewriteThatWorks(String form, String a, String b, String answer) {
     String rewrite = "string(%s) = string(%s) and %s != ''".formatted(a, b, a);
     for (LocalDocument cut : COMMENTS) {
       assertThatThrownBy(() -> Answers.run(form.formatted(a + " = " + b), cut))
           .hasMessageContainingAll(
-              "string(a) = string(b), and a != ''", "odd one out; found '362' (at 'parent'")
+              "string(a) = string(b), and a != ''", "b[json-type(.) = 'number']")
           .hasMessageNotContaining("number()");
       assertThat(Answers.of(form.formatted(rewrite), cut)).isEqualTo(answer);
+      assertThat(Answers.of("string(//parent[json-type(.) = 'number'])", cut)).isEqualTo("362");
     }
   }
 
   @Test
-  void aWordAmongNumbersIsShownAlone() {
+  void aWordAmongNumbersIsShown() {
     String join = "count(for $c in /json/_, $p in /json/_ where $c/parent = $p/id return $c)";
     for (LocalDocument cut : cuts("{\"id\":1,\"parent\":\"none\"}\n{\"id\":2,\"parent\":1}\n")) {
       assertThatThrownBy(() -> Answers.run(join, cut))
-          .hasMessageContainingAll("string(a) = string(b)", "found 'none'")
-          .hasMessageNotContaining("odd one");
+          .hasMessageContainingAll("string(a) = string(b)", "found 'none'");
     }
   }
 

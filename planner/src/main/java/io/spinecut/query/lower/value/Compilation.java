@@ -504,18 +504,6 @@ public final class Compilation {
     return start.replaceAll("\\p{Cc}", " ") + (start.length() < text.length() ? "..." : "");
   }
 
-  /** Makes further checks the witnesses of those after the first so many, if there are any. */
-  void addWitnesses(int kept, String code, Runnable checking) {
-    int end = checks.size();
-    if (end > kept) {
-      checking.run();
-      List<Output.Check> made = checks.subList(end, checks.size());
-      List<Output.Check> witnesses = made.stream().filter(it -> it.code().equals(code)).toList();
-      made.clear();
-      checks.subList(kept, end).replaceAll(it -> it.code().equals(code) ? it.with(witnesses) : it);
-    }
-  }
-
   public int checkCount() {
     return checks.size();
   }

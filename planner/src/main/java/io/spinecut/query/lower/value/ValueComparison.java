@@ -29,9 +29,9 @@ import java.util.function.Supplier;
  */
 final class ValueComparison {
   private static final String AS_TEXT =
-      ", since it is compared with one. To compare both as text, write string(a) = string(b), and"
-          + " a != '' to keep nulls apart";
-  private static final String ODD_NUMBER = ". Or that number is the odd one out";
+      ", since it is compared with one. Either may be the odd one out: b[json-type(.) = 'number']"
+          + " finds the numbers. To compare both as text, write string(a) = string(b), and a != ''"
+          + " to keep nulls apart";
 
   private final Context context;
   private final Relation relation;
@@ -363,7 +363,8 @@ final class ValueComparison {
       VersionNumbers.refuseOrder(context, nodes, others);
       refuseOrder(nodes, nonBooleans, "a Boolean can only be ordered against a Boolean", BOOLEAN);
     }
-    refuseWordsBesideNumbers(nodes, others);
+    String advice = isOrder() ? Coercions.NUMBER_ADVICE : AS_TEXT;
+    refuseNonNumbers(nodes, () -> has(others, NUMBER), advice, NONE, STRING, NUMBER);
     return unequal(nodes, any, OBJECT).or(unequal(nodes, nonBooleans, BOOLEAN));
   }
 
@@ -387,44 +388,10 @@ final class ValueComparison {
 
   private void refuseNonNumbers(
       Value nodes, Supplier<Mask> beside, String advice, JsonType... types) {
-    if (mayHaveWords(nodes)) {
+    if (ItemTypes.anyUntyped(nodes, value -> value.text().mayBeNonNumeric())) {
       check(
           nodes, beside, (there, value) -> Coercions.refuseNonNumbers(there, value, advice), types);
     }
-  }
-
-  /**
-   * If the numbers' side may have words too, either value may be the odd one, so both are shown.
-   */
-  private void refuseWordsBesideNumbers(Value nodes, Value others) {
-    int checks = context.compilation().checkCount();
-    String advice = isOrder() ? Coercions.NUMBER_ADVICE : AS_TEXT;
-    refuseNonNumbers(nodes, () -> has(others, NUMBER), advice, NONE, STRING, NUMBER);
-    if (mayBe(others, STRING) && mayHaveWords(others)) {
-      String code = "NOT_A_NUMBER";
-      BiConsumer<Context, Textual> show =
-          (there, number) ->
-              Atoms.refuseValue(there, number.text(), number.present(), code, ODD_NUMBER);
-      context
-          .compilation()
-          .addWitnesses(checks, code, () -> check(others, () -> hasWords(nodes), show, NUMBER));
-    }
-  }
-
-  private static boolean mayHaveWords(Value nodes) {
-    return ItemTypes.anyUntyped(nodes, value -> value.text().mayBeNonNumeric());
-  }
-
-  private Mask hasWords(Value nodes) {
-    return Sequences.exists(
-        context,
-        convert(
-            Mask.ALL,
-            nodes,
-            (there, value) -> {
-              Textual text = Coercions.ofType(value, NONE, STRING);
-              return text.where(Coercions.nonNumeric(there, text));
-            }));
   }
 
   private void refuseOrder(Value nodes, Supplier<Mask> beside, String message, JsonType... types) {
