@@ -1,5 +1,5 @@
 (: Order :)
-for $r in /json/_[n] order by $r/n descending return data($r/id) (: => 2; 4; 5; 1; 9; 7; 6; 3 :)
+for $r in /json/_[exists(n)] order by $r/n descending return data($r/id) (: => 2; 4; 5; 1; 9; 7; 6; 3 :)
 for $r in /json/_ order by $r/k return data($r/id) (: => 5; 10; 3; 6; 8; 1; 9; 4; 7; 2 :)
 for $r in /json/_ order by $r/k empty greatest return data($r/id) (: => 3; 6; 8; 1; 9; 4; 7; 2; 5; 10 :)
 (for $r in /json/_ order by $r/k descending return data($r/id))[position() <= 3] (: => 2; 7; 4 :)
