@@ -20,6 +20,7 @@ import io.spinecut.cluster.catalog.proto.GroupChange;
 import io.spinecut.cluster.catalog.proto.Mandate;
 import io.spinecut.cluster.catalog.proto.Member;
 import io.spinecut.cluster.catalog.proto.Placement;
+import io.spinecut.cluster.catalog.proto.ProjectionEntry;
 import io.spinecut.cluster.catalog.proto.QueryEntry;
 import io.spinecut.cluster.catalog.proto.Result;
 import io.spinecut.cluster.catalog.proto.Token;
@@ -29,6 +30,7 @@ import io.spinecut.cluster.catalog.proto.WorkerList;
 import io.spinecut.cluster.catalog.state.CatalogState;
 import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.MemoryStore;
+import io.spinecut.cluster.catalog.state.ProjectionName;
 import io.spinecut.cluster.catalog.state.Store;
 import io.spinecut.cluster.security.Tokens;
 import java.time.Duration;
@@ -153,6 +155,7 @@ class CommandCostTest {
       for (int each = 10_000; each < 10_000 + size; each++) {
         ingest(catalog, "long");
         ingest(catalog, "d" + each);
+        project("d" + each, 1);
         catalog.pin(query("q" + each, "held"), LEASE.dividedBy(2));
         catalog.addToken(USER, Token.Role.ADMIN, Tokens.hash("t" + each));
         catalog.saveProgress(open, 1, "p" + each, bytes("x"));
@@ -176,8 +179,14 @@ class CommandCostTest {
       return most;
     }
 
+    private void project(String document, long version) {
+      catalog.addProjection(ProjectionEntry.newBuilder().setDocument(document).setId("p").build());
+      ingest(catalog, new ProjectionName(document, "p", version).toString());
+    }
+
     private void changeDocuments(String open) {
       Version version = ingest(catalog, "long");
+      project("long", version.getNumber());
       String id = version.getUploadId();
       var move = GroupChange.newBuilder().setExpected(group(1L, 2L, 3L));
       catalog.changePlacement(id, List.of(move.setReplacement(group(1L, 2L, 4L)).build()));
