@@ -123,12 +123,13 @@ public final class Nest implements Derivation {
     if (!types.remove(Column.Type.STRING) || types.isEmpty() || types.contains(Column.Type.EMPTY)) {
       return;
     }
-    String odd =
-        "(for $row in (%s) return $row/(%s) ! string()[matches(., '^-?[0-9]+([.][0-9]*0|[.0-9]*[eE][+-]?[0-9]+)$')])";
     boolean idIsText = columns.getFirst().type() == Column.Type.STRING;
+    String odd =
+        "(for $row in (%s) return $row/(%s) ! string()[matches(., '^-?[0-9]+([.][0-9]*0|[.0-9]*[eE][+-]?[0-9]+)$')])"
+            .formatted(rows, idIsText ? id : parent);
     String byValue =
         "%s ! number() = (for $row in (%s) return $row/(%s) ! number())"
-            .formatted(odd.formatted(rows, idIsText ? id : parent), rows, idIsText ? parent : id);
+            .formatted(odd, rows, idIsText ? parent : id);
     if (holds(source, Query.parse(byValue))) {
       throw SpinecutException.invalid(
           "BAD_ROWS",
