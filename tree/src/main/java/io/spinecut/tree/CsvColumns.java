@@ -12,51 +12,28 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
-/**
- * The columns whose cells came without a type, and what each holds. A cell is stored as what it
- * spells, since a later file or append may be the first to show that its column holds {@link
- * UnquotedStrings}.
- */
+/** The columns of a table, as its manifest lists them. An append's heading has to fit them. */
 public record CsvColumns(Map<String, Content> byName) {
   public static final CsvColumns NONE = new CsvColumns(Map.of());
 
   /**
    * What a column's cells are.
    *
-   * @param hasText whether one is neither a number, a Boolean nor a word for a missing value
+   * @param hasText only from 0.5.0: whether its numbers and Booleans are {@link UnquotedStrings}
    * @param hasNumbers whether one is stored as a number or a Boolean
    * @param hasSeconds whether it has durations from Parquet, which up to 0.4.0 kept their own unit
-   * @param isTyped whether a format that has types has numbers of its name, so that text makes no
-   *     codes
-   * @param isNumbering whether its name says that any codes are versions, so that 3.10 follows 3.9
    */
-  public record Content(
-      boolean hasText,
-      boolean hasNumbers,
-      boolean hasSeconds,
-      boolean isTyped,
-      boolean isNumbering) {
-    public static final Content TYPED = new Content(false, true, false, true, false);
-    public static final Content SECONDS = new Content(false, true, true, false, false);
-
-    public Content {
-      hasText = hasText && !isTyped;
-    }
+  public record Content(boolean hasText, boolean hasNumbers, boolean hasSeconds) {
+    public static final Content SECONDS = new Content(false, true, true);
 
     public Content(boolean hasText, boolean hasNumbers) {
-      this(hasText, hasNumbers, false, false, false);
+      this(hasText, hasNumbers, false);
     }
 
     public Content or(Content other) {
       return new Content(
-          hasText || other.hasText,
-          hasNumbers || other.hasNumbers,
-          hasSeconds || other.hasSeconds,
-          isTyped || other.isTyped,
-          isNumbering || other.isNumbering);
+          hasText || other.hasText, hasNumbers || other.hasNumbers, hasSeconds || other.hasSeconds);
     }
   }
 
@@ -85,22 +62,6 @@ public record CsvColumns(Map<String, Content> byName) {
   public CsvColumns without(Set<String> names) {
     Map<String, Content> kept = new HashMap<>(byName);
     kept.keySet().removeAll(names);
-    return new CsvColumns(kept);
-  }
-
-  /** The names that a document lists with any of some types, but for these columns. */
-  public Set<String> otherNames(Description document, JsonType... types) {
-    return document.names().stream()
-        .filter(it -> it.kind() == NodeKind.ELEMENT && !byName.containsKey(it.name()))
-        .filter(it -> !Collections.disjoint(it.types(), List.of(types)))
-        .map(Description.Name::name)
-        .collect(Collectors.toSet());
-  }
-
-  /** Those whose content passes a test. */
-  public CsvColumns only(Predicate<Content> test) {
-    Map<String, Content> kept = new HashMap<>(byName);
-    kept.values().removeIf(test.negate());
     return new CsvColumns(kept);
   }
 
@@ -161,11 +122,7 @@ public record CsvColumns(Map<String, Content> byName) {
     byName.forEach((name, content) -> {
       out.writeString(name);
       out.writeBoolean(content.hasText);
-      out.writeVarint(
-          (content.hasNumbers ? 1 : 0)
-              | (content.hasSeconds ? 2 : 0)
-              | (content.isTyped ? 4 : 0)
-              | (content.isNumbering ? 8 : 0));
+      out.writeVarint((content.hasNumbers ? 1 : 0) | (content.hasSeconds ? 2 : 0));
     });
   }
 
@@ -175,14 +132,7 @@ public record CsvColumns(Map<String, Content> byName) {
       String name = in.readString();
       boolean hasText = in.readBoolean();
       int numbers = in.readCount();
-      columns.put(
-          name,
-          new Content(
-              hasText,
-              (numbers & 1) != 0,
-              (numbers & 2) != 0,
-              (numbers & 4) != 0,
-              (numbers & 8) != 0));
+      columns.put(name, new Content(hasText, (numbers & 1) != 0, (numbers & 2) != 0));
     }
     return new CsvColumns(columns);
   }

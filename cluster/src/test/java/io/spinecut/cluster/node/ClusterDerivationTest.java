@@ -171,8 +171,10 @@ class ClusterDerivationTest {
   void andSoDoNumbersStayNumbers() {
     String key = "k".repeat(200);
     lines("typed", "{\"%s\":1}".formatted(key));
-    admin.send("POST", "/v1/documents/typed/append?format=csv", key + "\nx\n2\n").expect(201);
-    assertThat(content("typed")).contains(":1}");
+    String append = "/v1/documents/typed/append?format=csv";
+    assertThat(admin.send("POST", append, key + "\nx\n2\n").refusal(400)).isEqualTo("COLUMN_TYPE");
+    admin.send("POST", append, key + "\n2\n").expect(201);
+    assertThat(content("typed")).contains(":1}", ":2}");
 
     csv("mixed", key + "\nx\n2\n");
     String row = "{\"%s\":1}".formatted(key);
@@ -189,12 +191,11 @@ class ClusterDerivationTest {
             .mapToObj("\"k%d\":1.50"::formatted)
             .collect(joining(",", "{", "}"));
     lines("wide", wide);
-    admin
-        .send(
-            "POST",
-            "/v1/documents/wide/append?format=csv",
-            "k0,k999,k1999,lot\nx,x,x,B7\n2,2,2,1e3\n")
-        .expect(201);
+    String append = "/v1/documents/wide/append?format=csv";
+    String rows = "k0,k999,k1999,lot\n2,2,%s,B7\n2,2,2,1e3\n";
+    assertThat(admin.send("POST", append, rows.formatted("x")).refusal(400))
+        .isEqualTo("COLUMN_TYPE");
+    admin.send("POST", append, rows.formatted("3")).expect(201);
     assertThat(content("wide")).contains(wide, "\"lot\":\"1e3\"");
   }
 
@@ -204,7 +205,7 @@ class ClusterDerivationTest {
     admin
         .send(
             "POST",
-            "/v1/documents/batches/append?format=xml&under=//a%5B1%5D",
+            "/v1/documents/batches/append?format=xml&dropRootAttributes=true&under=//a%5B1%5D",
             "<r id='900'><b id='7'/></r>")
         .expect(201);
     JsonNode names = admin.get("/v1/documents/batches").expect(200);
@@ -223,12 +224,9 @@ class ClusterDerivationTest {
         .expect(201);
     assertThat(into("counts", "latest", "sort(//py_version)").refusal(400))
         .isEqualTo("MISLEADING_STRING");
-    into(
-            "counts",
-            "latest",
-            "(for $v in //py_version order by natural-key($v) return string($v))[last()]")
+    into("counts", "latest", "for $v in //py_version order by natural-key($v) return string($v)")
         .expect(201);
-    assertThat(content("latest")).isEqualTo("\"1.10.0\"");
+    assertThat(content("latest")).isEqualTo("\"1.2.3\"\n\"1.9.0\"\n\"1.10.0\"");
   }
 
   @Test

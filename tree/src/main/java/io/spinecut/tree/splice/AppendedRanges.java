@@ -65,7 +65,7 @@ record AppendedRanges(
     surveyor
         .search(
             chunks,
-            new Survey(wanted.keySet(), true),
+            new Survey(wanted.keySet()),
             found -> wanted.entrySet().stream().allMatch(it -> covers(found.ranges(), it)))
         .ranges()
         .forEach((name, range) -> known.merge(name, range, Range::or));

@@ -2,36 +2,24 @@ package io.spinecut.tree.splice;
 
 import io.spinecut.tree.Chunk;
 import io.spinecut.tree.DocumentVisitor;
-import io.spinecut.tree.JsonType;
 import io.spinecut.tree.Label;
-import io.spinecut.tree.LabelTest;
 import io.spinecut.tree.NodeKind;
 import io.spinecut.tree.Numeral;
-import io.spinecut.tree.Piece;
 import io.spinecut.tree.Slice;
 import io.spinecut.tree.bits.ByteReader;
 import io.spinecut.tree.bits.ByteWriter;
+import io.spinecut.tree.error.SpinecutException;
 import io.spinecut.tree.format.v3.DocumentWalk;
 import java.math.BigDecimal;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads from a chunk what a census doesn't keep of some names.
- *
- * @param forRanges whether it looks for their ranges of numbers, and not for those that have JSON
- *     numbers or Booleans, which takes only the tiles' labels
- */
-public record Survey(Set<Name> names, boolean forRanges) {
-  private static final LabelTest TYPED =
-      LabelTest.of(NodeKind.ELEMENT).ofTypes(JsonType.NUMBER, JsonType.BOOLEAN);
-
+/** Reads from a chunk the ranges of some names' numbers, which a census can't narrow by itself. */
+public record Survey(Set<Name> names) {
   /** Nodes of one kind and name, of any type. */
   public record Name(NodeKind kind, String name) {
     static Name of(Label label) {
@@ -59,20 +47,19 @@ public record Survey(Set<Name> names, boolean forRanges) {
     }
   }
 
-  /** What one or more chunks have. Only the part that was asked for is filled. */
-  public record Findings(Set<Name> typed, Map<Name, Range> ranges) {
+  /** What one or more chunks have. */
+  public record Findings(Map<Name, Range> ranges) {
     static Findings none() {
-      return new Findings(new HashSet<>(), new HashMap<>());
+      return new Findings(new HashMap<>());
     }
 
     void add(Findings other) {
-      typed.addAll(other.typed);
       other.ranges.forEach((name, range) -> ranges.merge(name, range, Range::or));
     }
 
     public byte[] toBytes() {
       var out = new ByteWriter();
-      writeNames(typed, out);
+      writeNames(Set.of(), out);
       out.writeVarint(ranges.size());
       ranges.forEach((name, range) -> {
         name.write(out);
@@ -84,7 +71,8 @@ public record Survey(Set<Name> names, boolean forRanges) {
 
     public static Findings fromBytes(byte[] bytes) {
       var in = new ByteReader(bytes, 0);
-      var found = new Findings(readNames(in), new HashMap<>());
+      var _ = readNames(in);
+      Findings found = none();
       for (int left = in.readCount(); left > 0; left--) {
         found.ranges.put(
             Name.read(in),
@@ -97,24 +85,8 @@ public record Survey(Set<Name> names, boolean forRanges) {
   /** {@code pause} is called often, and may wait. */
   public Findings run(Chunk chunk, Runnable pause) {
     Findings found = Findings.none();
-    Consumer<Label> note =
-        label -> {
-          if (names.contains(Name.of(label))) {
-            found.typed.add(Name.of(label));
-          }
-        };
     for (int slot = 0; slot < chunk.pieceCount(); slot++) {
-      Piece piece = chunk.piece(slot);
-      if (forRanges) {
-        DocumentWalk.walk(piece, new Values(found.ranges, pause));
-      } else {
-        for (int part = 0; part < piece.skeleton().size(); part++) {
-          if (part != piece.skeleton().hole()) {
-            pause.run();
-            piece.tile(part).forEachLabel(TYPED, note);
-          }
-        }
-      }
+      DocumentWalk.walk(chunk.piece(slot), new Values(found.ranges, pause));
     }
     return found;
   }
@@ -122,13 +94,19 @@ public record Survey(Set<Name> names, boolean forRanges) {
   public byte[] toBytes() {
     var out = new ByteWriter();
     writeNames(names, out);
-    out.writeBoolean(forRanges);
+    out.writeBoolean(true);
     return out.toArray();
   }
 
   public static Survey fromBytes(byte[] bytes) {
     var in = new ByteReader(bytes, 0);
-    return new Survey(readNames(in), in.readBoolean());
+    var survey = new Survey(readNames(in));
+    if (!in.readBoolean()) {
+      // Release 0.5.0 also asked for types, and read those from the first list of the findings.
+      throw SpinecutException.unavailable(
+          "ENGINE_MISMATCH", "this worker runs a later release than the coordinator");
+    }
+    return survey;
   }
 
   private static void writeNames(Set<Name> names, ByteWriter out) {
