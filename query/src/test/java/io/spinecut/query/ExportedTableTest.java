@@ -130,7 +130,8 @@ class ExportedTableTest {
       try (var text = new ConvertedText(Inputs.of(inputs), reading, null)) {
         return LocalIngest.inMemory(text, chunks(random)).with(text.skipped().columns());
       } catch (SpinecutException stop) {
-        String name = stop.getMessage().replaceFirst(".*--type (\\w+)=number", "$1");
+        String message = String.valueOf(stop.getMessage());
+        String name = message.replaceFirst(".*--type (\\w+)=number", "$1");
         assertThat(name).isIn("version", "release").isNotIn(types.keySet());
         types.put(name, random.nextBoolean() ? ColumnType.STRING : ColumnType.NUMBER);
       }
