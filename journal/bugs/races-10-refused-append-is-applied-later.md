@@ -44,3 +44,4 @@ A held-up write whose client had left used to close the upload that it had begun
 **Cost.** One more catalog request for a keyed write that names no upload. A lease that ran out looks like an abort, so it ends the key too.
 
 **Tests.** `LateWritesTest.soItDoesIfAProxyHeldItsCopyBack` and `LateDeletionsTest.aCopyThatNamesNoUploadEndsWithItToo`, which had been expected to fail, and `aRefusedKeyKeepsItsError…`. The checker's `Quitters` now send unnamed copies too.
+Its ordinary writers reran an aborted key with a bare `PUT`, which a short run showed. They now name a new upload.

@@ -145,11 +145,22 @@ public final class Api implements AutoCloseable {
   /** The same, and hangs up after {@code patience}. The coordinator may go on with it. */
   Reply put(String url, Upload of, byte[] text, int sent, Duration patience)
       throws InterruptedException {
+    return ingest(url, of, whole(url, of, text, sent), patience);
+  }
+
+  /** The same for a request that names the upload which was begun for it. */
+  Reply put(String url, Upload of, byte[] text, int sent, Reply begun) throws InterruptedException {
+    String upload = begun.body().path("upload").asText();
+    return ingest(
+        url, of, whole(url, of, text, sent).header("Spinecut-Upload", upload), INGEST_PATIENCE);
+  }
+
+  private HttpRequest.Builder whole(String url, Upload of, byte[] text, int sent) {
     var body =
         HttpRequest.BodyPublishers.fromPublisher(
             HttpRequest.BodyPublishers.ofByteArray(text, 0, sent), text.length);
     String path = "/v1/documents/" + of.document() + "?format=" + of.recipe().format();
-    return ingest(url, of, request(url, path).PUT(body), patience);
+    return request(url, path).PUT(body);
   }
 
   /** One request of a resumable upload. */

@@ -63,6 +63,17 @@ public final class Client {
     return saved(upload, persist(url -> api.put(url, upload, text, text.length)));
   }
 
+  /**
+   * The same under a key that was aborted, which only a request that names a new upload may use.
+   */
+  Optional<Saved> ingestAnew(Api.Upload upload) throws InterruptedException {
+    byte[] text = new Text(upload.recipe()).source();
+    Reply begun = persist(url -> begin(url, upload, text));
+    return begun.succeeded()
+        ? saved(upload, persist(url -> api.put(url, upload, text, text.length, begun)))
+        : Optional.empty();
+  }
+
   Optional<Saved> ingestByCommand(Api.Upload upload) throws InterruptedException {
     byte[] text = new Text(upload.recipe()).source();
     return saved(upload, persist(_ -> Commands.ingest(api, upload, text, List.of())));
@@ -149,7 +160,7 @@ public final class Client {
     if (reply.succeeded() && random.nextInt(3) == 0) {
       // To a coordinator this is an earlier try that broke off, and was held up on its way.
       int sent = random.nextInt(text.length);
-      api.put(anyUrl(), upload, text, sent);
+      api.put(anyUrl(), upload, text, sent, reply);
       Thread.sleep(random.nextInt(LONGEST_COMMIT_DELAY_MILLIS));
     }
     if (!reply.succeeded()) {

@@ -311,6 +311,7 @@ public final class Workload implements AutoCloseable {
     byte[] source = new Text(upload.recipe()).source();
     Recipe.Spelling spelling = upload.recipe().spelling();
     boolean hasRanges = spelling != Recipe.Spelling.GZIP && spelling != Recipe.Spelling.UTF_16;
+    boolean isAborted = false;
     switch (random.nextInt(6)) {
       case 0 -> api.put(client.anyUrl(), upload, source, random.nextInt(source.length));
       case 1 -> {
@@ -320,6 +321,7 @@ public final class Workload implements AutoCloseable {
       case 2 -> {
         if (hasRanges) {
           client.abort(upload, source);
+          isAborted = true;
         }
       }
       default -> {}
@@ -329,7 +331,10 @@ public final class Workload implements AutoCloseable {
       boolean parts = hasRanges && !upload.recipe().mustBeRefused() && random.nextBoolean();
       return parts ? client.ingestInParts(upload) : client.ingestByCommand(upload);
     }
-    return hasRanges && style % 2 == 1 ? client.upload(upload) : client.ingest(upload);
+    if (hasRanges && style % 2 == 1) {
+      return client.upload(upload);
+    }
+    return isAborted ? client.ingestAnew(upload) : client.ingest(upload);
   }
 
   /** Most often the latest version, for which writers then race. */
