@@ -229,7 +229,9 @@ public final class Growers {
     var upload =
         new Api.Upload(document, Client.newId(), new Recipe(Recipe.Shape.BUSHY, false, 1, 0), 0);
     List<String> options =
-        append.atRoot ? List.of("--append") : List.of("--append", "--under", append.query());
+        append.atRoot
+            ? List.of("--append", "--drop-root-attributes")
+            : List.of("--append", "--drop-root-attributes", "--under", append.query());
     Client.Attempt request =
         url -> api.underKey(url, upload.key(), "POST", path(append), bytes(append.source));
     Reply reply =
@@ -296,7 +298,8 @@ public final class Growers {
 
   private String path(Append append) {
     return path(
-        "/append" + (append.atRoot ? "" : "?under=" + URLEncoder.encode(append.query(), UTF_8)));
+        "/append?dropRootAttributes=true"
+            + (append.atRoot ? "" : "&under=" + URLEncoder.encode(append.query(), UTF_8)));
   }
 
   private String path(String rest) {

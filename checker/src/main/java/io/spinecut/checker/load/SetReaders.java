@@ -192,7 +192,7 @@ final class SetReaders {
     Growth source = Growth.draw(random, NODES);
     boolean appends =
         !versions.isEmpty() && versions.getLast().content.text().length() < MOST_CHARACTERS;
-    String path = "/documents/" + name + (appends ? "/append" : "");
+    String path = "/documents/" + name + (appends ? "/append?dropRootAttributes=true" : "");
     String key = Client.newId();
     byte[] text = source.text().getBytes(StandardCharsets.UTF_8);
     Reply reply =
