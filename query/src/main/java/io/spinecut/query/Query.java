@@ -30,8 +30,10 @@ import io.spinecut.query.operator.sink.Vocabulary;
 import io.spinecut.query.physical.Arguments;
 import io.spinecut.query.physical.Assumptions;
 import io.spinecut.query.physical.Output;
+import io.spinecut.query.projection.Definition;
 import io.spinecut.query.projection.Projection;
 import io.spinecut.query.projection.ProjectionRewrite;
+import io.spinecut.query.projection.Wishes;
 import io.spinecut.query.rewrite.Rewrites;
 import io.spinecut.query.syntax.Parameters;
 import io.spinecut.query.syntax.Parser;
@@ -304,6 +306,22 @@ public final class Query {
         throw e;
       }
       return Optional.empty();
+    }
+  }
+
+  /**
+   * The projections of which any one would serve it, the best first. This goes by the query alone,
+   * so one may fail to be built, or lack a column that turns out to be wide.
+   */
+  public List<Definition> wantedProjections() {
+    return isDeep || namesDocuments() ? List.of() : Wishes.of(written, this::canRunAs);
+  }
+
+  private boolean canRunAs(Program rewritten) {
+    try {
+      return Objects.equals(new Query(source, rewritten).accepted.columns(), accepted.columns());
+    } catch (SpinecutException _) {
+      return false;
     }
   }
 

@@ -1,11 +1,16 @@
 package io.spinecut.query.projection;
 
+import io.spinecut.query.logical.Axis;
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.NodeTest;
 import io.spinecut.query.wire.Wire;
+import io.spinecut.tree.NodeKind;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -14,6 +19,8 @@ import java.util.stream.Stream;
  * @param members those that are copied from a {@link Kind#PARTIAL} column
  */
 public record Column(String name, Kind kind, List<Column> members) {
+  private static final Pattern PLAIN_NAME = Pattern.compile("[\\p{L}_][\\p{L}0-9_.-]{0,63}");
+
   /** How much is copied. The ordinals are stored. */
   public enum Kind {
     ATTRIBUTE,
@@ -32,6 +39,17 @@ public record Column(String name, Kind kind, List<Column> members) {
   /** The step that leads to it. */
   public String step() {
     return kind == Kind.ATTRIBUTE ? "@" + name : name;
+  }
+
+  Expr step(int at) {
+    return kind == Kind.ATTRIBUTE
+        ? new Expr.Step(at, Axis.ATTRIBUTE, new NodeTest(NodeKind.ATTRIBUTE, name), List.of())
+        : Paths.child(at, name, List.of());
+  }
+
+  /** Whether a step can have the name as it is, and it needs no namespace to be declared. */
+  public static boolean isPlainName(String name) {
+    return PLAIN_NAME.matcher(name).matches();
   }
 
   /** The path from a row to each of these and of their members, a column before its members. */

@@ -4,9 +4,11 @@ import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
+import io.spinecut.query.projection.Projection.Part;
 import io.spinecut.tree.NodeKind;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,36 +64,62 @@ final class Coverage {
    *
    * @param columns what its rows or parts have
    * @param ofSeveralRows whether it can have items from more than one row
+   * @param part whose rows its items are, if they are rows
    */
-  record Shape(Items items, List<Column> columns, boolean ofSeveralRows) {
+  record Shape(Items items, List<Column> columns, boolean ofSeveralRows, @Nullable Part part) {
     static final Shape DOCUMENT = new Shape(Items.DOCUMENT, List.of(), false);
     static final Shape VALUES = new Shape(Items.VALUES, List.of(), false);
 
+    Shape(Items items, List<Column> columns, boolean ofSeveralRows) {
+      this(items, columns, ofSeveralRows, null);
+    }
+
+    static Shape rowsOf(Part part) {
+      return new Shape(
+          part.side().isScalar() ? Items.COPIES : Items.ROWS, part.columns(), true, part);
+    }
+
     Shape one() {
-      return new Shape(items, columns, false);
+      return new Shape(items, columns, false, part);
+    }
+
+    Shape several() {
+      return new Shape(items, columns, true, part);
     }
 
     Shape from(Shape start) {
-      return new Shape(items, columns, ofSeveralRows || start.ofSeveralRows);
+      return start.ofSeveralRows ? several() : this;
     }
   }
 
-  /** The context item, and the variables. */
-  record Scope(Shape item, Map<String, Shape> variables) {
+  /**
+   * The context item, and the variables.
+   *
+   * @param isOutermost whether it is evaluated only once
+   */
+  record Scope(Shape item, Map<String, Shape> variables, boolean isOutermost) {
+    Scope(Shape item, Map<String, Shape> variables) {
+      this(item, variables, item.items == Items.DOCUMENT);
+    }
+
     Scope at(Shape items) {
-      return new Scope(items.one(), variables);
+      return new Scope(items.one(), variables, false);
+    }
+
+    Scope inLoop() {
+      return new Scope(item, variables, false);
     }
 
     Scope with(String variable, Shape value) {
       Map<String, Shape> more = new HashMap<>(variables);
       more.put(variable, value);
-      return new Scope(item, more);
+      return new Scope(item, more, isOutermost);
     }
   }
 
   /** Gives the shape of an expression that reads the document, once it has dealt with it. */
   interface Reader {
-    @Nullable Shape read(Expr expr, Scope scope, Coverage coverage);
+    @Nullable Shape read(Expr expr, Scope scope);
   }
 
   /** Ends the check. */
@@ -106,6 +134,9 @@ final class Coverage {
   private final Reader reader;
   private final Set<Column> used = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** The variables that may have one of the {@link #TIMES}. */
+  private final Set<String> times = new HashSet<>();
+
   Coverage(Reader reader) {
     this.reader = reader;
   }
@@ -114,12 +145,12 @@ final class Coverage {
     return Set.of(text.split("\\s"));
   }
 
-  /** The columns, by identity, that a value of one row is computed from, if it is covered. */
-  static Optional<Set<Column>> columnsOf(Expr value, List<Column> columns) {
-    Coverage coverage = new Coverage((_, _, _) -> null);
+  /** The columns, by identity, that a row's key is computed from, if it is covered. */
+  static Optional<Set<Column>> columnsOf(Part part) {
+    Coverage coverage = new Coverage((_, _) -> null);
     try {
-      var _ = coverage.values(value, new Scope(new Shape(Items.ROWS, columns, false), Map.of()));
-      return Optional.of(coverage.used).filter(it -> !it.isEmpty());
+      var _ = coverage.values(part.side().key(), new Scope(Shape.rowsOf(part).one(), Map.of()));
+      return Optional.of(coverage.used).filter(it -> part.side().isScalar() || !it.isEmpty());
     } catch (NotCovered _) {
       return Optional.empty();
     }
@@ -134,7 +165,7 @@ final class Coverage {
             || (test instanceof Expr.Call call && CONDITIONS.contains(call.name())));
   }
 
-  private static void require(boolean isCovered) {
+  static void require(boolean isCovered) {
     if (!isCovered) {
       throw new NotCovered();
     }
@@ -161,8 +192,7 @@ final class Coverage {
   }
 
   Shape of(Expr expr, Scope scope) {
-    if (scope.item.items == Items.DOCUMENT
-        && reader.read(expr, scope, this) instanceof Shape read) {
+    if (reader.read(expr, scope) instanceof Shape read) {
       return read;
     }
     return switch (expr) {
@@ -197,7 +227,7 @@ final class Coverage {
         yield shown(otherwise, scope);
       }
       case Expr.Quantified(_, _, String variable, Expr source, Expr test) -> {
-        condition(test, scope.with(variable, of(source, scope).one()));
+        condition(test, scope.with(variable, of(source, scope).one()).inLoop());
         yield Shape.VALUES;
       }
       case Expr.Flwor flwor -> flwor(flwor.clauses(), flwor.result(), scope);
@@ -220,7 +250,7 @@ final class Coverage {
             require(
                 Set.of(Axis.CHILD, Axis.ATTRIBUTE, Axis.DESCENDANT, Axis.DESCENDANT_OR_SELF)
                     .contains(step.axis()));
-            yield scope.item;
+            yield new Shape(Items.COPIES, List.of(), false);
           }
           case DOCUMENT, VALUES -> throw new NotCovered();
         };
@@ -248,13 +278,14 @@ final class Coverage {
     boolean loopsOverRows = false;
     for (Clause clause : clauses) {
       switch (clause) {
-        case Clause.Let let -> scope = scope.with(let.variable(), of(let.value(), scope));
+        case Clause.Let let ->
+            scope = scope.with(let.variable(), bound(let.variable(), let.value(), scope));
         case Clause.Where where -> condition(where.condition(), scope);
         case Clause.For(_, String variable, String counter, Expr source) -> {
-          Shape items = of(source, scope);
+          Shape items = bound(variable, source, scope);
           require(counter == null || !items.ofSeveralRows);
           loopsOverRows |= items.ofSeveralRows;
-          scope = scope.with(variable, items.one());
+          scope = scope.with(variable, items.one()).inLoop();
           scope = counter == null ? scope : scope.with(counter, Shape.VALUES);
         }
         case Clause.OrderBy order -> {
@@ -263,22 +294,26 @@ final class Coverage {
           }
         }
         case Clause.GroupBy group -> {
-          require(!loopsOverRows);
-          scope = regrouped(scope, outer, group.variables());
+          require(!loopsOverRows || Collections.disjoint(group.variables(), times));
+          scope = regrouped(scope, group.variables(), loopsOverRows);
+          loopsOverRows = false;
         }
       }
     }
     Shape items = of(result, scope);
-    return loopsOverRows ? new Shape(items.items, items.columns, true) : items;
+    return loopsOverRows ? items.several() : items;
   }
 
-  /** The loop's nodes become those of several rows. */
-  private static Scope regrouped(Scope scope, Scope outer, List<String> keys) {
+  /** The loop's nodes become those of several rows, and so do the values of a loop over rows. */
+  private static Scope regrouped(Scope scope, List<String> keys, boolean loopsOverRows) {
     Map<String, Shape> variables = new HashMap<>(scope.variables);
-    keys.forEach(key -> require(Shape.VALUES.equals(variables.getOrDefault(key, Shape.DOCUMENT))));
-    variables.replaceAll(
-        (_, it) -> it.items == Items.VALUES ? it : new Shape(it.items, it.columns, true));
-    return new Scope(outer.item, variables);
+    variables.replaceAll((_, it) -> it.items == Items.VALUES && !loopsOverRows ? it : it.several());
+    for (String key : keys) {
+      Shape value = scope.variables.getOrDefault(key, Shape.DOCUMENT);
+      require(!value.ofSeveralRows && (value.items == Items.VALUES || value.items == Items.COPIES));
+      variables.put(key, Shape.VALUES);
+    }
+    return new Scope(scope.item, variables, false);
   }
 
   private Shape call(Expr.Call call, Scope scope) {
@@ -291,7 +326,7 @@ final class Coverage {
       case "count", "exists", "empty" -> arguments.forEach(it -> counted(it, scope));
       case String _ when AGGREGATES.contains(name) -> {
         arguments.forEach(it -> values(it, scope));
-        require(!name.matches("min|max") || !Exprs.contains(call, Coverage::givesTime));
+        require(!name.matches("min|max") || arguments.stream().noneMatch(this::mayBeTime));
       }
       case String _ when OF_VALUES.contains(name) -> {
         List<Expr> read =
@@ -311,8 +346,22 @@ final class Coverage {
     return Shape.VALUES;
   }
 
-  private static boolean givesTime(Expr expr) {
-    return expr instanceof Expr.Call call && TIMES.contains(call.name());
+  private boolean mayBeTime(Expr expr) {
+    return switch (expr) {
+      case Expr.Call call when OF_VALUES.contains(call.name()) -> TIMES.contains(call.name());
+      case Expr.Variable variable -> times.contains(variable.name());
+      case Expr.Step _, Expr.Comparison _ -> false;
+      default -> Exprs.operands(expr).stream().anyMatch(this::mayBeTime);
+    };
+  }
+
+  /** The shape of what a variable is bound to. */
+  private Shape bound(String variable, Expr value, Scope scope) {
+    Shape shape = of(value, scope);
+    if (shape.items == Items.VALUES && mayBeTime(value)) {
+      times.add(variable);
+    }
+    return shape;
   }
 
   private void counted(Expr items, Scope scope) {

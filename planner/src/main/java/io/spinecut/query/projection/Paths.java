@@ -9,6 +9,8 @@ import io.spinecut.tree.NodeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes paths apart, puts them together, and brings their spellings to one. */
@@ -35,6 +37,54 @@ final class Paths {
     return new Expr.Step(position, Axis.CHILD, new NodeTest(NodeKind.ELEMENT, name), predicates);
   }
 
+  /** It leaves out a {@code .} on either side. */
+  static Expr from(Expr start, List<Expr> steps) {
+    if (steps.size() == 1 && steps.getFirst() instanceof Expr.ContextItem) {
+      return start;
+    }
+    return joined(start instanceof Expr.ContextItem ? steps : both(List.of(start), steps));
+  }
+
+  static <T> List<T> both(List<? extends T> first, List<? extends T> second) {
+    return Stream.<T>concat(first.stream(), second.stream()).toList();
+  }
+
+  /** With more predicates on the last step. */
+  static List<Expr> filtered(List<Expr> steps, List<Expr> predicates) {
+    return withPredicates(steps, own -> both(own, predicates));
+  }
+
+  /** With none there. */
+  static List<Expr> unfiltered(List<Expr> steps) {
+    return withPredicates(steps, _ -> List.of());
+  }
+
+  private static List<Expr> withPredicates(List<Expr> steps, UnaryOperator<List<Expr>> change) {
+    Expr.Step last = (Expr.Step) steps.getLast();
+    return both(
+        steps.subList(0, steps.size() - 1),
+        List.of(
+            new Expr.Step(
+                last.position(), last.axis(), last.test(), change.apply(last.predicates()))));
+  }
+
+  static Expr call(String function, Expr argument) {
+    return new Expr.Call(argument.position(), function, List.of(argument));
+  }
+
+  /** One that shares no operation with it, since a rewrite knows those by their identity. */
+  static Expr copy(Expr expr) {
+    return Exprs.map(expr, Paths::copy);
+  }
+
+  /** Whether this is the step that {@code //} stands for. */
+  static boolean isDoubleSlash(Expr expr) {
+    return expr instanceof Expr.Step(_, Axis axis, NodeTest test, List<Expr> predicates)
+        && axis == Axis.DESCENDANT_OR_SELF
+        && test.equals(NodeTest.ANY)
+        && predicates.isEmpty();
+  }
+
   static boolean areSame(Expr one, Expr other) {
     return PlanWriter.key(one).equals(PlanWriter.key(other));
   }
@@ -56,23 +106,51 @@ final class Paths {
     if (Exprs.usesContextItem(expr)) {
       return null;
     }
-    Expr replaced = replaced(expr, bound);
+    Expr replaced =
+        replaced(
+            expr,
+            it ->
+                it instanceof Expr.Variable(_, String name) && bound.get(name) instanceof Expr value
+                    ? copy(value)
+                    : it);
     return Exprs.variables(replaced).stream().anyMatch(bound::containsKey)
         ? null
         : normalized(replaced);
   }
 
-  /** It leaves the variables that stand where the context item is another, or may be rebound. */
-  private static Expr replaced(Expr expr, Map<String, Expr> bound) {
+  /** The same for an expression that has no variable but the row's. */
+  static @Nullable Expr ofOnly(String variable, Expr expr) {
+    return Exprs.variables(expr).stream().allMatch(variable::equals)
+        ? fromRow(expr, Map.of(variable, new Expr.ContextItem(expr.position())))
+        : null;
+  }
+
+  /** With a value in place of {@code .}, or null if it uses the context item in another way. */
+  static @Nullable Expr withOwnValue(Expr expr, Expr value) {
+    Expr nothing = new Expr.Sequence(expr.position(), List.of());
+    return Exprs.usesContextItem(
+            replaced(expr, it -> it instanceof Expr.ContextItem ? nothing : it))
+        ? null
+        : replaced(expr, it -> it instanceof Expr.ContextItem ? copy(value) : it);
+  }
+
+  /** Whether it takes the value of the context item, rather than steps from there. */
+  static boolean readsOwnValue(Expr expr) {
+    Expr nothing = new Expr.Sequence(expr.position(), List.of());
+    return Exprs.usesContextItem(replaced(expr, it -> it instanceof Expr.Step ? nothing : it));
+  }
+
+  /** It leaves what stands where the context item is another, or a variable may be rebound. */
+  private static Expr replaced(Expr expr, UnaryOperator<Expr> change) {
     int at = expr.position();
     return switch (expr) {
-      case Expr.Variable variable -> bound.getOrDefault(variable.name(), expr);
-      case Expr.Path path -> new Expr.Path(at, replaced(path.left(), bound), path.right());
-      case Expr.SimpleMap map -> new Expr.SimpleMap(at, replaced(map.left(), bound), map.right());
+      case Expr.Variable _, Expr.ContextItem _, Expr.Step _ -> change.apply(expr);
+      case Expr.Path path -> new Expr.Path(at, replaced(path.left(), change), path.right());
+      case Expr.SimpleMap map -> new Expr.SimpleMap(at, replaced(map.left(), change), map.right());
       case Expr.Filter filter ->
-          new Expr.Filter(at, replaced(filter.base(), bound), filter.predicate());
-      case Expr.Step _, Expr.Flwor _, Expr.Quantified _ -> expr;
-      default -> Exprs.map(expr, it -> replaced(it, bound));
+          new Expr.Filter(at, replaced(filter.base(), change), filter.predicate());
+      case Expr.Flwor _, Expr.Quantified _ -> expr;
+      default -> Exprs.map(expr, it -> replaced(it, change));
     };
   }
 }

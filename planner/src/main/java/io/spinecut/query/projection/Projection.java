@@ -1,10 +1,10 @@
 package io.spinecut.query.projection;
 
-import io.spinecut.query.logical.Expr;
 import io.spinecut.query.wire.Wire;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -18,28 +18,50 @@ import java.util.Set;
  * <forum><group author="ann"><row author="ann" score="3"/>…</group>…</forum>
  * }</pre>
  *
+ * <p>With two sides, a group has that for each side that has its key:
+ *
+ * <pre>{@code
+ * [{"first": {"id": 7, "rows": […]}, "second": {"parent": 7, "rows": […]}}, …]
+ * }</pre>
+ *
  * <p>Columns keep their names, types and spellings, so an expression means the same in a copy as in
  * its row.
+ *
+ * @param parts one for each of the definition's sides
+ * @param isJoinable whether {@code =} between two keys can't fail, and holds just within a group
  */
-public record Projection(Definition definition, boolean isXml, List<Column> columns) {
+public record Projection(
+    Definition definition, boolean isXml, List<Part> parts, boolean isJoinable) {
   public static final String XML_GROUP = "group";
 
   private static final int FORMAT = 1;
 
-  /** Throws {@code BAD_PROJECTION} unless the key can be computed from the columns. */
-  public List<Column> keyColumns() {
-    return Coverage.columnsOf(definition.key(), columns)
-        .map(used -> only(columns, used))
-        .orElseThrow(() ->
-            Definition.refusal(
-                "the key must be computed from short attributes or members that the rows have"));
+  /**
+   * What it has of one side.
+   *
+   * @param isUnique whether no two rows have the same key
+   */
+  public record Part(Side side, List<Column> columns, boolean isUnique) {
+    /** Throws {@code BAD_PROJECTION} unless the key can be computed from the columns. */
+    public List<Column> keyColumns() {
+      return Coverage.columnsOf(this)
+          .map(used -> side.isScalar() ? columns : only(columns, used))
+          .orElseThrow(() ->
+              Definition.refusal(
+                  "the key must be computed from short attributes or members that the rows have"));
+    }
+
+    private static List<Column> only(List<Column> columns, Set<Column> used) {
+      return columns.stream()
+          .filter(used::contains)
+          .map(it -> new Column(it.name(), it.kind(), only(it.members(), used)))
+          .toList();
+    }
   }
 
-  private static List<Column> only(List<Column> columns, Set<Column> used) {
-    return columns.stream()
-        .filter(used::contains)
-        .map(it -> new Column(it.name(), it.kind(), only(it.members(), used)))
-        .toList();
+  /** Those of all sides. */
+  public List<Column> columns() {
+    return parts.stream().flatMap(it -> it.columns.stream()).distinct().toList();
   }
 
   /** The name of each row in XML, or of their array in JSON. The key has none like it. */
@@ -52,20 +74,9 @@ public record Projection(Definition definition, boolean isXml, List<Column> colu
     return name;
   }
 
-  /** The path from the document to the groups that pass some predicates. */
-  Expr groups(int at, List<Expr> predicates) {
-    return Paths.joined(
-        List.of(
-            new Expr.Root(at, null),
-            Paths.child(at, isXml ? null : "json", List.of()),
-            Paths.child(at, isXml ? XML_GROUP : "_", predicates)));
-  }
-
-  /** The steps from a group to its rows that pass some predicates. */
-  List<Expr> rows(int at, List<Expr> predicates) {
-    return isXml
-        ? List.of(Paths.child(at, rowsName(), predicates))
-        : List.of(Paths.child(at, rowsName(), List.of()), Paths.child(at, "_", predicates));
+  /** The name of what a group has of one side, if there are two. */
+  public static String partName(int index) {
+    return index == 0 ? "first" : "second";
   }
 
   public byte[] toBytes() {
@@ -80,8 +91,12 @@ public record Projection(Definition definition, boolean isXml, List<Column> colu
     Wire.writeLong(out, FORMAT);
     Wire.writeString(out, definition.rowsText());
     Wire.writeString(out, definition.keyText());
+    for (Part part : parts) {
+      Column.write(part.columns, out);
+      out.writeBoolean(part.isUnique);
+    }
     out.writeBoolean(isXml);
-    Column.write(columns, out);
+    out.writeBoolean(isJoinable);
   }
 
   private static Projection read(DataInput in) throws IOException {
@@ -89,6 +104,10 @@ public record Projection(Definition definition, boolean isXml, List<Column> colu
       throw new IllegalStateException("a later release built this projection");
     }
     var definition = new Definition(Wire.readString(in), Wire.readString(in));
-    return new Projection(definition, in.readBoolean(), Column.read(in));
+    List<Part> parts = new ArrayList<>();
+    for (Side side : definition.sides()) {
+      parts.add(new Part(side, Column.read(in), in.readBoolean()));
+    }
+    return new Projection(definition, in.readBoolean(), List.copyOf(parts), in.readBoolean());
   }
 }

@@ -4,20 +4,32 @@ import io.spinecut.query.logical.Clause;
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.Program;
-import io.spinecut.query.projection.Coverage.Items;
 import io.spinecut.query.projection.Coverage.Scope;
 import io.spinecut.query.projection.Coverage.Shape;
+import io.spinecut.query.projection.Projection.Part;
+import io.spinecut.query.projection.Relation.Aggregate;
+import io.spinecut.query.projection.Relation.Join;
+import io.spinecut.query.projection.Relation.Keys;
+import io.spinecut.query.projection.Relation.Lookup;
+import io.spinecut.query.projection.Relation.Loop;
+import io.spinecut.query.projection.Relation.Scan;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a query on a document into one on its projection, where a group is a parent. That gives the
- * same answer, and fails if the query does, though with an error about the wrong document.
+ * Turns a query on a document into one on its projection, where a group is a parent and a join is a
+ * step to a sibling. That gives the same answer, and fails if the query does, though with an error
+ * about the wrong document.
+ *
+ * <p>Whether strings are misleading depends on all the values that reach a comparison. So each
+ * condition still meets exactly the rows that it meets in the query.
  */
 public final class ProjectionRewrite {
   /** No query can write these variables. */
@@ -26,113 +38,252 @@ public final class ProjectionRewrite {
   private static final String ROWS = "projected rows";
 
   private final Projection projection;
-  private final IdentityHashMap<Expr, Expr> replacements = new IdentityHashMap<>();
+  private final Routes routes;
+  private final Coverage coverage = new Coverage(this::read);
 
-  private ProjectionRewrite(Projection projection) {
+  /** In the order in which they are tried for rows that both sides have. */
+  private final List<Part> parts;
+
+  /** They are made last, once all the guards are known. */
+  private final IdentityHashMap<Expr, Supplier<Expr>> replacements = new IdentityHashMap<>();
+
+  /**
+   * Conditions on a group that always hold, and evaluate a join's filters on unmatched rows too.
+   */
+  private final List<Expr> guards = new ArrayList<>();
+
+  private boolean usesKey;
+
+  private ProjectionRewrite(Projection projection, List<Part> parts, int at) {
     this.projection = projection;
+    this.parts = parts;
+    routes = new Routes(projection, at);
   }
 
-  /** Empty unless the projection has all that the query reads of its document. */
+  /** Empty unless the query uses the key, and the projection has all that it reads. */
   public static Optional<Program> apply(Program query, Projection projection) {
-    var rewrite = new ProjectionRewrite(projection);
+    Expr body = Inlining.bodyOf(query);
+    List<Part> parts = projection.parts();
+    return attempt(body, projection, parts)
+        .or(() ->
+            parts.size() == 1 ? Optional.empty() : attempt(body, projection, parts.reversed()));
+  }
+
+  private static Optional<Program> attempt(Expr body, Projection projection, List<Part> parts) {
+    var rewrite = new ProjectionRewrite(projection, parts, body.position());
     try {
-      var _ = new Coverage(rewrite::read).shown(query.body(), new Scope(Shape.DOCUMENT, Map.of()));
+      var _ = rewrite.coverage.shown(body, new Scope(Shape.DOCUMENT, Map.of()));
     } catch (Coverage.NotCovered _) {
       return Optional.empty();
     }
-    return rewrite.replacements.isEmpty() || !query.functions().isEmpty()
-        ? Optional.empty()
-        : Optional.of(new Program(List.of(), rewrite.replaced(query.body())));
+    return rewrite.usesKey
+        ? Optional.of(new Program(List.of(), rewrite.replaced(body)))
+        : Optional.empty();
   }
 
   private Expr replaced(Expr expr) {
-    return Exprs.map(replacements.getOrDefault(expr, expr), this::replaced);
+    return replacements.get(expr) instanceof Supplier<Expr> other
+        ? replaced(other.get())
+        : Exprs.map(expr, this::replaced);
   }
 
-  private @Nullable Shape read(Expr expr, Scope scope, Coverage coverage) {
-    Definition definition = projection.definition();
-    if (expr instanceof Expr.Flwor flwor
-        && KeyedRows.ofGroups(flwor, definition) instanceof KeyedRows.Grouping grouping) {
-      check(grouping.rows(), scope, coverage);
-      replacements.put(expr, overGroups(flwor, grouping));
-      return coverage.flwor(grouping.rest(), flwor.result(), grouped(grouping, scope, coverage));
+  private @Nullable Shape read(Expr expr, Scope scope) {
+    if (expr instanceof Expr.Comparison test) {
+      return semiJoin(test, scope);
     }
-    if (onlyArgument(expr, "count") instanceof Expr counted
-        && onlyArgument(counted, "distinct-values") instanceof Expr keys
-        && KeyedRows.ofKeys(keys, definition) instanceof KeyedRows rows) {
-      check(rows, scope, coverage);
-      replacements.put(expr, countOfGroups(expr.position(), rows));
-      return Shape.VALUES;
+    Scan scan = Relations.scan(expr);
+    if (scan != null
+        && Relations.lookup(scan) instanceof Lookup lookup
+        && matches(expr, lookup, scope) instanceof Shape matches) {
+      return matches;
+    }
+    if (!scope.isOutermost()) {
+      return null;
+    }
+    if (expr instanceof Expr.Flwor flwor) {
+      return Relations.aggregate(flwor) instanceof Aggregate aggregate
+              && partOf(aggregate.keys()) instanceof Part part
+          ? groups(flwor, aggregate, part, scope)
+          : pairs(flwor, scope);
+    }
+    if (Relations.distinctlyCounted(expr) instanceof Expr values) {
+      return countOfKeys(expr, values, scope);
+    }
+    return scan == null ? null : rows(expr, scan, scope);
+  }
+
+  private @Nullable Part partOf(Keys keys) {
+    return parts.stream()
+        .filter(it -> it.side().hasRows(keys.scan().rows()) && it.side().hasKey(keys.key()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void check(List<Expr> filters, Part part, Scope scope) {
+    filters.forEach(it -> coverage.condition(it, scope.at(Shape.rowsOf(part))));
+  }
+
+  /** The steps from the document to what each group has of a side. */
+  private List<Expr> toParts(Part part) {
+    return Paths.both(Paths.steps(routes.groups(guards)), routes.toPart(part));
+  }
+
+  private @Nullable Shape rows(Expr expr, Scan scan, Scope scope) {
+    for (Part part : parts) {
+      if (part.side().hasRows(scan.rows())) {
+        check(scan.filters(), part, scope);
+        replacements.put(
+            expr,
+            () -> Paths.joined(Paths.both(toParts(part), routes.toRows(part, scan.filters()))));
+        return Shape.rowsOf(part);
+      }
     }
     return null;
   }
 
-  private static @Nullable Expr onlyArgument(Expr expr, String function) {
-    return expr instanceof Expr.Call(_, String name, List<Expr> arguments)
-            && name.equals(function)
-            && arguments.size() == 1
-        ? arguments.getFirst()
-        : null;
-  }
-
-  private Shape rows() {
-    return new Shape(Items.ROWS, projection.columns(), true);
-  }
-
-  private void check(KeyedRows rows, Scope scope, Coverage coverage) {
-    rows.filters().forEach(it -> coverage.condition(it, scope.at(rows())));
-  }
-
-  private Scope grouped(KeyedRows.Grouping grouping, Scope outer, Coverage coverage) {
-    Scope scope = outer.with(grouping.key(), Shape.VALUES);
-    for (Map.Entry<String, Expr> value : grouping.values().entrySet()) {
-      scope =
-          scope.with(value.getKey(), coverage.of(value.getValue(), outer.at(rows())).from(rows()));
+  private Shape groups(Expr.Flwor flwor, Aggregate aggregate, Part part, Scope outer) {
+    check(aggregate.keys().scan().filters(), part, outer);
+    Shape rows = Shape.rowsOf(part);
+    Scope scope = outer.with(aggregate.variable(), Shape.VALUES).inLoop();
+    for (Map.Entry<String, Expr> it : aggregate.values().entrySet()) {
+      // The query evaluates each on every row, and the rewritten one only where it is used.
+      Coverage.require(Relations.cannotFail(it.getValue()) || part.side().hasKey(it.getValue()));
+      scope = scope.with(it.getKey(), coverage.of(it.getValue(), outer.at(rows)).from(rows));
     }
-    return scope;
+    usesKey = true;
+    replacements.put(flwor, () -> overGroups(flwor, aggregate, part));
+    return coverage.flwor(aggregate.rest(), flwor.result(), scope);
   }
 
-  private Expr overGroups(Expr.Flwor flwor, KeyedRows.Grouping grouping) {
+  private Expr overGroups(Expr.Flwor flwor, Aggregate aggregate, Part part) {
     int at = flwor.position();
     Expr group = new Expr.Variable(at, GROUP);
     Expr rows = new Expr.Variable(at, ROWS);
-    List<Expr> filters = grouping.rows().filters();
+    List<Expr> filters = aggregate.keys().scan().filters();
     List<Clause> clauses = new ArrayList<>();
-    clauses.add(new Clause.For(at, GROUP, null, projection.groups(at, List.of())));
-    clauses.add(new Clause.Let(at, ROWS, from(group, projection.rows(at, filters))));
+    clauses.add(new Clause.For(at, GROUP, null, Paths.joined(toParts(part))));
+    clauses.add(new Clause.Let(at, ROWS, Paths.from(group, routes.toRows(part, filters))));
     if (!filters.isEmpty()) {
-      clauses.add(new Clause.Where(at, call("exists", rows)));
+      clauses.add(new Clause.Where(at, Paths.call("exists", rows)));
     }
-    Expr key = from(group, Paths.steps(grouping.rows().key()));
-    clauses.add(new Clause.Let(at, grouping.key(), call("data", key)));
-    new TreeMap<>(grouping.values())
+    Expr key = Paths.from(group, Paths.steps(routes.key(part)));
+    clauses.add(new Clause.Let(at, aggregate.variable(), Paths.call("data", key)));
+    new TreeMap<>(aggregate.values())
         .forEach((name, value) ->
-            clauses.add(
-                new Clause.Let(
-                    at,
-                    name,
-                    value instanceof Expr.ContextItem ? rows : from(rows, Paths.steps(value)))));
-    clauses.addAll(grouping.rest());
+            clauses.add(new Clause.Let(at, name, Paths.from(rows, Paths.steps(value)))));
+    clauses.addAll(aggregate.rest());
     return new Expr.Flwor(at, clauses, flwor.result());
   }
 
-  /** The group of the rows without a key has no column of it, but the filters may fail there. */
-  private Expr countOfGroups(int at, KeyedRows rows) {
-    List<Expr> predicates = new ArrayList<>();
-    if (!rows.filters().isEmpty()) {
-      predicates.add(call("exists", Paths.joined(projection.rows(at, rows.filters()))));
+  /** The filters may fail on the rows without a key too, so they come first. */
+  private @Nullable Shape countOfKeys(Expr count, Expr values, Scope scope) {
+    for (Keys keys : Relations.keys(values)) {
+      if (partOf(keys) instanceof Part part) {
+        List<Expr> filters = keys.scan().filters();
+        check(filters, part, scope);
+        List<Expr> tests = new ArrayList<>();
+        if (!filters.isEmpty()) {
+          tests.add(Paths.call("exists", Paths.joined(routes.toRows(part, filters))));
+        }
+        tests.add(Paths.call("exists", routes.key(part)));
+        usesKey = true;
+        replacements.put(
+            count, () -> Paths.call("count", Paths.joined(Paths.filtered(toParts(part), tests))));
+        return Shape.VALUES;
+      }
     }
-    predicates.add(call("exists", rows.key()));
-    return call("count", projection.groups(at, predicates));
+    return null;
   }
 
-  private static Expr from(Expr start, List<Expr> steps) {
-    List<Expr> all = new ArrayList<>(List.of(start));
-    all.addAll(steps);
-    return Paths.joined(all);
+  /** It loops over one side, and looks each row's matches up in the other. */
+  private @Nullable Shape pairs(Expr.Flwor flwor, Scope scope) {
+    if (!(Relations.join(flwor) instanceof Join join
+        && partOf(join.left().keys()) instanceof Part left
+        && partOf(join.right().keys()) instanceof Part right
+        && (left.isUnique() || right.isUnique()))) {
+      return null;
+    }
+    int at = flwor.position();
+    Loop many = right.isUnique() ? join.left() : join.right();
+    Loop one = right.isUnique() ? join.right() : join.left();
+    Expr key = Paths.from(new Expr.Variable(at, many.variable()), Paths.steps(many.keys().key()));
+    Expr equality = new Expr.Comparison(at, Expr.Relation.EQUAL, true, one.keys().key(), key);
+    Expr match = one.keys().scan().filtered(List.of(equality)).toExpr();
+    List<Clause> clauses =
+        Paths.both(
+            List.of(
+                new Clause.For(at, many.variable(), null, many.keys().scan().toExpr()),
+                new Clause.Let(at, one.variable(), match),
+                new Clause.Where(at, Paths.call("exists", new Expr.Variable(at, one.variable())))),
+            join.rest());
+    Expr nested = new Expr.Flwor(at, clauses, flwor.result());
+    replacements.put(flwor, () -> nested);
+    return coverage.flwor(clauses, flwor.result(), scope);
   }
 
-  private static Expr call(String function, Expr argument) {
-    return new Expr.Call(argument.position(), function, List.of(argument));
+  private @Nullable Shape matches(Expr expr, Lookup lookup, Scope scope) {
+    if (!(partOf(lookup.keys()) instanceof Part part
+        && toMatches(lookup, part, scope) instanceof Expr path)) {
+      return null;
+    }
+    replacements.put(expr, () -> path);
+    return part.isUnique() ? Shape.rowsOf(part).one() : Shape.rowsOf(part);
+  }
+
+  /** Any other equality with a path from the root would need an exchange on the projection too. */
+  private @Nullable Shape semiJoin(Expr.Comparison test, Scope scope) {
+    for (List<Expr> sides : Relations.equated(test)) {
+      if (Relations.startsAtRoot(sides.getLast())) {
+        for (Keys keys : Relations.keys(sides.getLast())) {
+          if (test.general()
+              && partOf(keys) instanceof Part part
+              && toMatches(new Lookup(keys, sides.getFirst(), List.of()), part, scope)
+                  instanceof Expr path) {
+            replacements.put(test, () -> Paths.call("exists", path));
+            return Shape.VALUES;
+          }
+        }
+        throw new Coverage.NotCovered();
+      }
+    }
+    return null;
+  }
+
+  /** Null unless the value that is looked up is the key of one row. */
+  private @Nullable Expr toMatches(Lookup lookup, Part part, Scope scope) {
+    Expr value = lookup.value();
+    List<String> variables = Exprs.variables(value);
+    List<Expr> filters = lookup.keys().scan().filters();
+    Shape row = variables.isEmpty() ? scope.item() : scope.variables().get(variables.getFirst());
+    Expr key = variables.isEmpty() ? value : Paths.ofOnly(variables.getFirst(), value);
+    if (!projection.isJoinable()
+        || row == null
+        || row.ofSeveralRows()
+        || !(row.part() instanceof Part own)
+        || key == null
+        || !own.side().hasKey(key)
+        || filters.stream().anyMatch(it -> !Exprs.variables(it).isEmpty())) {
+      return null;
+    }
+    List<Expr> all = Paths.both(filters, lookup.after());
+    check(all, part, scope);
+    if (!filters.isEmpty()) {
+      guard(Paths.both(routes.toPart(part), routes.toRows(part, filters)));
+    }
+    usesKey = true;
+    int at = value.position();
+    return Paths.from(
+        variables.isEmpty()
+            ? new Expr.ContextItem(at)
+            : new Expr.Variable(at, variables.getFirst()),
+        routes.toMatches(own, part, all));
+  }
+
+  /** The planner knows that no count is negative, but not that none is a half. */
+  private void guard(List<Expr> steps) {
+    int at = routes.at();
+    Expr count = Paths.call("count", Paths.joined(steps));
+    Expr half = new Expr.NumberLiteral(at, new BigDecimal("0.5"));
+    guards.add(new Expr.Comparison(at, Expr.Relation.NOT_EQUAL, true, count, half));
   }
 }

@@ -2,12 +2,12 @@ package io.spinecut.query.materialize;
 
 import io.spinecut.query.projection.Column;
 import io.spinecut.query.projection.Definition;
+import io.spinecut.query.projection.Side;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,15 +16,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ColumnChoice {
   /** The listing of the rows has to stay within the limits of one query. */
-  private static final int MOST_COLUMNS = 48;
+  static final int MOST_COLUMNS = 48;
 
   private static final int MOST_LEVELS = 4;
   private static final int MOST_MEAN_BYTES = 128;
   private static final int MOST_BYTES = 32 << 10;
   private static final int BYTES_PER_NODE = 8;
-
-  /** A name that a step can have as it is, and that needs no namespace to be declared. */
-  private static final Pattern PLAIN_NAME = Pattern.compile("[\\p{L}_][\\p{L}0-9_.-]{0,63}");
 
   /** The attributes or members of one name, with their sizes in all and at most. */
   private record Candidate(String name, boolean isAttribute, long count, long bytes, long most) {}
@@ -32,17 +29,32 @@ final class ColumnChoice {
   private final Inquirer inquirer;
   private final boolean isXml;
   private final Set<String> namesInKey;
-  private int left = MOST_COLUMNS;
+  private int left;
 
-  private ColumnChoice(Inquirer inquirer, boolean isXml, Set<String> namesInKey) {
+  private ColumnChoice(Inquirer inquirer, boolean isXml, Set<String> namesInKey, int most) {
+    left = most;
     this.inquirer = inquirer;
     this.isXml = isXml;
     this.namesInKey = namesInKey;
   }
 
-  static List<Column> of(Definition definition, boolean isXml, Inquirer inquirer) {
-    return new ColumnChoice(inquirer, isXml, definition.namesInKey())
-        .below("(" + definition.rowsText() + ")", 1);
+  static List<Column> of(
+      Side side, Set<String> namesInKey, int most, boolean isXml, Inquirer inquirer) {
+    var choice = new ColumnChoice(inquirer, isXml, namesInKey, most);
+    String rows = "(" + side.rowsText() + ")";
+    return side.isScalar() ? choice.own(rows, side.ownColumn()) : choice.below(rows, 1);
+  }
+
+  private List<Column> own(String rows, Column column) {
+    if (!Column.isPlainName(column.name())
+        || (isXml && inquirer.holds("exists(%s[name() != '%s'])".formatted(rows, column.name())))
+        || inquirer.holds("exists(%s/*)".formatted(rows))
+        || inquirer.holds(
+            "max(%1$s/string-length()) > %2$d or avg(%1$s/string-length()) > %3$d"
+                .formatted(rows, MOST_BYTES, MOST_MEAN_BYTES))) {
+      throw Definition.refusal("rows that are their own key must be short scalars of one name");
+    }
+    return List.of(column);
   }
 
   private List<Column> below(String parents, int level) {
@@ -77,7 +89,7 @@ final class ColumnChoice {
             """
                 .formatted(parents, areAttributes ? "@*" : "*", BYTES_PER_NODE, nodes))
         .stream()
-        .filter(row -> PLAIN_NAME.matcher(row.getFirst()).matches())
+        .filter(row -> Column.isPlainName(row.getFirst()))
         .map(row ->
             new Candidate(
                 row.get(0),

@@ -8,9 +8,11 @@ import io.spinecut.query.operator.text.Serialization.Declaring;
 import io.spinecut.query.projection.Column;
 import io.spinecut.query.projection.Definition;
 import io.spinecut.query.projection.Projection;
+import io.spinecut.query.projection.Projection.Part;
+import io.spinecut.query.projection.Side;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 
 /**
  * How one version's projection is built.
@@ -32,67 +34,44 @@ public record ProjectionPlan(Projection projection, Query listing) {
       Declaring declaring,
       BiFunction<Query, Page, Answer> runner) {
     var inquirer = new Inquirer(runner);
-    String rows = "(" + definition.rowsText() + ")";
+    List<List<Column>> columns = columns(definition, isXml, inquirer);
+    var survey = new KeySurvey(definition, isXml, inquirer);
+    boolean ofNumbers = survey.holdsNumbers();
+    List<Part> parts = new ArrayList<>();
+    for (Side side : definition.sides()) {
+      parts.add(new Part(side, columns.get(parts.size()), survey.isUnique(side)));
+    }
+    var projection = new Projection(definition, isXml, List.copyOf(parts), survey.isJoinable());
+    Query listing = Query.parse(new Listing(projection).text(ofNumbers));
+    return new ProjectionPlan(projection, Subtrees.allDeclaring(listing, declaring));
+  }
+
+  /** Those of each side. Two sides with the same rows have the same. */
+  private static List<List<Column>> columns(
+      Definition definition, boolean isXml, Inquirer inquirer) {
+    Side first = definition.sides().getFirst();
+    Side last = definition.sides().getLast();
+    boolean areShared = first.hasRowsOf(last) && first.isScalar() == last.isScalar();
+    int most = ColumnChoice.MOST_COLUMNS / (areShared ? 1 : 2);
+    List<List<Column>> all = new ArrayList<>();
+    for (Side side : definition.sides()) {
+      requireRows(side, isXml, inquirer);
+      all.add(
+          areShared && side != first
+              ? all.getFirst()
+              : ColumnChoice.of(side, definition.namesInKey(), most, isXml, inquirer));
+      var _ = new Part(side, all.getLast(), false).keyColumns();
+    }
+    return all;
+  }
+
+  private static void requireRows(Side side, boolean isXml, Inquirer inquirer) {
+    String rows = "(" + side.rowsText() + ")";
     if (!inquirer.holds("exists(%s)".formatted(rows))) {
       throw Definition.refusal("the path selects no rows");
     }
     if (!isXml && inquirer.holds("exists(%s[json-type(.) = 'array'])".formatted(rows))) {
       throw Definition.refusal("some rows are arrays: end the path with /_ for their items");
     }
-    var projection =
-        new Projection(definition, isXml, ColumnChoice.of(definition, isXml, inquirer));
-    var _ = projection.keyColumns();
-    String key = "$row/(" + definition.keyText() + ")";
-    String written = key;
-    String order = key;
-    if (definition.keyIsNode()) {
-      String present = isXml ? key : key + "[json-type(.) != 'null']";
-      written = present + "/string()";
-      order = !isXml && holdsNumbers(rows, present, inquirer) ? present + "/number()" : written;
-    }
-    requireOneSpelling(rows, key, written, inquirer);
-    String cells =
-        Column.all(projection.columns())
-            .map(it -> cell(it, isXml))
-            .collect(Collectors.joining(",\n"));
-    Query listing =
-        Query.parse(
-            "for $row in %s order by %s return [%s,\n%s]".formatted(rows, order, written, cells));
-    return new ProjectionPlan(projection, Subtrees.allDeclaring(listing, declaring));
-  }
-
-  private static boolean holdsNumbers(String rows, String key, Inquirer inquirer) {
-    List<String> types =
-        inquirer
-            .rows("distinct-values(for $row in %s return %s/json-type(.))".formatted(rows, key))
-            .stream()
-            .map(List::getFirst)
-            .toList();
-    if (types.size() > 1) {
-      throw Definition.refusal("the key has several types: " + String.join(" and ", types));
-    }
-    return types.contains("number");
-  }
-
-  /** A group is a run of keys that are written alike, so {@code 7} and {@code 7.0} would be two. */
-  private static void requireOneSpelling(
-      String rows, String key, String written, Inquirer inquirer) {
-    String groups = "count(for $row in %s group by $key := %s return 1)";
-    long keys = inquirer.number(groups.formatted(rows, key));
-    if (!key.equals(written) && keys != inquirer.number(groups.formatted(rows, written))) {
-      throw Definition.refusal("one value of the key is written in several ways");
-    }
-  }
-
-  private static String cell(Column.Located at, boolean isXml) {
-    String path = "$row/" + at.path();
-    return switch (at.column().kind()) {
-      case ATTRIBUTE -> path + "/string()";
-      case PARTIAL -> path + "/json-type(.)";
-      case WHOLE -> "serialize(%s)".formatted(path);
-      case REPEATED ->
-          "string-join(%s/serialize(.), '%s')"
-              .formatted(path, isXml ? "" : ",\"" + at.column().name() + "\":");
-    };
   }
 }

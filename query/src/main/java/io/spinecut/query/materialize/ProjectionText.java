@@ -4,6 +4,7 @@ import io.spinecut.formats.source.Output;
 import io.spinecut.formats.xml.XmlWriter;
 import io.spinecut.query.projection.Column;
 import io.spinecut.query.projection.Projection;
+import io.spinecut.query.projection.Side;
 import io.spinecut.results.rows.CellKind;
 import io.spinecut.results.rows.Cells;
 import io.spinecut.tree.Slice;
@@ -22,34 +23,45 @@ public final class ProjectionText {
   /** A column, with the index of its cell. */
   private record Field(Column column, int cell, List<Field> members) {}
 
+  /** The columns of one side's rows, and those of its key. */
+  private record Fields(List<Field> row, List<Field> key) {}
+
   private final boolean isXml;
   private final String rowsName;
   private final boolean keyIsNode;
-  private final List<Field> rowFields;
-  private final List<Field> keyFields;
+  private final List<Fields> sides;
   private final Output out;
   private final @Nullable Slice[] values;
   private boolean inGroup;
   private byte @Nullable [] lastKey;
+  private int side;
 
   public ProjectionText(Projection projection, OutputStream text) {
     isXml = projection.isXml();
     rowsName = projection.rowsName();
-    keyIsNode = projection.definition().keyIsNode();
-    List<String> paths = Column.all(projection.columns()).map(Column.Located::path).toList();
-    rowFields = fields("", projection.columns(), paths);
-    keyFields = fields("", projection.keyColumns(), paths);
-    values = new Slice[paths.size()];
+    keyIsNode = projection.parts().getFirst().side().keyKind() == Side.KeyKind.NODE;
+    var listing = new Listing(projection);
+    sides =
+        projection.parts().stream()
+            .map(it ->
+                new Fields(
+                    fields(listing, it, "", it.columns()),
+                    fields(listing, it, "", it.keyColumns())))
+            .toList();
+    values = new Slice[listing.cells().size()];
     out = new Output(text);
   }
 
-  private static List<Field> fields(String prefix, List<Column> columns, List<String> paths) {
+  private static List<Field> fields(
+      Listing listing, Projection.Part part, String prefix, List<Column> columns) {
     return columns.stream()
         .map(it ->
             new Field(
                 it,
-                paths.indexOf(prefix + it.step()),
-                fields(prefix + it.step() + "/", it.members(), paths)))
+                listing
+                    .cells()
+                    .indexOf(listing.cell(part, new Column.Located(prefix + it.step(), it))),
+                fields(listing, part, prefix + it.step() + "/", it.members())))
         .toList();
   }
 
@@ -60,27 +72,35 @@ public final class ProjectionText {
 
   /** How many elements or brackets are open around a row. */
   public int depth() {
-    return isXml ? 1 : 2;
+    return (isXml ? 1 : 2) + sides.size() - 1;
   }
 
   /** Takes note of a row that an earlier stretch has. */
   public void skip(Cells row) {
     var _ = takeKey(row.next());
+    side = sideOf(row);
   }
 
   public void write(Cells row) {
     boolean follows = inGroup;
     boolean isNewKey = takeKey(row.next());
+    int next = sideOf(row);
     Arrays.setAll(values, _ -> valueOf(row.next()));
     if (isNewKey) {
       if (follows) {
         closeGroup();
         out.write(isXml ? "" : ",");
       }
-      openGroup();
+      out.write(sides.size() == 1 ? "" : isXml ? "<" + Projection.XML_GROUP + ">" : "{");
+      openPart(next);
+    } else if (next != side) {
+      closePart();
+      out.write(isXml ? "" : ",");
+      openPart(next);
     } else if (!isXml) {
       out.write(',');
     }
+    List<Field> rowFields = sides.get(side).row;
     if (isXml) {
       writeElement(rowsName, rowFields);
     } else {
@@ -112,6 +132,14 @@ public final class ProjectionText {
     return true;
   }
 
+  private int sideOf(Cells row) {
+    if (sides.size() == 1) {
+      return 0;
+    }
+    Cells digit = row.next();
+    return digit.bytes()[digit.start()] - '0';
+  }
+
   private static @Nullable Slice valueOf(Cells cell) {
     return cell.kind() == CellKind.EMPTY
         ? null
@@ -119,18 +147,28 @@ public final class ProjectionText {
   }
 
   /** A null groups with a missing key, so their group has neither. */
-  private void openGroup() {
-    List<Field> key = keyIsNode && lastKey == null ? List.of() : keyFields;
+  private void openPart(int next) {
+    side = next;
+    List<Field> key = keyIsNode && lastKey == null ? List.of() : sides.get(side).key;
     if (isXml) {
-      writeStartAndContent(Projection.XML_GROUP, key);
+      writeStartAndContent(partName(), key);
     } else {
-      out.write('{');
+      out.write(sides.size() == 1 ? "{" : "\"" + partName() + "\":{");
       out.write(writeMembers(key) ? ",\"" : "\"").write(rowsName).write("\":[");
     }
   }
 
+  private String partName() {
+    return sides.size() == 1 ? Projection.XML_GROUP : Projection.partName(side);
+  }
+
+  private void closePart() {
+    out.write(isXml ? "</" + partName() + ">" : "]}");
+  }
+
   private void closeGroup() {
-    out.write(isXml ? "</" + Projection.XML_GROUP + ">" : "]}");
+    closePart();
+    out.write(sides.size() == 1 ? "" : isXml ? "</" + Projection.XML_GROUP + ">" : "}");
   }
 
   private void writeElement(String name, List<Field> fields) {

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 
 /** Random records with keys that repeat, flat or in threads, for {@code keyed.grammar}. */
 final class KeyedRecords {
+  private static final int DEEPEST = 4;
   private static final List<String> WORDS =
       List.of("\"a\"", "\"b\"", "\"B\"", "\"\"", "\" \"", "\"é<&'\"", "\"😀\"", "\"ｱ\"", "null");
   private static final List<String> TIMES =
@@ -30,6 +31,8 @@ final class KeyedRecords {
   private final boolean isNested;
   private final boolean isOdd;
   private final List<String> keys;
+  private final String idForm;
+  private int ids;
 
   KeyedRecords(RandomGenerator random, boolean isXml) {
     this.random = random;
@@ -37,6 +40,7 @@ final class KeyedRecords {
     isNested = random.nextBoolean();
     isOdd = random.nextInt(3) == 0;
     keys = KEYS.get(random.nextInt(KEYS.size()));
+    idForm = pick(List.of("%d", "\"%d\"", "\"k%d\"", "\"2024-01-%02d\""));
   }
 
   String rows() {
@@ -46,9 +50,19 @@ final class KeyedRecords {
     return isNested ? "//kids/_" : "/json/kids/_";
   }
 
+  /** The path to some more records, in which none is nested. */
+  String others() {
+    return isXml ? "/all/more/q" : "/json/more/_";
+  }
+
   String text() {
     String records = records(5 + random.nextInt(40), 0);
-    return isXml ? "<all xmlns='urn:all'>" + records + "</all>" : "{\"kids\":[" + records + "]}";
+    ids = 0;
+    String more = records(1 + random.nextInt(8), DEEPEST);
+    return isXml
+        ? "<all xmlns='urn:all'>%s<more>%s</more></all>"
+            .formatted(records, more.replaceAll("(</?)p\\b", "$1q"))
+        : "{\"kids\":[%s],\"more\":[%s]}".formatted(records, more);
   }
 
   private String records(int count, int depth) {
@@ -59,11 +73,14 @@ final class KeyedRecords {
 
   private String record(int depth) {
     List<String> members = new ArrayList<>();
-    if (isNested && depth < 4 && random.nextInt(3) == 0) {
+    if (isNested && depth < DEEPEST && random.nextInt(3) == 0) {
       String kids = records(1 + random.nextInt(2), depth + 1);
       members.add(isXml ? kids : "\"kids\":[" + kids + "]");
     }
     add(members, "id", pick(List.of("1", "2", "3", "10")));
+    add(members, "pk", id(++ids));
+    add(members, "fk", id(1 + random.nextInt(12)));
+    add(members, "ref", pick(keys));
     add(members, "n", isOdd && rarely() ? "\"n/a\"" : pick(List.of("0", "1", "2.50", "5", "null")));
     add(members, "t", isOdd && rarely() ? "\"2024-01-01T11:00:00+01:00\"" : pick(TIMES));
     add(members, "ok", pick(List.of("true", isOdd ? "false" : "true")));
@@ -81,6 +98,13 @@ final class KeyedRecords {
     }
     add(members, "u", key);
     return "{" + String.join(",", members) + "}";
+  }
+
+  private String id(int number) {
+    if (isOdd && random.nextInt(20) == 0) {
+      return pick(List.of("1.0", "\"1\"", "\"\"", "\" \"", "\"k1\""));
+    }
+    return rarely() ? "null" : idForm.formatted(number);
   }
 
   private String tags() {
@@ -102,7 +126,7 @@ final class KeyedRecords {
 
   /** Now and then it leaves the member out. */
   private void add(List<String> members, String name, String json) {
-    if (!rarely()) {
+    if (!rarely() && !(isXml && name.equals("pk") && json.equals("null"))) {
       members.add(
           isXml ? "<%s>%s</%s>".formatted(name, asXml(json), name) : "\"" + name + "\":" + json);
     }

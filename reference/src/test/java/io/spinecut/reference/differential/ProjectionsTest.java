@@ -22,6 +22,7 @@ import io.spinecut.results.store.Run;
 import io.spinecut.synthetic.Notation;
 import io.spinecut.tree.error.SpinecutException;
 import java.io.ByteArrayOutputStream;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +32,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever a projection answers, its document answers too, and alike. */
 class ProjectionsTest {
@@ -74,21 +76,65 @@ class ProjectionsTest {
         instanceof Built built)) {
       return;
     }
-    var grammar =
-        new Grammar(
-            List.of("keyed.grammar"),
-            Map.of(),
-            Map.of(
-                "rows", _ -> records.rows(),
-                "key", _ -> key.getFirst(),
-                "key-of-r", _ -> key.getLast(),
-                "u", _ -> step,
-                "tag", _ -> isXml ? "tags" : "tags/_"));
+    Grammar grammar = grammar(records, isXml, key);
     for (int left = Cases.QUERIES; left > 0; left--) {
       String query = grammar.derive("query", 2, random).toString();
       if (isServed(query, source, built, "seed %d: %s%n%s".formatted(seed, query, built.text))) {
         served.incrementAndGet();
       }
+    }
+  }
+
+  private static Grammar grammar(KeyedRecords records, boolean isXml, List<String> key) {
+    return new Grammar(
+        List.of("keyed.grammar", "keyed-joins.grammar"),
+        Map.of(),
+        Map.of(
+            "rows", _ -> records.rows(),
+            "others", _ -> records.others(),
+            "key", _ -> key.getFirst(),
+            "key-of-r", _ -> key.getLast(),
+            "u", _ -> isXml ? "@u" : "u",
+            "tag", _ -> isXml ? "tags" : "tags/_"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"join", "semi-join", "lookup", "scalars", "declared"})
+  void theProjectionsThatAQueryWantsGiveTheSameAnswers(String kind) {
+    AtomicInteger asked = new AtomicInteger();
+    AtomicInteger served = new AtomicInteger();
+    Seeds.forCases(600, seed -> checkWanted(kind, seed, asked, served));
+    assertThat(served.get()).isGreaterThan(asked.get() / 6);
+  }
+
+  private static void checkWanted(
+      String kind, long seed, AtomicInteger asked, AtomicInteger served) {
+    var random = new SplittableRandom(seed);
+    boolean isXml = random.nextBoolean();
+    var records = new KeyedRecords(random, isXml);
+    String text = records.text();
+    Cut source = cut(text, isXml, 100 + random.nextInt(text.length()));
+    Grammar grammar = grammar(records, isXml, List.of("id", "$r/id"));
+    Map<String, Optional<Built>> builds = new HashMap<>();
+    int chunkBytes = 200 + random.nextInt(4_000);
+    for (int left = Cases.QUERIES; left > 0; left--) {
+      String query = grammar.derive(kind, 2, random).toString();
+      boolean isServed = false;
+      for (Definition wanted :
+          attempt(() -> Query.parse(query).wantedProjections()).orElse(List.of())) {
+        Optional<Built> built =
+            builds.computeIfAbsent(
+                wanted.id(), _ -> attempt(() -> build(source, isXml, wanted, chunkBytes)));
+        isServed |=
+            built.isPresent()
+                && isServed(
+                    query,
+                    source,
+                    built.get(),
+                    "seed %d: %s%n%s".formatted(seed, query, built.get().text));
+      }
+      asked.incrementAndGet();
+      served.addAndGet(isServed ? 1 : 0);
     }
   }
 
@@ -98,11 +144,20 @@ class ProjectionsTest {
         instanceof ProjectedQuery projected)) {
       return false;
     }
+    try {
+      return answersAlike(query.orElseThrow(), projected, source, built, label);
+    } catch (RuntimeException e) {
+      throw new AssertionError(label, e);
+    }
+  }
+
+  private static boolean answersAlike(
+      Query query, ProjectedQuery projected, Cut source, Built built, String label) {
     boolean answered = false;
     for (Page page : List.of(Page.FIRST, new Page(1, 2), Page.FIRST.storingOn(new MemoryShelf()))) {
       var copied = attempt(() -> projected.run(built.cut.layout(), page, built.cut.oneThread()));
       if (copied.isPresent()) {
-        var own = attempt(() -> query.orElseThrow().run(source.layout(), page, source.oneThread()));
+        var own = attempt(() -> query.run(source.layout(), page, source.oneThread()));
         assertThat(copied.map(ProjectionsTest::shown))
             .as(label)
             .isEqualTo(own.map(ProjectionsTest::shown));

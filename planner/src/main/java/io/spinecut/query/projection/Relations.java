@@ -1,0 +1,266 @@
+package io.spinecut.query.projection;
+
+import io.spinecut.query.logical.Axis;
+import io.spinecut.query.logical.Clause;
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
+import io.spinecut.query.projection.Relation.Aggregate;
+import io.spinecut.query.projection.Relation.Join;
+import io.spinecut.query.projection.Relation.Keys;
+import io.spinecut.query.projection.Relation.Lookup;
+import io.spinecut.query.projection.Relation.Loop;
+import io.spinecut.query.projection.Relation.Scan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads expressions as {@link Relation}s. Each method gives null for one of another form. */
+final class Relations {
+  private Relations() {}
+
+  static @Nullable Scan scan(Expr expr) {
+    return scan(steps(expr));
+  }
+
+  /** It moves the condition of {@code (a/b)[c]} to the step. */
+  private static List<Expr> steps(Expr expr) {
+    if (expr instanceof Expr.Filter(_, Expr base, Expr test) && Coverage.isCondition(test)) {
+      List<Expr> steps = steps(base);
+      return steps.getLast() instanceof Expr.Step
+          ? Paths.filtered(steps, List.of(test))
+          : List.of(expr);
+    }
+    return expr instanceof Expr.Path path
+        ? Paths.both(steps(path.left()), List.of(path.right()))
+        : List.of(expr);
+  }
+
+  static boolean startsAtRoot(Expr expr) {
+    return steps(expr).getFirst() instanceof Expr.Root;
+  }
+
+  private static @Nullable Scan scan(List<Expr> steps) {
+    if (!(steps.getFirst() instanceof Expr.Root && steps.getLast() instanceof Expr.Step last)
+        || !last.predicates().stream().allMatch(Coverage::isCondition)
+        || !steps.subList(1, steps.size() - 1).stream().allMatch(Relations::isBareStep)) {
+      return null;
+    }
+    return new Scan(
+        Paths.joined(Paths.unfiltered(steps)),
+        last.predicates().stream().flatMap(it -> conjuncts(it).stream()).toList());
+  }
+
+  private static boolean isBareStep(Expr expr) {
+    return expr instanceof Expr.Step step && step.predicates().isEmpty();
+  }
+
+  /** Each as a predicate. A number would be a position there. */
+  private static List<Expr> conjuncts(Expr test) {
+    return test instanceof Expr.And(_, Expr left, Expr right)
+        ? Paths.both(conjuncts(left), conjuncts(right))
+        : List.of(Coverage.isCondition(test) ? test : Paths.call("boolean", test));
+  }
+
+  /** Every way to read a path as the keys of some rows, from the shortest path of rows on. */
+  static List<Keys> keys(Expr expr) {
+    List<Expr> steps = steps(expr);
+    List<Keys> found = new ArrayList<>();
+    for (int length = 2; length <= steps.size(); length++) {
+      if (scan(steps.subList(0, length)) instanceof Scan scan) {
+        List<Expr> onward = steps.subList(length, steps.size());
+        found.add(
+            onward.isEmpty()
+                ? new Keys(scan, new Expr.ContextItem(expr.position()))
+                : keys(scan, onward));
+      }
+    }
+    return found;
+  }
+
+  /** A condition on the key's own value becomes one on its row. */
+  private static Keys keys(Scan scan, List<Expr> onward) {
+    if (!(onward.getLast() instanceof Expr.Step last) || last.predicates().isEmpty()) {
+      return new Keys(scan, Paths.normalized(Paths.joined(onward)));
+    }
+    Expr key = Paths.joined(Paths.unfiltered(onward));
+    List<Expr> filters = new ArrayList<>(List.of(Paths.call("exists", key)));
+    for (Expr test : last.predicates()) {
+      if (!(Coverage.isCondition(test) && Paths.withOwnValue(test, key) instanceof Expr onRow)) {
+        return new Keys(scan, Paths.joined(onward));
+      }
+      filters.addAll(conjuncts(onRow));
+    }
+    return new Keys(scan.filtered(filters), key);
+  }
+
+  /** It goes by the first condition that has a variable. */
+  static @Nullable Lookup lookup(Scan scan) {
+    List<Expr> filters = scan.filters();
+    int at = (int) filters.stream().takeWhile(it -> Exprs.variables(it).isEmpty()).count();
+    for (List<Expr> sides :
+        at < filters.size() ? equated(filters.get(at)) : List.<List<Expr>>of()) {
+      if (Exprs.variables(sides.getFirst()).isEmpty() && !Exprs.usesContextItem(sides.getLast())) {
+        return new Lookup(
+            new Keys(
+                new Scan(scan.rows(), filters.subList(0, at)), Paths.normalized(sides.getFirst())),
+            sides.getLast(),
+            filters.subList(at + 1, filters.size()));
+      }
+    }
+    return null;
+  }
+
+  /** An equality's operands in both orders, or nothing for another expression. */
+  static List<List<Expr>> equated(Expr test) {
+    return test instanceof Expr.Comparison(_, var relation, _, Expr left, Expr right)
+            && relation == Expr.Relation.EQUAL
+        ? List.of(List.of(left, right), List.of(right, left))
+        : List.of();
+  }
+
+  static @Nullable Join join(Expr.Flwor flwor) {
+    List<Clause> clauses = withOneConditionEach(flwor.clauses());
+    if (!(clauses.getFirst() instanceof Clause.For first && loop(first) instanceof Scan outer)) {
+      return null;
+    }
+    String a = first.variable();
+    int at = 1;
+    for (; at < clauses.size() && clauses.get(at) instanceof Clause.Where(_, Expr test); at++) {
+      if (!(Paths.ofOnly(a, test) instanceof Expr filter)) {
+        return null;
+      }
+      outer = outer.filtered(List.of(filter));
+    }
+    if (!(at < clauses.size()
+        && clauses.get(at) instanceof Clause.For second
+        && !second.variable().equals(a)
+        && loop(second) instanceof Scan inner)) {
+      return null;
+    }
+    List<Clause> rest = clauses.subList(at + 1, clauses.size());
+    return lookup(inner) instanceof Lookup lookup
+        ? joinByPredicate(a, outer, second, lookup, rest)
+        : joinByWhere(a, outer, second.variable(), inner, rest);
+  }
+
+  private static @Nullable Scan loop(Clause.For loop) {
+    return loop.counter() == null ? scan(loop.source()) : null;
+  }
+
+  private static List<Clause> withOneConditionEach(List<Clause> clauses) {
+    List<Clause> split = new ArrayList<>();
+    for (Clause clause : clauses) {
+      if (clause instanceof Clause.Where(int at, Expr test)) {
+        conjuncts(test).forEach(it -> split.add(new Clause.Where(at, it)));
+      } else {
+        split.add(clause);
+      }
+    }
+    return split;
+  }
+
+  private static @Nullable Join joinByPredicate(
+      String a, Scan outer, Clause.For second, Lookup lookup, List<Clause> rest) {
+    if (!(Paths.ofOnly(a, lookup.value()) instanceof Expr key)) {
+      return null;
+    }
+    int at = second.position();
+    List<Clause> after = new ArrayList<>();
+    for (Expr test : lookup.after()) {
+      Expr passing = new Expr.Filter(at, new Expr.Variable(at, second.variable()), test);
+      after.add(new Clause.Where(at, Paths.call("exists", passing)));
+    }
+    return new Join(
+        new Loop(a, new Keys(outer, key)),
+        new Loop(second.variable(), lookup.keys()),
+        Paths.both(after, rest));
+  }
+
+  private static @Nullable Join joinByWhere(
+      String a, Scan outer, String b, Scan inner, List<Clause> clauses) {
+    if (clauses.isEmpty()
+        || !(clauses.getFirst() instanceof Clause.Where(_, Expr test))
+        || mentions(inner.filters(), a)) {
+      return null;
+    }
+    List<Clause> rest = clauses.subList(1, clauses.size());
+    if (Paths.ofOnly(a, test) instanceof Expr filter) {
+      return joinByWhere(a, outer.filtered(List.of(filter)), b, inner, rest);
+    }
+    if (Paths.ofOnly(b, test) instanceof Expr filter) {
+      return joinByWhere(a, outer, b, inner.filtered(List.of(filter)), rest);
+    }
+    for (List<Expr> sides : equated(test)) {
+      if (Paths.ofOnly(a, sides.getFirst()) instanceof Expr left
+          && Paths.ofOnly(b, sides.getLast()) instanceof Expr right) {
+        return new Join(
+            new Loop(a, new Keys(outer, left)), new Loop(b, new Keys(inner, right)), rest);
+      }
+    }
+    return null;
+  }
+
+  static @Nullable Aggregate aggregate(Expr.Flwor flwor) {
+    List<Clause> clauses = flwor.clauses();
+    if (!(clauses.getFirst() instanceof Clause.For first && loop(first) instanceof Scan scan)) {
+      return null;
+    }
+    List<Expr> filters = new ArrayList<>(scan.filters());
+    Map<String, Expr> values = new HashMap<>();
+    values.put(first.variable(), new Expr.ContextItem(first.position()));
+    for (int at = 1; at < clauses.size(); at++) {
+      switch (clauses.get(at)) {
+        case Clause.Where(_, Expr condition)
+            when Paths.fromRow(condition, values) instanceof Expr filter ->
+            filters.addAll(conjuncts(filter));
+        case Clause.Let(_, String name, Expr value)
+            when !values.containsKey(name)
+                && !mentions(filters, name)
+                && Paths.fromRow(value, values) instanceof Expr fromRow ->
+            values.put(name, fromRow);
+        case Clause.GroupBy(_, List<String> names)
+            when names.size() == 1 && values.get(names.getFirst()) instanceof Expr key -> {
+          values.remove(names.getFirst());
+          return new Aggregate(
+              new Keys(new Scan(scan.rows(), filters), key),
+              names.getFirst(),
+              values,
+              clauses.subList(at + 1, clauses.size()));
+        }
+        default -> {
+          return null;
+        }
+      }
+    }
+    return null;
+  }
+
+  private static boolean mentions(List<Expr> exprs, String variable) {
+    return exprs.stream().anyMatch(it -> Exprs.variables(it).contains(variable));
+  }
+
+  /** What {@code count(distinct-values(…))} counts. */
+  static @Nullable Expr distinctlyCounted(Expr expr) {
+    return onlyArgument(expr, "count") instanceof Expr counted
+        ? onlyArgument(counted, "distinct-values")
+        : null;
+  }
+
+  private static @Nullable Expr onlyArgument(Expr expr, String function) {
+    return expr instanceof Expr.Call(_, String name, List<Expr> arguments)
+            && name.equals(function)
+            && arguments.size() == 1
+        ? arguments.getFirst()
+        : null;
+  }
+
+  /** Whether a value from a row is the row itself, or a step to its members or attributes. */
+  static boolean cannotFail(Expr value) {
+    return value instanceof Expr.ContextItem
+        || (value instanceof Expr.Step step
+            && step.predicates().isEmpty()
+            && (step.axis() == Axis.CHILD || step.axis() == Axis.ATTRIBUTE));
+  }
+}

@@ -1,0 +1,186 @@
+package io.spinecut.query.projection;
+
+import io.spinecut.query.logical.Axis;
+import io.spinecut.query.logical.Clause;
+import io.spinecut.query.logical.Expr;
+import io.spinecut.query.logical.Exprs;
+import io.spinecut.query.logical.Program;
+import io.spinecut.query.projection.Projection.Part;
+import io.spinecut.query.projection.Relation.Aggregate;
+import io.spinecut.query.projection.Relation.Join;
+import io.spinecut.query.projection.Relation.Keys;
+import io.spinecut.query.projection.Relation.Lookup;
+import io.spinecut.query.projection.Relation.Scan;
+import io.spinecut.tree.error.SpinecutException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds the definitions that would serve a query. It collects the rows and keys that the query has,
+ * and tries the rewrite on each of those, and then on each pair.
+ */
+public final class Wishes {
+  private static final int MOST_SIDES = 8;
+  private static final int MOST_WISHES = 3;
+
+  private final Map<String, Side> sides = new LinkedHashMap<>();
+
+  private Wishes() {}
+
+  /**
+   * Alternatives, the best first. It takes every column to be narrow, and every key to be unique.
+   *
+   * @param isPlannable says whether the engine accepts a rewritten query
+   */
+  public static List<Definition> of(Program query, Predicate<Program> isPlannable) {
+    var wishes = new Wishes();
+    wishes.collect(Inlining.bodyOf(query));
+    List<Side> sides = wishes.sides.values().stream().limit(MOST_SIDES).toList();
+    Stream<List<Side>> pairs =
+        IntStream.range(0, sides.size())
+            .boxed()
+            .flatMap(at -> sides.subList(0, at).stream().map(it -> List.of(it, sides.get(at))));
+    List<Definition> alone = serving(sides.stream().map(List::of), query, isPlannable);
+    return alone.isEmpty() ? serving(pairs, query, isPlannable) : alone;
+  }
+
+  private static List<Definition> serving(
+      Stream<List<Side>> candidates, Program query, Predicate<Program> isPlannable) {
+    return candidates
+        .flatMap(sides -> imagined(sides, query))
+        .filter(it -> ProjectionRewrite.apply(query, it).filter(isPlannable).isPresent())
+        .map(Projection::definition)
+        .limit(MOST_WISHES)
+        .toList();
+  }
+
+  /** The projection that has a column for each name in the query, if the sides can have one. */
+  static Stream<Projection> imagined(List<Side> sides, Program query) {
+    List<Column> columns =
+        query.namedSteps().stream()
+            .map(it ->
+                new Column(
+                    String.valueOf(it.test().name()),
+                    it.axis() == Axis.ATTRIBUTE ? Column.Kind.ATTRIBUTE : Column.Kind.REPEATED))
+            .filter(it -> Column.isPlainName(it.name()))
+            .toList();
+    try {
+      Definition definition = Definition.of(sides);
+      List<Part> parts =
+          definition.sides().stream()
+              .map(it -> new Part(it, it.isScalar() ? List.of(it.ownColumn()) : columns, true))
+              .toList();
+      parts.forEach(Part::keyColumns);
+      boolean isJoinable = sides.getFirst().keyKind() != Side.KeyKind.NUMBER;
+      return Stream.of(new Projection(definition, true, parts, isJoinable));
+    } catch (SpinecutException _) {
+      return Stream.empty();
+    }
+  }
+
+  private void collect(Expr expr) {
+    if (expr instanceof Expr.Flwor flwor) {
+      if (Relations.aggregate(flwor) instanceof Aggregate aggregate) {
+        add(aggregate.keys());
+      }
+      if (Relations.join(flwor) instanceof Join join) {
+        add(join.left().keys());
+        add(join.right().keys());
+      }
+      flwor
+          .clauses()
+          .forEach(clause -> {
+            if (clause instanceof Clause.For loop
+                && Relations.scan(loop.source()) instanceof Scan scan) {
+              addEquated(flwor, scan, loop.variable());
+            }
+          });
+    }
+    if (Relations.distinctlyCounted(expr) instanceof Expr values) {
+      addLikely(values);
+    }
+    Relations.equated(expr).forEach(it -> addLikely(it.getFirst()));
+    if (Relations.scan(expr) instanceof Scan scan) {
+      if (Relations.lookup(scan) instanceof Lookup lookup) {
+        add(lookup.keys());
+      }
+      scan.filters().forEach(it -> addSemiJoined(it, scan));
+    }
+    Exprs.operands(expr).forEach(this::collect);
+  }
+
+  /** The values of a loop's row that something is equal to. */
+  private void addEquated(Expr expr, Scan scan, String variable) {
+    for (List<Expr> two : Relations.equated(expr)) {
+      if (!isLiteral(two.getLast()) && Paths.ofOnly(variable, two.getFirst()) instanceof Expr key) {
+        add(new Keys(scan, key));
+      }
+    }
+    Exprs.operands(expr).forEach(it -> addEquated(it, scan, variable));
+  }
+
+  private static boolean isLiteral(Expr expr) {
+    return expr instanceof Expr.StringLiteral || expr instanceof Expr.NumberLiteral;
+  }
+
+  private void addSemiJoined(Expr test, Scan scan) {
+    for (List<Expr> two : Relations.equated(test)) {
+      if (Relations.startsAtRoot(two.getLast())) {
+        add(new Keys(scan, two.getFirst()));
+      }
+    }
+    Exprs.operands(test).forEach(it -> addSemiJoined(it, scan));
+  }
+
+  /**
+   * A row has one key at most, and the wider it is, the more queries it serves. So rows end at the
+   * last step that plainly has several nodes, or else just before the key.
+   */
+  private void addLikely(Expr values) {
+    List<Keys> all = Relations.keys(values);
+
+    for (int at = 0; at < all.size(); at++) {
+      Keys keys = all.get(at);
+      if (!Exprs.contains(
+              keys.key(),
+              it ->
+                  it instanceof Expr.Step step
+                      && step.predicates().stream().anyMatch(Coverage::isCondition))
+          && (at >= all.size() - 2 || endsInSeveral(keys.scan()))) {
+        add(keys);
+      }
+    }
+  }
+
+  private static boolean isPlainlySeveral(List<Expr> steps) {
+    return steps.stream()
+        .anyMatch(it ->
+            it instanceof Expr.Step step
+                && step.predicates().isEmpty()
+                && ("_".equals(step.test().name())
+                    || step.axis() == Axis.DESCENDANT
+                    || step.axis() == Axis.DESCENDANT_OR_SELF));
+  }
+
+  private static boolean endsInSeveral(Scan scan) {
+    List<Expr> steps = Paths.steps(scan.rows());
+    return !scan.filters().isEmpty()
+        || isPlainlySeveral(List.of(steps.getLast()))
+        || Paths.isDoubleSlash(steps.get(steps.size() - 2));
+  }
+
+  private void add(Keys keys) {
+    try {
+      var side = new Side(keys.scan().rows(), keys.key());
+      if (!isPlainlySeveral(Paths.steps(keys.key()))) {
+        sides.putIfAbsent(side.identity(), side);
+      }
+    } catch (SpinecutException _) {
+      // No projection can have it.
+    }
+  }
+}

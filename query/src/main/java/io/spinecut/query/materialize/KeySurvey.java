@@ -1,0 +1,76 @@
+package io.spinecut.query.materialize;
+
+import io.spinecut.query.projection.Definition;
+import io.spinecut.query.projection.Side;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Asks what a projection relies on about its keys. It throws where there can be none. */
+record KeySurvey(Definition definition, boolean isXml, Inquirer inquirer) {
+  /** What begins like this may equal another spelling, or fail beside one. */
+  private static final String MAY_BE_TIME = "^\\s*[+\\-]?\\d{4,}-\\d\\d?-\\d";
+
+  private static final String GROUPS = "count(for $row in (%s) group by $key := %s return 1)";
+
+  /** Whether they are JSON numbers. */
+  boolean holdsNumbers() {
+    if (isXml || kind() != Side.KeyKind.NODE) {
+      return false;
+    }
+    String keys =
+        definition.sides().stream()
+            .map(it -> "(%s)/(%s)".formatted(it.rowsText(), it.keyText()))
+            .collect(Collectors.joining(" | ", "(", ")[json-type(.) != 'null']"));
+    List<String> types =
+        inquirer.rows("distinct-values(%s/json-type(.))".formatted(keys)).stream()
+            .map(List::getFirst)
+            .toList();
+    if (types.size() > 1) {
+      throw Definition.refusal("the key has several types: " + String.join(" and ", types));
+    }
+    if (types.contains("number") && definition.sides().size() > 1) {
+      var _ = groups(keys, "$row", "string($row)");
+    }
+    return types.contains("number");
+  }
+
+  /** Whether no two of a side's rows have the same key. */
+  boolean isUnique(Side side) {
+    String rows = side.rowsText();
+    long groups = groups(rows, "$row/(" + side.keyText() + ")", Listing.writtenKey(side, isXml));
+    String present = Listing.presentKey(side, isXml);
+    String counted = "count(for $row in (%s) where %s(%s) return 1)";
+    long keyed = inquirer.number(counted.formatted(rows, "exists", present));
+    long keyless = inquirer.number(counted.formatted(rows, "empty", present));
+    return groups == keyed + Math.min(keyless, 1);
+  }
+
+  /** A group is a run of keys that are written alike, so {@code 7} and {@code 7.0} would be two. */
+  private long groups(String rows, String key, String written) {
+    long groups = inquirer.number(GROUPS.formatted(rows, key));
+    if (!key.equals(written) && groups != inquirer.number(GROUPS.formatted(rows, written))) {
+      throw Definition.refusal("one value of the key is written in several ways");
+    }
+    return groups;
+  }
+
+  /** NaN is one group, but equals nothing. */
+  boolean isJoinable() {
+    boolean isJoinable =
+        kind() != Side.KeyKind.NUMBER && definition.sides().stream().noneMatch(this::mayHoldTimes);
+    if (!isJoinable && definition.sides().size() > 1) {
+      throw Definition.refusal("a join's keys can't be dates or times");
+    }
+    return isJoinable;
+  }
+
+  private boolean mayHoldTimes(Side side) {
+    return inquirer.holds(
+        "exists(for $row in (%s) where matches(%s, '%s') return 1)"
+            .formatted(side.rowsText(), Listing.writtenKey(side, isXml), MAY_BE_TIME));
+  }
+
+  private Side.KeyKind kind() {
+    return definition.sides().getFirst().keyKind();
+  }
+}
