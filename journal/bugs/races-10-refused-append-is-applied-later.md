@@ -41,7 +41,7 @@ So no revision from before a stall is needed, and `Arrivals` only says whether a
 
 A held-up write whose client had left used to close the upload that it had begun. That would now turn a retryable 503 into a final refusal, so it leaves it open, as a broken body does.
 
-**Cost.** One more catalog request for a keyed write that names no upload. A lease that ran out looks like an abort, so it ends the key too.
+**Cost.** One more catalog request for a keyed write that names no upload. A lease that ran out ended the key too at first, which [was wrong](../checking-the-fixes-of-0.6.md#one-rule-was-too-strict).
 
 **Tests.** `LateWritesTest.soItDoesIfAProxyHeldItsCopyBack` and `LateDeletionsTest.aCopyThatNamesNoUploadEndsWithItToo`, which had been expected to fail, and `aRefusedKeyKeepsItsError…`. The checker's `Quitters` now send unnamed copies too.
 Its ordinary writers reran an aborted key with a bare `PUT`, which a short run showed. They now name a new upload.

@@ -2,6 +2,7 @@ package io.spinecut.cluster.ingest;
 
 import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Upload;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.tree.error.SpinecutException;
 import java.util.Optional;
@@ -13,7 +14,7 @@ import java.util.function.Supplier;
  * and gone on. This copy must then store nothing, though a new run may take up the same key.
  *
  * <p>A copy that names its upload ends with that. Any other ends with its key's first upload, since
- * nothing else tells it from a new run.
+ * nothing else tells it from a new run. Uploads whose leases ran out don't count.
  */
 public final class Delivery {
   private static final String HOW_TO_RUN_AGAIN =
@@ -99,7 +100,7 @@ public final class Delivery {
   private static Upload beginFirst(
       Catalog catalog, Uploads.Request request, Supplier<Upload> begin) {
     Optional<Upload> known = catalog.uploadOfKey(request.user(), request.document(), request.key());
-    if (known.filter(it -> it.getState() == Upload.State.ABORTED || isRerun(it)).isPresent()) {
+    if (known.filter(it -> endsItsKey(it) || isRerun(it)).isPresent()) {
       throw staysRefused(ending(known.get()));
     }
     Upload record = begin.get();
@@ -114,6 +115,10 @@ public final class Delivery {
       throw staysRefused(cause);
     }
     return record;
+  }
+
+  private static boolean endsItsKey(Upload record) {
+    return record.getState() == Upload.State.ABORTED && !Conventions.hasLapsed(record);
   }
 
   private static boolean isRerun(Upload record) {

@@ -8,6 +8,7 @@ import io.spinecut.cluster.catalog.Catalog;
 import io.spinecut.cluster.catalog.proto.Placement;
 import io.spinecut.cluster.catalog.proto.Upload;
 import io.spinecut.cluster.catalog.proto.Version;
+import io.spinecut.cluster.catalog.state.Conventions;
 import io.spinecut.cluster.catalog.state.Refusals;
 import io.spinecut.cluster.ingest.proto.SourceDescription;
 import io.spinecut.cluster.scheduler.Failures;
@@ -210,7 +211,7 @@ final class OpenUpload {
    */
   void refuseAll(SpinecutException error) {
     Upload after = catalog.abortUpload(id, attempt, reason(error));
-    while (after.getState() == Upload.State.OPEN) {
+    while (after.getState() == Upload.State.OPEN || Conventions.hasLapsed(after)) {
       after = catalog.abortUpload(id, after.getAttempt(), reason(error));
     }
   }

@@ -842,13 +842,14 @@ public final class Uploads {
             + " CRC-32C of your whole source as an unsigned decimal number");
   }
 
-  /** Gives up an open upload and frees its drafts. Its key can then start afresh. */
+  /** Gives up an open upload and frees its drafts. Only a new beginning can then use its key. */
   public void abort(String user, String id, Catalog mandated) {
     Upload record = find(user, id);
-    if (record.getState() == Upload.State.ABORTED) {
+    boolean hasLapsed = Conventions.hasLapsed(record);
+    if (record.getState() == Upload.State.ABORTED && !hasLapsed) {
       return; // The reply to an earlier try may have been lost.
     }
-    if (!record.hasVersion() && record.getState() != Upload.State.OPEN) {
+    if (!record.hasVersion() && record.getState() != Upload.State.OPEN && !hasLapsed) {
       throw closed();
     }
     Upload after = mandated.abortUpload(id, record.getAttempt(), ByteString.EMPTY);

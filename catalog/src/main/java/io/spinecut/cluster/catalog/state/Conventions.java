@@ -1,5 +1,6 @@
 package io.spinecut.cluster.catalog.state;
 
+import io.spinecut.cluster.catalog.proto.Upload;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -74,6 +75,16 @@ public final class Conventions {
     int longest = RANDOM_ID_LENGTH + MOST_COMPACTIONS * CONVERTED.length();
     return Stream.iterate(uploadId + CONVERTED, id -> id.length() <= longest, id -> id + CONVERTED)
         .toList();
+  }
+
+  /**
+   * Whether an upload ended only because its lease ran out, so that nobody has refused its key.
+   * From format 7, that is the one ending whose revision isn't noted.
+   */
+  public static boolean hasLapsed(Upload upload) {
+    return upload.getState() == Upload.State.ABORTED
+        && upload.hasFormerEndedRevision()
+        && upload.getEndedRevision() == 0;
   }
 
   /** The IDs that a conversion with this ID may have started from. */

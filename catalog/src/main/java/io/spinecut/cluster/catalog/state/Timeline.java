@@ -101,9 +101,14 @@ final class Timeline {
     return format() >= 6;
   }
 
+  /** In format 7 a lease that runs out doesn't end its upload's key. */
+  boolean isFormat7() {
+    return format() >= 7;
+  }
+
   /** Format 7 has {@link Projections}. */
   boolean hasProjections() {
-    return format() >= 7;
+    return isFormat7();
   }
 
   void raiseFormat(int format) {

@@ -148,8 +148,12 @@ final class Uploads {
     return timeline.isFormat6() && !upload.getDocument().equals(Conventions.RESULTS);
   }
 
-  /** An ending that wasn't noted may have been just now. */
+  /** A lease that ran out doesn't count. Any other ending that wasn't noted may be recent. */
   private long endedRevision(Upload ended) {
+    boolean isOverdue = ended.getState() == Upload.State.OPEN && !isOpen(ended);
+    if (Conventions.hasLapsed(ended) || (isOverdue && timeline.isFormat7())) {
+      return ended.getFormerEndedRevision();
+    }
     return ended.getEndedRevision() > 0 ? ended.getEndedRevision() : timeline.nextRevision();
   }
 
@@ -236,7 +240,8 @@ final class Uploads {
 
   Upload abort(Command.Progress request) {
     Upload upload = existing(request.getUploadId());
-    if (upload.getState() != Upload.State.OPEN || upload.getAttempt() != request.getAttempt()) {
+    boolean isUndecided = upload.getState() == Upload.State.OPEN || Conventions.hasLapsed(upload);
+    if (!isUndecided || upload.getAttempt() != request.getAttempt()) {
       return upload;
     }
     Upload.Builder aborted = upload.toBuilder().setReason(request.getRecord());
@@ -257,7 +262,10 @@ final class Uploads {
   }
 
   void leaseEnded(String id) {
-    close(existing(id), Upload.State.ABORTED);
+    Upload ended = close(existing(id), Upload.State.ABORTED);
+    if (timeline.isFormat7()) {
+      uploads.put(ended.toBuilder().clearEndedRevision().build(), id);
+    }
   }
 
   /** The revision at which one of the document's open uploads was last begun or resumed, or 0. */

@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
-import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -243,24 +242,61 @@ final class RivalRequestsTest {
   @ValueSource(booleans = {false, true})
   void afterAnAbortOnlyABodyThatNamesANewUploadIsStored(boolean isLate) {
     var unnamed = new Delivery(Optional.empty(), () -> isLate, () -> false, true);
-    Function<Delivery, Version> sending =
-        delivery -> {
-          var request =
-              new Uploads.Request(
-                  "ada",
-                  "d",
-                  "key",
-                  OptionalLong.empty(),
-                  Format.XML,
-                  0,
-                  Optional.empty(),
-                  delivery);
-          return coordinator.run(() -> put(request, new ByteArrayInputStream(FIRST.source())));
-        };
     cluster.catalog.abortUpload(id, 1, ByteString.EMPTY);
-    assertFinal("UPLOAD_CLOSED", () -> sending.apply(unnamed));
-    String next = coordinator.run(() -> coordinator.uploads().begin(REQUEST, 0)).upload();
-    invariants.exact(sending.apply(unnamed.naming(next)), FIRST);
+    assertFinal("UPLOAD_CLOSED", () -> put(unnamed));
+    invariants.exact(put(unnamed.naming(beginAgain())), FIRST);
+  }
+
+  @Test
+  void aKeyWhoseLeasesRanOutStillMakesItsOneVersion() {
+    outlastTheLease();
+    assertFinal("UPLOAD_CLOSED", () -> put(unnamed().naming(id)));
+    assertThat(beginAgain()).isNotEqualTo(id);
+    outlastTheLease();
+    Version version = put(unnamed());
+    invariants.exact(version, FIRST);
+    assertThat(put(unnamed()).getNumber()).isEqualTo(version.getNumber());
+  }
+
+  @Test
+  void butNotIfItsUserAbortsItAfterwards() {
+    outlastTheLease();
+    coordinator.run(() -> {
+      coordinator.uploads().abort("ada", id, cluster.catalog);
+      return true;
+    });
+    assertFinal("UPLOAD_CLOSED", () -> put(unnamed()));
+    assertThat(cluster.catalog.documents()).isEmpty();
+  }
+
+  @Test
+  void norIfAnEarlierUploadOfTheKeyWasAborted() {
+    cluster.catalog.abortUpload(id, 1, ByteString.EMPTY);
+    for (int run = 0; run < 2; run++) {
+      var _ = beginAgain();
+      outlastTheLease();
+      assertFinal("UPLOAD_CLOSED", () -> put(unnamed()));
+    }
+    assertThat(cluster.catalog.documents()).isEmpty();
+  }
+
+  private void outlastTheLease() {
+    cluster.sleep(Duration.ofMillis(2 * cluster.catalog.upload(id).orElseThrow().getLeaseMillis()));
+  }
+
+  private String beginAgain() {
+    return coordinator.run(() -> coordinator.uploads().begin(REQUEST, 0)).upload();
+  }
+
+  private static Delivery unnamed() {
+    return new Delivery(Optional.empty(), () -> false, () -> false, true);
+  }
+
+  private Version put(Delivery delivery) {
+    var request =
+        new Uploads.Request(
+            "ada", "d", "key", OptionalLong.empty(), Format.XML, 0, Optional.empty(), delivery);
+    return coordinator.run(() -> put(request, new ByteArrayInputStream(FIRST.source())));
   }
 
   private Version put(ByteArrayInputStream body) {
