@@ -117,8 +117,8 @@ def print_load(machines: list[Machine], start: float, end: float) -> None:
     )
     for phase, role, counter in (
         ("uploaders send", "coordinator", "sent"),
-        ("workers receive and tokenize", "worker", "received"),
-        ("workers write and seal", "worker", "written"),
+        ("workers receive", "worker", "received"),
+        ("workers write", "worker", "written"),
     ):
         finishes = []
         for machine in (machine for machine in machines if machine.role() == role):
