@@ -182,7 +182,7 @@ Each wrote 7 GB to keep 1.8. On 30, the uploaders had sent most of it after 60 s
 
 1. **The large joins' exchange sets the p99.** Joins are 8% of the queries, 35% and 55% of the tasks' CPU time, and 11 of the slowest 13 on 30 and all 3 on 470. There, forwarding and merging take 26 of their 33 s, and compute for 6 to 8% of it.
    One alone leaves the cores 45% idle while each worker sends 107 to 136 MB, at only 5 to 8 MB/s. Calls, TLS and other processes then take three times the CPU of the tasks. Its tasks also cost 2.8 times as much CPU a GB as on 30.
-2. **Light queries wait in line behind heavy ones.** The slowest 1% with few keys take 4.5 and 6.8 s, and would take 110 and 177 ms if even. They are in line for over half of the time up to the 90%, and that is all of their tail.
+2. **Light queries wait in line behind heavy ones.** The slowest 1% with few keys take 4.5 and 6.8 s, and would take 110 and 177 ms if even. They are in line for about half of the time up to the 90%, and that is all of their tail.
    The line is 72% of all tails on 30, and 41% on 470.
 3. **Every pass waits for its last worker.** A typical pass with few keys has half of its workers done in 40 ms and the last in 117 on 30, and in 58 and 209 on 470. After the line, the cause is a worker that loses its core, and hardly ever one with more work.
    The tenth of the workers that were last most often had 13 to 14% of their time stolen by their hosts, and the rest 5 to 6%. They were last in 22% of the steps on 30, and 45% on 470. No table row has a fault as a cause.
@@ -206,4 +206,4 @@ Also seen, and not looked into:
 - 16 of the 470 workers gave up their warm-up, with `no copy of chunk 0 is in reach (here: silent for 5000 ms)`.
 - During the load, three workers' links to many others were down. None was reported down during the queries.
 
-It all took 390 core-hours: 92 for the 30 and for preparing the answers, 157 to start and load the 470, and 141 to query them.
+It all took 390 core-hours: 92 for the 30 and for preparing the answers, 159 to start and load the 470, and 139 to query them.
