@@ -230,7 +230,7 @@ final class Coverage {
         condition(test, scope.with(variable, of(source, scope).one()).inLoop());
         yield Shape.VALUES;
       }
-      case Expr.Flwor flwor -> flwor(flwor.clauses(), flwor.result(), scope);
+      case Expr.Flwor flwor -> flwor(flwor.clauses(), flwor.result(), scope, false);
       case Expr.Call call -> call(call, scope);
       default -> throw new NotCovered();
     };
@@ -273,9 +273,12 @@ final class Coverage {
     return new Shape(items, column.members(), false);
   }
 
-  Shape flwor(List<Clause> clauses, Expr result, Scope outer) {
+  /**
+   * @param isInLoopOverRows whether the clauses follow one, whose order a projection doesn't keep
+   */
+  Shape flwor(List<Clause> clauses, Expr result, Scope outer, boolean isInLoopOverRows) {
     Scope scope = outer;
-    boolean loopsOverRows = false;
+    boolean loopsOverRows = isInLoopOverRows;
     for (Clause clause : clauses) {
       switch (clause) {
         case Clause.Let let ->
@@ -356,7 +359,7 @@ final class Coverage {
   }
 
   /** The shape of what a variable is bound to. */
-  private Shape bound(String variable, Expr value, Scope scope) {
+  Shape bound(String variable, Expr value, Scope scope) {
     Shape shape = of(value, scope);
     if (shape.items == Items.VALUES && mayBeTime(value)) {
       times.add(variable);

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Which rows a projection has, and by which key. It names no version. */
 public final class Definition {
@@ -39,7 +40,7 @@ public final class Definition {
     sides =
         IntStream.range(0, paths.size())
             .mapToObj(at -> new Side(paths.get(at), keys.get(at)))
-            .sorted(Comparator.comparing(it -> it.rowsText() + " " + it.keyText()))
+            .sorted(Comparator.comparing(it -> Spelling.of(it.rows()) + " " + it.keyText()))
             .toList();
     if (sides.size() == 2) {
       requireJoin(sides.getFirst(), sides.getLast());
@@ -48,7 +49,7 @@ public final class Definition {
 
   static Definition of(List<Side> sides) {
     return new Definition(
-        sides.stream().map(Side::rowsText).collect(Collectors.joining(", ")),
+        sides.stream().map(it -> Spelling.of(it.rows())).collect(Collectors.joining(", ")),
         sides.stream().map(Side::keyText).collect(Collectors.joining(", ")));
   }
 
@@ -101,7 +102,7 @@ public final class Definition {
     return sides.stream()
         .flatMap(side ->
             side.isScalar()
-                ? List.of(side.ownColumn().name()).stream()
+                ? Stream.of(side.ownColumn().name())
                 : new Program(List.of(), side.key())
                     .namedSteps().stream().map(it -> it.test().name()))
         .collect(Collectors.toSet());

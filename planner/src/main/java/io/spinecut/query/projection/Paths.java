@@ -9,6 +9,7 @@ import io.spinecut.tree.NodeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,13 @@ final class Paths {
   /** One that shares no operation with it, since a rewrite knows those by their identity. */
   static Expr copy(Expr expr) {
     return Exprs.map(expr, Paths::copy);
+  }
+
+  /** Whether it is a step down, with no predicate. */
+  static boolean goesDown(Expr expr) {
+    return expr instanceof Expr.Step step
+        && step.predicates().isEmpty()
+        && Set.of(Axis.CHILD, Axis.ATTRIBUTE, Axis.DESCENDANT, Axis.DESCENDANT_OR_SELF).contains(step.axis());
   }
 
   /** Whether this is the step that {@code //} stands for. */

@@ -45,7 +45,7 @@ public record Projection(
     /** Throws {@code BAD_PROJECTION} unless the key can be computed from the columns. */
     public List<Column> keyColumns() {
       return Coverage.columnsOf(this)
-          .map(used -> side.isScalar() ? columns : only(columns, used))
+          .map(used -> side.isScalar() ? List.of(side.ownColumn()) : only(columns, used))
           .orElseThrow(() ->
               Definition.refusal(
                   "the key must be computed from short attributes or members that the rows have"));

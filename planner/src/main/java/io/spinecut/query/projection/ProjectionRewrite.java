@@ -63,6 +63,9 @@ public final class ProjectionRewrite {
   /** Empty unless the query uses the key, and the projection has all that it reads. */
   public static Optional<Program> apply(Program query, Projection projection) {
     Expr body = Inlining.bodyOf(query);
+    if (Ancestry.isRead(body)) {
+      return Optional.empty();
+    }
     List<Part> parts = projection.parts();
     return attempt(body, projection, parts)
         .or(() ->
@@ -109,7 +112,9 @@ public final class ProjectionRewrite {
     if (Relations.distinctlyCounted(expr) instanceof Expr values) {
       return countOfKeys(expr, values, scope);
     }
-    return scan == null ? null : rows(expr, scan, scope);
+    return scan == null
+        ? null
+        : parts.stream().filter(it -> it.side().hasRows(scan.rows())).findFirst().map(it -> rows(expr, scan, it, scope)).orElse(null);
   }
 
   private @Nullable Part partOf(Keys keys) {
@@ -120,7 +125,8 @@ public final class ProjectionRewrite {
   }
 
   private void check(List<Expr> filters, Part part, Scope scope) {
-    filters.forEach(it -> coverage.condition(it, scope.at(Shape.rowsOf(part))));
+    Shape stored = new Shape(Coverage.Items.ROWS, part.columns(), false);
+    filters.forEach(it -> coverage.condition(it, scope.at(Ancestry.isRead(it) ? stored : Shape.rowsOf(part))));
   }
 
   /** The steps from the document to what each group has of a side. */
@@ -128,17 +134,12 @@ public final class ProjectionRewrite {
     return Paths.both(Paths.steps(routes.groups(guards)), routes.toPart(part));
   }
 
-  private @Nullable Shape rows(Expr expr, Scan scan, Scope scope) {
-    for (Part part : parts) {
-      if (part.side().hasRows(scan.rows())) {
+  private Shape rows(Expr expr, Scan scan, Part part, Scope scope) {
         check(scan.filters(), part, scope);
         replacements.put(
             expr,
             () -> Paths.joined(Paths.both(toParts(part), routes.toRows(part, scan.filters()))));
         return Shape.rowsOf(part);
-      }
-    }
-    return null;
   }
 
   private Shape groups(Expr.Flwor flwor, Aggregate aggregate, Part part, Scope outer) {
@@ -146,13 +147,12 @@ public final class ProjectionRewrite {
     Shape rows = Shape.rowsOf(part);
     Scope scope = outer.with(aggregate.variable(), Shape.VALUES).inLoop();
     for (Map.Entry<String, Expr> it : aggregate.values().entrySet()) {
-      // The query evaluates each on every row, and the rewritten one only where it is used.
-      Coverage.require(Relations.cannotFail(it.getValue()) || part.side().hasKey(it.getValue()));
-      scope = scope.with(it.getKey(), coverage.of(it.getValue(), outer.at(rows)).from(rows));
+      Shape value = coverage.bound(it.getKey(), it.getValue(), outer.at(rows));
+      scope = scope.with(it.getKey(), value.from(rows));
     }
     usesKey = true;
     replacements.put(flwor, () -> overGroups(flwor, aggregate, part));
-    return coverage.flwor(aggregate.rest(), flwor.result(), scope);
+    return coverage.flwor(aggregate.rest(), flwor.result(), scope, false);
   }
 
   private Expr overGroups(Expr.Flwor flwor, Aggregate aggregate, Part part) {
@@ -168,9 +168,15 @@ public final class ProjectionRewrite {
     }
     Expr key = Paths.from(group, Paths.steps(routes.key(part)));
     clauses.add(new Clause.Let(at, aggregate.variable(), Paths.call("data", key)));
-    new TreeMap<>(aggregate.values())
-        .forEach((name, value) ->
-            clauses.add(new Clause.Let(at, name, Paths.from(rows, Paths.steps(value)))));
+    new TreeMap<>(aggregate.values()).forEach((name, value) -> {
+      if (Relations.cannotFail(value)) {
+        clauses.add(new Clause.Let(at, name, Paths.from(rows, Paths.steps(value))));
+      } else {
+        // A group by evaluates it, even where nothing uses it.
+        clauses.add(new Clause.Let(at, name, new Expr.SimpleMap(at, rows, value)));
+        clauses.add(new Clause.Where(at, evaluating(new Expr.Variable(at, name))));
+      }
+    });
     clauses.addAll(aggregate.rest());
     return new Expr.Flwor(at, clauses, flwor.result());
   }
@@ -207,18 +213,23 @@ public final class ProjectionRewrite {
     Loop many = right.isUnique() ? join.left() : join.right();
     Loop one = right.isUnique() ? join.right() : join.left();
     Expr key = Paths.from(new Expr.Variable(at, many.variable()), Paths.steps(many.keys().key()));
-    Expr equality = new Expr.Comparison(at, Expr.Relation.EQUAL, true, one.keys().key(), key);
-    Expr match = one.keys().scan().filtered(List.of(equality)).toExpr();
+    Expr rows = new Expr.Variable(at, ROWS);
+    Shape row = rows(rows, many.keys().scan(), right.isUnique() ? left : right, scope).one();
+    Scope inner = scope.with(many.variable(), row).inLoop();
+    Expr match = new Expr.Variable(at, GROUP);
+    if (!(matches(match, new Lookup(one.keys(), key, List.of()), inner) instanceof Shape matched)) {
+      throw new Coverage.NotCovered();
+    }
     List<Clause> clauses =
         Paths.both(
             List.of(
-                new Clause.For(at, many.variable(), null, many.keys().scan().toExpr()),
+                new Clause.For(at, many.variable(), null, rows),
                 new Clause.Let(at, one.variable(), match),
                 new Clause.Where(at, Paths.call("exists", new Expr.Variable(at, one.variable())))),
             join.rest());
     Expr nested = new Expr.Flwor(at, clauses, flwor.result());
     replacements.put(flwor, () -> nested);
-    return coverage.flwor(clauses, flwor.result(), scope);
+    return coverage.flwor(join.rest(), flwor.result(), inner.with(one.variable(), matched), true);
   }
 
   private @Nullable Shape matches(Expr expr, Lookup lookup, Scope scope) {
@@ -268,7 +279,7 @@ public final class ProjectionRewrite {
     List<Expr> all = Paths.both(filters, lookup.after());
     check(all, part, scope);
     if (!filters.isEmpty()) {
-      guard(Paths.both(routes.toPart(part), routes.toRows(part, filters)));
+      guards.add(evaluating(Paths.joined(Paths.both(routes.toPart(part), routes.toRows(part, filters)))));
     }
     usesKey = true;
     int at = value.position();
@@ -279,11 +290,11 @@ public final class ProjectionRewrite {
         routes.toMatches(own, part, all));
   }
 
-  /** The planner knows that no count is negative, but not that none is a half. */
-  private void guard(List<Expr> steps) {
-    int at = routes.at();
-    Expr count = Paths.call("count", Paths.joined(steps));
+  /** A condition that always holds, but that the planner doesn't see through: no count is a half. */
+  private static Expr evaluating(Expr items) {
+    int at = items.position();
+    Expr count = Paths.call("count", items);
     Expr half = new Expr.NumberLiteral(at, new BigDecimal("0.5"));
-    guards.add(new Expr.Comparison(at, Expr.Relation.NOT_EQUAL, true, count, half));
+    return new Expr.Comparison(at, Expr.Relation.NOT_EQUAL, true, count, half);
   }
 }

@@ -13,7 +13,7 @@ sealed interface Relation {
   /**
    * The nodes of a path that pass some conditions.
    *
-   * @param rows a path from the root, with no predicate
+   * @param rows a path from the root, with no predicates but those of an {@link Ancestry}
    * @param filters in the order in which they guard one another
    */
   record Scan(Expr rows, List<Expr> filters) implements Relation {
@@ -21,10 +21,7 @@ sealed interface Relation {
       return new Scan(rows, Paths.both(filters, more));
     }
 
-    /** As a query would write it. */
-    Expr toExpr() {
-      return Paths.joined(Paths.filtered(Paths.steps(rows), filters));
-    }
+    
   }
 
   /** The key of each row. */

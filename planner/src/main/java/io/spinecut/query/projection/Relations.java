@@ -44,20 +44,16 @@ final class Relations {
   private static @Nullable Scan scan(List<Expr> steps) {
     if (!(steps.getFirst() instanceof Expr.Root && steps.getLast() instanceof Expr.Step last)
         || !last.predicates().stream().allMatch(Coverage::isCondition)
-        || !steps.subList(1, steps.size() - 1).stream().allMatch(Relations::isBareStep)) {
+        || !steps.subList(1, steps.size() - 1).stream().allMatch(Expr.Step.class::isInstance)) {
       return null;
     }
-    return new Scan(
-        Paths.joined(Paths.unfiltered(steps)),
-        last.predicates().stream().flatMap(it -> conjuncts(it).stream()).toList());
-  }
-
-  private static boolean isBareStep(Expr expr) {
-    return expr instanceof Expr.Step step && step.predicates().isEmpty();
+    List<Expr> path = Paths.unfiltered(steps);
+    Scan rows = path.stream().skip(1).allMatch(Paths::goesDown) ? new Scan(Paths.joined(path), List.of()) : Ancestry.scan(path);
+    return rows == null ? null : rows.filtered(last.predicates().stream().flatMap(it -> conjuncts(it).stream()).toList());
   }
 
   /** Each as a predicate. A number would be a position there. */
-  private static List<Expr> conjuncts(Expr test) {
+  static List<Expr> conjuncts(Expr test) {
     return test instanceof Expr.And(_, Expr left, Expr right)
         ? Paths.both(conjuncts(left), conjuncts(right))
         : List.of(Coverage.isCondition(test) ? test : Paths.call("boolean", test));
@@ -256,9 +252,10 @@ final class Relations {
         : null;
   }
 
-  /** Whether a value from a row is the row itself, or a step to its members or attributes. */
+  /** Whether a value from a row is the row itself, or steps to its members or attributes. */
   static boolean cannotFail(Expr value) {
     return value instanceof Expr.ContextItem
+        || (value instanceof Expr.Path(_, Expr left, Expr right) && cannotFail(left) && cannotFail(right))
         || (value instanceof Expr.Step step
             && step.predicates().isEmpty()
             && (step.axis() == Axis.CHILD || step.axis() == Axis.ATTRIBUTE));

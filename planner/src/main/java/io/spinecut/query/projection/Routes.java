@@ -34,8 +34,9 @@ record Routes(Projection projection, int at) {
     if (!projection.isXml()) {
       steps.add(Paths.child(at, "_", List.of()));
     }
-    steps.addAll(toOwnValue(part));
-    return Paths.filtered(steps, predicates);
+    // What a scalar row takes along is beside its value.
+    List<Expr> above = predicates.stream().takeWhile(Ancestry::isRead).toList();
+    return Paths.filtered(Paths.both(Paths.filtered(steps, above), toOwnValue(part)), predicates.subList(above.size(), predicates.size()));
   }
 
   /** From there to its key. The rows without one have a part without its columns. */

@@ -1,12 +1,12 @@
 package io.spinecut.query.projection;
 
-import io.spinecut.query.logical.Axis;
+
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.PlanWriter;
 import io.spinecut.tree.NodeKind;
 import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Some rows and their key. A projection has one side, or the two of a join. */
 public final class Side {
@@ -30,6 +30,8 @@ public final class Side {
   }
 
   private final Expr rows;
+  private final Expr bareRows;
+  private final @Nullable Ancestry ancestry;
   private final Expr key;
   private final KeyKind keyKind;
 
@@ -40,11 +42,13 @@ public final class Side {
    * @param key starts at a row
    */
   Side(Expr rows, Expr key) {
-    this.rows = rows;
+    ancestry = Ancestry.of(Paths.steps(rows));
+    this.rows = ancestry == null ? rows : ancestry.rows();
+    bareRows = ancestry == null ? rows : ancestry.bareRows();
     this.key = Paths.normalized(key);
     keyKind = kindOf(Paths.steps(this.key).getLast());
-    if (!isPathOfNames(Paths.steps(rows))) {
-      throw Definition.refusal("the rows are a path from the root, with no predicate: //post");
+    if (!isPathOfNames(Paths.steps(bareRows))) {
+      throw Definition.refusal("the rows are a path from the root, such as //post. Only one earlier step has predicates, which name what they take along from there: //thread[@lang]//post");
     }
     if (Exprs.contains(this.key, it -> it instanceof Expr.Variable)) {
       throw Definition.refusal("the key has no variables");
@@ -71,18 +75,16 @@ public final class Side {
     return steps.getFirst() instanceof Expr.Root
         && steps.getLast() instanceof Expr.Step last
         && (last.test().kind() == NodeKind.ELEMENT || last.test().kind() == NodeKind.ATTRIBUTE)
-        && steps.stream().skip(1).allMatch(Side::goesDown);
+        && steps.stream().skip(1).allMatch(Paths::goesDown);
   }
 
-  private static boolean goesDown(Expr expr) {
-    return expr instanceof Expr.Step step
-        && step.predicates().isEmpty()
-        && Set.of(Axis.CHILD, Axis.ATTRIBUTE, Axis.DESCENDANT, Axis.DESCENDANT_OR_SELF)
-            .contains(step.axis());
-  }
-
+  /** A path that selects them. */
   public String rowsText() {
-    return Spelling.of(rows);
+    return Spelling.of(bareRows);
+  }
+
+  public @Nullable Ancestry ancestry() {
+    return ancestry;
   }
 
   public String keyText() {
@@ -98,13 +100,14 @@ public final class Side {
     return Paths.readsOwnValue(key);
   }
 
-  /** The only column of a scalar row. An item of a JSON array has no name to keep. */
+  /** The column that has a scalar row's value. */
   public Column ownColumn() {
-    Expr.Step last = (Expr.Step) Paths.steps(rows).getLast();
-    String name = last.test().name() == null ? "*" : last.test().name();
-    return new Column(
-        name.equals("_") ? "item" : name,
-        last.axis() == Axis.ATTRIBUTE ? Column.Kind.ATTRIBUTE : Column.Kind.WHOLE);
+    return Column.of((Expr.Step) Paths.steps(rows).getLast(), Column.Kind.WHOLE);
+  }
+
+  /** Some columns of its rows, and then those that they take along. */
+  public List<Column> withAncestry(List<Column> own) {
+    return ancestry == null ? own : Paths.both(own, ancestry.columns());
   }
 
   public boolean hasRowsOf(Side other) {

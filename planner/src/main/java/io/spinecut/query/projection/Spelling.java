@@ -61,9 +61,8 @@ final class Spelling {
     StringBuilder text = new StringBuilder();
     for (int at = 0; at < steps.size(); at++) {
       Expr step = steps.get(at);
-      text.append(at == 0 ? "" : "/");
-      boolean isBetweenSlashes =
-          at > 0 && at < steps.size() - 1 && Paths.isDoubleSlash(step) && !endsInTwoSlashes(text);
+      boolean isBetweenSlashes = at < steps.size() - 1 && Paths.isDoubleSlash(step) && (at == 0 || !Paths.isDoubleSlash(steps.get(at - 1)));
+      text.append(at > 0 ? "/" : isBetweenSlashes ? "./" : "");
       if (step instanceof Expr.Path) {
         text.append('(').append(of(step)).append(')');
       } else if (!isBetweenSlashes && !(at == 0 && step instanceof Expr.Root)) {
@@ -73,9 +72,7 @@ final class Spelling {
     return text.toString();
   }
 
-  private static boolean endsInTwoSlashes(StringBuilder text) {
-    return text.toString().endsWith("//");
-  }
+  
 
   private static String step(Expr.Step step) {
     NodeTest test = step.test();

@@ -72,7 +72,7 @@ public final class Wishes {
       Definition definition = Definition.of(sides);
       List<Part> parts =
           definition.sides().stream()
-              .map(it -> new Part(it, it.isScalar() ? List.of(it.ownColumn()) : columns, true))
+              .map(it -> new Part(it, it.withAncestry(it.isScalar() ? List.of(it.ownColumn()) : columns), true))
               .toList();
       parts.forEach(Part::keyColumns);
       boolean isJoinable = sides.getFirst().keyKind() != Side.KeyKind.NUMBER;
@@ -168,7 +168,7 @@ public final class Wishes {
 
   private static boolean endsInSeveral(Scan scan) {
     List<Expr> steps = Paths.steps(scan.rows());
-    return !scan.filters().isEmpty()
+    return !scan.filters().stream().allMatch(Ancestry::isRead)
         || isPlainlySeveral(List.of(steps.getLast()))
         || Paths.isDoubleSlash(steps.get(steps.size() - 2));
   }

@@ -1,5 +1,6 @@
 package io.spinecut.query.materialize;
 
+import io.spinecut.query.projection.Ancestry;
 import io.spinecut.query.projection.Column;
 import io.spinecut.query.projection.Definition;
 import io.spinecut.query.projection.Side;
@@ -21,6 +22,7 @@ final class ColumnChoice {
   private static final int MOST_LEVELS = 4;
   private static final int MOST_MEAN_BYTES = 128;
   private static final int MOST_BYTES = 32 << 10;
+  private static final int MOST_CARRIED_BYTES = 2 << 10;
   private static final int BYTES_PER_NODE = 8;
 
   /** The attributes or members of one name, with their sizes in all and at most. */
@@ -42,7 +44,24 @@ final class ColumnChoice {
       Side side, Set<String> namesInKey, int most, boolean isXml, Inquirer inquirer) {
     var choice = new ColumnChoice(inquirer, isXml, namesInKey, most);
     String rows = "(" + side.rowsText() + ")";
-    return side.isScalar() ? choice.own(rows, side.ownColumn()) : choice.below(rows, 1);
+    if (side.ancestry() instanceof Ancestry ancestry) {
+      choice.requireCarriable(rows, ancestry);
+    }
+    return side.withAncestry(side.isScalar() ? choice.own(rows, side.ownColumn()) : choice.below(rows, 1));
+  }
+
+  private void requireCarriable(String rows, Ancestry ancestry) {
+    String ancestors = "(" + ancestry.ancestorsText() + ")";
+    if (inquirer.holds("count(outermost(%1$s)) < count(%1$s) or exists(%1$s intersect %2$s)".formatted(ancestors, rows))) {
+      throw Definition.refusal("some of %s lie inside others".formatted(ancestors));
+    }
+    for (Ancestry.Carried carried : ancestry.carried()) {
+      left--;
+      if (inquirer.holds("exists(for $ancestor in outermost(%s) where string-length(%s) > %d return 1)"
+              .formatted(ancestors, Listing.copies("$ancestor", carried, isXml), MOST_CARRIED_BYTES))) {
+        throw Definition.refusal(carried.path() + " is too long to be copied to each row");
+      }
+    }
   }
 
   private List<Column> own(String rows, Column column) {
@@ -89,7 +108,7 @@ final class ColumnChoice {
             """
                 .formatted(parents, areAttributes ? "@*" : "*", BYTES_PER_NODE, nodes))
         .stream()
-        .filter(row -> Column.isPlainName(row.getFirst()))
+        .filter(row -> Column.isPlainName(row.getFirst()) && !Ancestry.isReserved(row.getFirst()))
         .map(row ->
             new Candidate(
                 row.get(0),

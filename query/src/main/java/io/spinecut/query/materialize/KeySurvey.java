@@ -37,8 +37,8 @@ record KeySurvey(Definition definition, boolean isXml, Inquirer inquirer) {
   /** Whether no two of a side's rows have the same key. */
   boolean isUnique(Side side) {
     String rows = side.rowsText();
-    long groups = groups(rows, "$row/(" + side.keyText() + ")", Listing.writtenKey(side, isXml));
-    String present = Listing.presentKey(side, isXml);
+    long groups = groups(rows, "$row/(" + side.keyText() + ")", Listing.writtenKey("$row", side, isXml));
+    String present = Listing.presentKey("$row", side, isXml);
     String counted = "count(for $row in (%s) where %s(%s) return 1)";
     long keyed = inquirer.number(counted.formatted(rows, "exists", present));
     long keyless = inquirer.number(counted.formatted(rows, "empty", present));
@@ -67,7 +67,7 @@ record KeySurvey(Definition definition, boolean isXml, Inquirer inquirer) {
   private boolean mayHoldTimes(Side side) {
     return inquirer.holds(
         "exists(for $row in (%s) where matches(%s, '%s') return 1)"
-            .formatted(side.rowsText(), Listing.writtenKey(side, isXml), MAY_BE_TIME));
+            .formatted(side.rowsText(), Listing.writtenKey("$row", side, isXml), MAY_BE_TIME));
   }
 
   private Side.KeyKind kind() {

@@ -88,6 +88,7 @@ final class KeyedRecords {
     add(members, "twice", "1");
     add(members, "twice", "4");
     members.add(tags());
+    members.add(lines());
     if (!rarely()) {
       members.add(!isXml && rarely() ? "\"o\":null" : wideMember());
     }
@@ -105,6 +106,18 @@ final class KeyedRecords {
       return pick(List.of("1.0", "\"1\"", "\"\"", "\" \"", "\"k1\""));
     }
     return rarely() ? "null" : idForm.formatted(number);
+  }
+
+  private String lines() {
+    List<String> lines = new ArrayList<>();
+    for (int left = random.nextInt(3); left > 0; left--) {
+      List<String> members = new ArrayList<>();
+      add(members, "sku", pick(keys));
+      add(members, "n", pick(List.of("0", "2", "7")));
+      add(members, "fk", id(1 + random.nextInt(12)));
+      lines.add(isXml ? "<line>" + String.join("", members) + "</line>" : "{" + String.join(",", members) + "}");
+    }
+    return isXml ? String.join("", lines) : "\"lines\":[" + String.join(",", lines) + "]";
   }
 
   private String tags() {

@@ -95,11 +95,12 @@ class ProjectionsTest {
             "key", _ -> key.getFirst(),
             "key-of-r", _ -> key.getLast(),
             "u", _ -> isXml ? "@u" : "u",
-            "tag", _ -> isXml ? "tags" : "tags/_"));
+            "lines", _ -> isXml ? "line" : "lines/_",
+ "tag", _ -> isXml ? "tags" : "tags/_"));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"join", "semi-join", "lookup", "scalars", "declared"})
+  @ValueSource(strings = {"join", "semi-join", "lookup", "scalars", "declared", "ancestors", "lets"})
   void theProjectionsThatAQueryWantsGiveTheSameAnswers(String kind) {
     AtomicInteger asked = new AtomicInteger();
     AtomicInteger served = new AtomicInteger();
