@@ -2,10 +2,10 @@ package io.spinecut.query.projection;
 
 import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Expr;
-import io.spinecut.query.logical.NodeTest;
+
 import io.spinecut.query.projection.Projection.Part;
 import java.util.ArrayList;
-import java.util.Collections;
+
 import java.util.List;
 
 /** The paths between the nodes of a {@link Projection}. */
@@ -50,9 +50,14 @@ record Routes(Projection projection, int at) {
 
   /** From a row to the rows of a side that have its key, and pass some predicates. */
   List<Expr> toMatches(Part from, Part to, List<Expr> predicates) {
-    int depth = toPart(from).size() + toRows(from, List.of()).size();
-    Expr parent = new Expr.Step(at, Axis.PARENT, NodeTest.ANY, List.of());
-    List<Expr> steps = new ArrayList<>(Collections.nCopies(depth, parent));
+    List<Expr> down = new ArrayList<>(List.of(Paths.steps(groups(List.of())).getLast()));
+    down.addAll(Paths.both(toPart(from), toRows(from, List.of())));
+    down.removeLast();
+    // Parents that have names are known to lie in the row's own piece, which saves a pass.
+    List<Expr> steps = new ArrayList<>();
+    for (Expr step : down.reversed()) {
+      steps.add(new Expr.Step(at, Axis.PARENT, ((Expr.Step) step).test(), List.of()));
+    }
     steps.addAll(toPart(to));
     return Paths.both(
         Paths.filtered(steps, List.of(Paths.call("exists", key(to)))), toRows(to, predicates));
