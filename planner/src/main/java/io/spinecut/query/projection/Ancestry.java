@@ -93,10 +93,13 @@ public final class Ancestry {
     for (Expr test : tests) {
       int before = paths.size();
       Expr rest =
-          moved(test, true, path -> {
-            paths.add(path);
-            return new Expr.Variable(0, PREFIX);
-          });
+          moved(
+              test,
+              true,
+              path -> {
+                paths.add(path);
+                return new Expr.Variable(0, PREFIX);
+              });
       if (paths.size() == before || Exprs.usesContextItem(rest)) {
         return null;
       }
@@ -150,12 +153,14 @@ public final class Ancestry {
 
   private static boolean descends(List<Expr> steps) {
     Set<Axis> oneLevel = Set.of(Axis.CHILD, Axis.ATTRIBUTE);
-    return steps.stream().anyMatch(it -> it instanceof Expr.Step step && !oneLevel.contains(step.axis()));
+    return steps.stream()
+        .anyMatch(it -> it instanceof Expr.Step step && !oneLevel.contains(step.axis()));
   }
 
   private Expr copyOf(Expr path) {
     String text = Spelling.of(path);
-    Column column = carried().stream().filter(it -> it.path.equals(text)).findFirst().orElseThrow().column;
+    Column column =
+        carried().stream().filter(it -> it.path.equals(text)).findFirst().orElseThrow().column;
     int at = path.position();
     return new Expr.Path(at, column.step(at), column.members().getFirst().step(at));
   }

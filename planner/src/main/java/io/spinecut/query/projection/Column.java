@@ -39,7 +39,9 @@ public record Column(String name, Kind kind, List<Column> members) {
   /** For the nodes that a step ends at. An item of a JSON array has no name to keep. */
   static Column of(Expr.Step last, Kind ofMembers) {
     String name = last.test().name() == null ? "*" : last.test().name();
-    return new Column(name.equals("_") ? "item" : name, last.axis() == Axis.ATTRIBUTE ? Kind.ATTRIBUTE : ofMembers);
+    return new Column(
+        name.equals("_") ? "item" : name,
+        last.axis() == Axis.ATTRIBUTE ? Kind.ATTRIBUTE : ofMembers);
   }
 
   /** The step that leads to it. */

@@ -349,7 +349,7 @@ final class Coverage {
     return Shape.VALUES;
   }
 
-  private boolean mayBeTime(Expr expr) {
+  boolean mayBeTime(Expr expr) {
     return switch (expr) {
       case Expr.Call call when OF_VALUES.contains(call.name()) -> TIMES.contains(call.name());
       case Expr.Variable variable -> times.contains(variable.name());

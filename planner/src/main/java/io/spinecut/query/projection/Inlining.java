@@ -140,7 +140,7 @@ final class Inlining {
         + Exprs.operands(expr).stream().mapToInt(it -> count(it, test)).sum();
   }
 
-  private static Set<String> boundIn(Expr expr) {
+  static Set<String> boundIn(Expr expr) {
     List<String> names = new ArrayList<>();
     if (expr instanceof Expr.Flwor flwor) {
       flwor.clauses().forEach(it -> names.addAll(it.binds()));

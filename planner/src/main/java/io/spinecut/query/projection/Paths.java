@@ -82,7 +82,8 @@ final class Paths {
   static boolean goesDown(Expr expr) {
     return expr instanceof Expr.Step step
         && step.predicates().isEmpty()
-        && Set.of(Axis.CHILD, Axis.ATTRIBUTE, Axis.DESCENDANT, Axis.DESCENDANT_OR_SELF).contains(step.axis());
+        && Set.of(Axis.CHILD, Axis.ATTRIBUTE, Axis.DESCENDANT, Axis.DESCENDANT_OR_SELF)
+            .contains(step.axis());
   }
 
   /** Whether this is the step that {@code //} stands for. */

@@ -39,9 +39,13 @@ public record Projection(
   /**
    * What it has of one side.
    *
-   * @param isUnique whether no two rows have the same key
+   * @param mostRows how many rows have the commonest key
    */
-  public record Part(Side side, List<Column> columns, boolean isUnique) {
+  public record Part(Side side, List<Column> columns, long mostRows) {
+    boolean isUnique() {
+      return mostRows <= 1;
+    }
+
     /** Throws {@code BAD_PROJECTION} unless the key can be computed from the columns. */
     public List<Column> keyColumns() {
       return Coverage.columnsOf(this)
@@ -93,7 +97,7 @@ public record Projection(
     Wire.writeString(out, definition.keyText());
     for (Part part : parts) {
       Column.write(part.columns, out);
-      out.writeBoolean(part.isUnique);
+      Wire.writeLong(out, part.mostRows);
     }
     out.writeBoolean(isXml);
     out.writeBoolean(isJoinable);
@@ -106,7 +110,7 @@ public record Projection(
     var definition = new Definition(Wire.readString(in), Wire.readString(in));
     List<Part> parts = new ArrayList<>();
     for (Side side : definition.sides()) {
-      parts.add(new Part(side, Column.read(in), in.readBoolean()));
+      parts.add(new Part(side, Column.read(in), Wire.readLong(in)));
     }
     return new Projection(definition, in.readBoolean(), List.copyOf(parts), in.readBoolean());
   }

@@ -15,10 +15,12 @@ import io.spinecut.query.projection.Relation.Loop;
 import io.spinecut.query.projection.Relation.Scan;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,9 @@ public final class ProjectionRewrite {
   private static final String GROUP = "projected group";
 
   private static final String ROWS = "projected rows";
+
+  /** With more values in one node's set, a query runs twice, and costs more than on the source. */
+  private static final int MOST_IN_SET = 4_096;
 
   private final Projection projection;
   private final Routes routes;
@@ -104,17 +109,23 @@ public final class ProjectionRewrite {
       return null;
     }
     if (expr instanceof Expr.Flwor flwor) {
-      return Relations.aggregate(flwor) instanceof Aggregate aggregate
-              && partOf(aggregate.keys()) instanceof Part part
+      if (!(Relations.aggregate(flwor) instanceof Aggregate aggregate)) {
+        return pairs(flwor, scope);
+      }
+      return partOf(aggregate.keys()) instanceof Part part
           ? groups(flwor, aggregate, part, scope)
-          : pairs(flwor, scope);
+          : keysByGroup(flwor, aggregate, scope);
     }
     if (Relations.distinctlyCounted(expr) instanceof Expr values) {
       return countOfKeys(expr, values, scope);
     }
     return scan == null
         ? null
-        : parts.stream().filter(it -> it.side().hasRows(scan.rows())).findFirst().map(it -> rows(expr, scan, it, scope)).orElse(null);
+        : parts.stream()
+            .filter(it -> it.side().hasRows(scan.rows()))
+            .findFirst()
+            .map(it -> rows(expr, scan, it, scope))
+            .orElse(null);
   }
 
   private @Nullable Part partOf(Keys keys) {
@@ -126,7 +137,8 @@ public final class ProjectionRewrite {
 
   private void check(List<Expr> filters, Part part, Scope scope) {
     Shape stored = new Shape(Coverage.Items.ROWS, part.columns(), false);
-    filters.forEach(it -> coverage.condition(it, scope.at(Ancestry.isRead(it) ? stored : Shape.rowsOf(part))));
+    filters.forEach(
+        it -> coverage.condition(it, scope.at(Ancestry.isRead(it) ? stored : Shape.rowsOf(part))));
   }
 
   /** The steps from the document to what each group has of a side. */
@@ -135,14 +147,22 @@ public final class ProjectionRewrite {
   }
 
   private Shape rows(Expr expr, Scan scan, Part part, Scope scope) {
-        check(scan.filters(), part, scope);
-        replacements.put(
-            expr,
-            () -> Paths.joined(Paths.both(toParts(part), routes.toRows(part, scan.filters()))));
-        return Shape.rowsOf(part);
+    check(scan.filters(), part, scope);
+    replacements.put(
+        expr, () -> Paths.joined(Paths.both(toParts(part), routes.toRows(part, scan.filters()))));
+    return Shape.rowsOf(part);
   }
 
-  private Shape groups(Expr.Flwor flwor, Aggregate aggregate, Part part, Scope outer) {
+  private @Nullable Shape groups(Expr.Flwor flwor, Aggregate aggregate, Part part, Scope outer) {
+    Coverage.require(
+        part.mostRows() <= MOST_IN_SET
+            || Relations.distinctCounts(aggregate, flwor.result()).isEmpty());
+    if (Exprs.contains(
+        flwor, it -> it instanceof Expr.Call call && call.name().matches("median|quantile"))) {
+      // Only a group by has those. It finds each key's rows together, so a group is sent once.
+      usesKey = true;
+      return null;
+    }
     check(aggregate.keys().scan().filters(), part, outer);
     Shape rows = Shape.rowsOf(part);
     Scope scope = outer.with(aggregate.variable(), Shape.VALUES).inLoop();
@@ -168,17 +188,97 @@ public final class ProjectionRewrite {
     }
     Expr key = Paths.from(group, Paths.steps(routes.key(part)));
     clauses.add(new Clause.Let(at, aggregate.variable(), Paths.call("data", key)));
-    new TreeMap<>(aggregate.values()).forEach((name, value) -> {
-      if (Relations.cannotFail(value)) {
-        clauses.add(new Clause.Let(at, name, Paths.from(rows, Paths.steps(value))));
-      } else {
-        // A group by evaluates it, even where nothing uses it.
-        clauses.add(new Clause.Let(at, name, new Expr.SimpleMap(at, rows, value)));
-        clauses.add(new Clause.Where(at, evaluating(new Expr.Variable(at, name))));
-      }
-    });
+    new TreeMap<>(aggregate.values())
+        .forEach((name, value) -> {
+          if (Relations.cannotFail(value)) {
+            clauses.add(new Clause.Let(at, name, Paths.from(rows, Paths.steps(value))));
+          } else {
+            // A group by evaluates it, even where nothing uses it.
+            clauses.add(new Clause.Let(at, name, new Expr.SimpleMap(at, rows, value)));
+            clauses.add(new Clause.Where(at, evaluating(new Expr.Variable(at, name))));
+          }
+        });
     clauses.addAll(aggregate.rest());
     return new Expr.Flwor(at, clauses, flwor.result());
+  }
+
+  /**
+   * Groups by a second key that only count the projection's keys. Each of those has its own
+   * distinct second keys, so the groups have only to add up.
+   */
+  private @Nullable Shape keysByGroup(Expr.Flwor flwor, Aggregate aggregate, Scope outer) {
+    IdentityHashMap<Expr, Expr> counts = Relations.distinctCounts(aggregate, flwor.result());
+    Scan scan = aggregate.keys().scan();
+    Expr rest = new Expr.Flwor(0, aggregate.rest(), flwor.result());
+    Set<String> members = aggregate.values().keySet();
+    if (counts.isEmpty()
+        || !(partOf(new Keys(scan, counts.values().iterator().next())) instanceof Part part)
+        || !counts.values().stream().allMatch(part.side()::hasKey)
+        || !aggregate.values().values().stream().allMatch(Relations::cannotFail)
+        || Exprs.variables(rest).stream().filter(members::contains).count() != counts.size()
+        || !Collections.disjoint(Inlining.boundIn(rest), members)
+        || aggregate.rest().stream().anyMatch(Clause.GroupBy.class::isInstance)) {
+      return null;
+    }
+    check(scan.filters(), part, outer);
+    Expr second = aggregate.keys().key();
+    var _ = coverage.values(second, outer.at(Shape.rowsOf(part)));
+    Coverage.require(!coverage.mayBeTime(second));
+    Expr total = Paths.call("sum", new Expr.Variable(flwor.position(), ROWS));
+    counts.keySet().forEach(it -> replacements.put(it, () -> total));
+    usesKey = true;
+    replacements.put(flwor, () -> overSecondKeys(flwor, aggregate, part));
+    Scope scope = outer.with(aggregate.variable(), Shape.VALUES).inLoop();
+    for (Map.Entry<String, Expr> it : aggregate.values().entrySet()) {
+      Shape rows = Shape.rowsOf(part);
+      scope = scope.with(it.getKey(), coverage.of(it.getValue(), outer.at(rows)).several());
+    }
+    return coverage.flwor(aggregate.rest(), flwor.result(), scope, false);
+  }
+
+  /** It fails if a row lacks a second key, whose group would be lost, or has several. */
+  private Expr overSecondKeys(Expr.Flwor flwor, Aggregate aggregate, Part part) {
+    int at = flwor.position();
+    Expr group = new Expr.Variable(at, GROUP);
+    Expr second = aggregate.keys().key();
+    List<Expr> rows = routes.toRows(part, aggregate.keys().scan().filters());
+    Expr isOdd =
+        new Expr.Comparison(
+            at, Expr.Relation.NOT_EQUAL, true, Paths.call("count", second), number(at, "1"));
+    if (Exprs.namesNodes(second) && !projection.isXml()) {
+      Expr isNull =
+          new Expr.Comparison(
+              at,
+              Expr.Relation.EQUAL,
+              true,
+              Paths.call("json-type", second),
+              new Expr.StringLiteral(at, "null"));
+      isOdd = new Expr.Or(at, isOdd, isNull);
+    }
+    Expr divisor =
+        new Expr.If(
+            at,
+            Paths.call("exists", Paths.joined(Paths.filtered(rows, List.of(isOdd)))),
+            number(at, "0"),
+            number(at, "1"));
+    Expr check =
+        Paths.call(
+            "boolean",
+            new Expr.Arithmetic(at, Expr.Operator.INTEGER_DIVIDE, number(at, "1"), divisor));
+    Expr keyed = new Expr.Filter(at, group, Paths.call("exists", routes.key(part)));
+    Expr values = Paths.from(Paths.from(group, rows), Paths.steps(second));
+    List<Clause> clauses =
+        List.of(
+            new Clause.For(
+                at, GROUP, null, Paths.joined(Paths.filtered(toParts(part), List.of(check)))),
+            new Clause.Let(at, ROWS, Paths.call("count", keyed)),
+            new Clause.For(at, aggregate.variable(), null, Paths.call("distinct-values", values)),
+            new Clause.GroupBy(at, List.of(aggregate.variable())));
+    return new Expr.Flwor(at, Paths.both(clauses, aggregate.rest()), flwor.result());
+  }
+
+  private static Expr number(int at, String digits) {
+    return new Expr.NumberLiteral(at, new BigDecimal(digits));
   }
 
   /** The filters may fail on the rows without a key too, so they come first. */
@@ -279,7 +379,8 @@ public final class ProjectionRewrite {
     List<Expr> all = Paths.both(filters, lookup.after());
     check(all, part, scope);
     if (!filters.isEmpty()) {
-      guards.add(evaluating(Paths.joined(Paths.both(routes.toPart(part), routes.toRows(part, filters)))));
+      guards.add(
+          evaluating(Paths.joined(Paths.both(routes.toPart(part), routes.toRows(part, filters)))));
     }
     usesKey = true;
     int at = value.position();
@@ -290,11 +391,13 @@ public final class ProjectionRewrite {
         routes.toMatches(own, part, all));
   }
 
-  /** A condition that always holds, but that the planner doesn't see through: no count is a half. */
+  /**
+   * A condition that always holds, but that the planner doesn't see through: no count is a half.
+   */
   private static Expr evaluating(Expr items) {
     int at = items.position();
     Expr count = Paths.call("count", items);
-    Expr half = new Expr.NumberLiteral(at, new BigDecimal("0.5"));
+    Expr half = number(at, "0.5");
     return new Expr.Comparison(at, Expr.Relation.NOT_EQUAL, true, count, half);
   }
 }

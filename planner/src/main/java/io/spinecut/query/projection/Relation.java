@@ -20,8 +20,6 @@ sealed interface Relation {
     Scan filtered(List<Expr> more) {
       return new Scan(rows, Paths.both(filters, more));
     }
-
-    
   }
 
   /** The key of each row. */

@@ -12,6 +12,7 @@ import io.spinecut.query.projection.Relation.Loop;
 import io.spinecut.query.projection.Relation.Scan;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +49,13 @@ final class Relations {
       return null;
     }
     List<Expr> path = Paths.unfiltered(steps);
-    Scan rows = path.stream().skip(1).allMatch(Paths::goesDown) ? new Scan(Paths.joined(path), List.of()) : Ancestry.scan(path);
-    return rows == null ? null : rows.filtered(last.predicates().stream().flatMap(it -> conjuncts(it).stream()).toList());
+    Scan rows =
+        path.stream().skip(1).allMatch(Paths::goesDown)
+            ? new Scan(Paths.joined(path), List.of())
+            : Ancestry.scan(path);
+    return rows == null
+        ? null
+        : rows.filtered(last.predicates().stream().flatMap(it -> conjuncts(it).stream()).toList());
   }
 
   /** Each as a predicate. A number would be a position there. */
@@ -237,6 +243,24 @@ final class Relations {
     return exprs.stream().anyMatch(it -> Exprs.variables(it).contains(variable));
   }
 
+  /** Each count of a group's distinct values, by identity, and what those are from a row. */
+  static IdentityHashMap<Expr, Expr> distinctCounts(Aggregate aggregate, Expr result) {
+    IdentityHashMap<Expr, Expr> counts = new IdentityHashMap<>();
+    var _ =
+        Exprs.contains(
+            new Expr.Flwor(0, aggregate.rest(), result),
+            it -> {
+              if (distinctlyCounted(it) instanceof Expr values
+                  && Paths.steps(values).getFirst() instanceof Expr.Variable(_, String name)
+                  && aggregate.values().containsKey(name)
+                  && Paths.fromRow(values, aggregate.values()) instanceof Expr value) {
+                counts.put(it, value);
+              }
+              return false;
+            });
+    return counts;
+  }
+
   /** What {@code count(distinct-values(…))} counts. */
   static @Nullable Expr distinctlyCounted(Expr expr) {
     return onlyArgument(expr, "count") instanceof Expr counted
@@ -255,7 +279,9 @@ final class Relations {
   /** Whether a value from a row is the row itself, or steps to its members or attributes. */
   static boolean cannotFail(Expr value) {
     return value instanceof Expr.ContextItem
-        || (value instanceof Expr.Path(_, Expr left, Expr right) && cannotFail(left) && cannotFail(right))
+        || (value instanceof Expr.Path(_, Expr left, Expr right)
+            && cannotFail(left)
+            && cannotFail(right))
         || (value instanceof Expr.Step step
             && step.predicates().isEmpty()
             && (step.axis() == Axis.CHILD || step.axis() == Axis.ATTRIBUTE));

@@ -2,10 +2,8 @@ package io.spinecut.query.projection;
 
 import io.spinecut.query.logical.Axis;
 import io.spinecut.query.logical.Expr;
-
 import io.spinecut.query.projection.Projection.Part;
 import java.util.ArrayList;
-
 import java.util.List;
 
 /** The paths between the nodes of a {@link Projection}. */
@@ -36,7 +34,9 @@ record Routes(Projection projection, int at) {
     }
     // What a scalar row takes along is beside its value.
     List<Expr> above = predicates.stream().takeWhile(Ancestry::isRead).toList();
-    return Paths.filtered(Paths.both(Paths.filtered(steps, above), toOwnValue(part)), predicates.subList(above.size(), predicates.size()));
+    return Paths.filtered(
+        Paths.both(Paths.filtered(steps, above), toOwnValue(part)),
+        predicates.subList(above.size(), predicates.size()));
   }
 
   /** From there to its key. The rows without one have a part without its columns. */

@@ -1,6 +1,5 @@
 package io.spinecut.query.projection;
 
-
 import io.spinecut.query.logical.Expr;
 import io.spinecut.query.logical.Exprs;
 import io.spinecut.query.logical.PlanWriter;
@@ -48,7 +47,8 @@ public final class Side {
     this.key = Paths.normalized(key);
     keyKind = kindOf(Paths.steps(this.key).getLast());
     if (!isPathOfNames(Paths.steps(bareRows))) {
-      throw Definition.refusal("the rows are a path from the root, such as //post. Only one earlier step has predicates, which name what they take along from there: //thread[@lang]//post");
+      throw Definition.refusal(
+          "the rows are a path from the root, such as //post. Only one earlier step has predicates, which name what they take along from there: //thread[@lang]//post");
     }
     if (Exprs.contains(this.key, it -> it instanceof Expr.Variable)) {
       throw Definition.refusal("the key has no variables");

@@ -61,7 +61,10 @@ final class Spelling {
     StringBuilder text = new StringBuilder();
     for (int at = 0; at < steps.size(); at++) {
       Expr step = steps.get(at);
-      boolean isBetweenSlashes = at < steps.size() - 1 && Paths.isDoubleSlash(step) && (at == 0 || !Paths.isDoubleSlash(steps.get(at - 1)));
+      boolean isBetweenSlashes =
+          at < steps.size() - 1
+              && Paths.isDoubleSlash(step)
+              && (at == 0 || !Paths.isDoubleSlash(steps.get(at - 1)));
       text.append(at > 0 ? "/" : isBetweenSlashes ? "./" : "");
       if (step instanceof Expr.Path) {
         text.append('(').append(of(step)).append(')');
@@ -71,8 +74,6 @@ final class Spelling {
     }
     return text.toString();
   }
-
-  
 
   private static String step(Expr.Step step) {
     NodeTest test = step.test();

@@ -12,6 +12,7 @@ import io.spinecut.query.projection.Relation.Keys;
 import io.spinecut.query.projection.Relation.Lookup;
 import io.spinecut.query.projection.Relation.Scan;
 import io.spinecut.tree.error.SpinecutException;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +73,9 @@ public final class Wishes {
       Definition definition = Definition.of(sides);
       List<Part> parts =
           definition.sides().stream()
-              .map(it -> new Part(it, it.withAncestry(it.isScalar() ? List.of(it.ownColumn()) : columns), true))
+              .map(it ->
+                  new Part(
+                      it, it.withAncestry(it.isScalar() ? List.of(it.ownColumn()) : columns), 1))
               .toList();
       parts.forEach(Part::keyColumns);
       boolean isJoinable = sides.getFirst().keyKind() != Side.KeyKind.NUMBER;
@@ -85,6 +88,10 @@ public final class Wishes {
   private void collect(Expr expr) {
     if (expr instanceof Expr.Flwor flwor) {
       if (Relations.aggregate(flwor) instanceof Aggregate aggregate) {
+        // Where a group's distinct values are counted, those are mostly the many.
+        Relations.distinctCounts(aggregate, flwor.result()).values().stream()
+            .sorted(Comparator.comparingInt(Expr::position))
+            .forEach(it -> add(new Keys(aggregate.keys().scan(), it)));
         add(aggregate.keys());
       }
       if (Relations.join(flwor) instanceof Join join) {

@@ -47,18 +47,23 @@ final class ColumnChoice {
     if (side.ancestry() instanceof Ancestry ancestry) {
       choice.requireCarriable(rows, ancestry);
     }
-    return side.withAncestry(side.isScalar() ? choice.own(rows, side.ownColumn()) : choice.below(rows, 1));
+    return side.withAncestry(
+        side.isScalar() ? choice.own(rows, side.ownColumn()) : choice.below(rows, 1));
   }
 
   private void requireCarriable(String rows, Ancestry ancestry) {
     String ancestors = "(" + ancestry.ancestorsText() + ")";
-    if (inquirer.holds("count(outermost(%1$s)) < count(%1$s) or exists(%1$s intersect %2$s)".formatted(ancestors, rows))) {
+    if (inquirer.holds(
+        "count(outermost(%1$s)) < count(%1$s) or exists(%1$s intersect %2$s)"
+            .formatted(ancestors, rows))) {
       throw Definition.refusal("some of %s lie inside others".formatted(ancestors));
     }
     for (Ancestry.Carried carried : ancestry.carried()) {
       left--;
-      if (inquirer.holds("exists(for $ancestor in outermost(%s) where string-length(%s) > %d return 1)"
-              .formatted(ancestors, Listing.copies("$ancestor", carried, isXml), MOST_CARRIED_BYTES))) {
+      if (inquirer.holds(
+          "exists(for $ancestor in outermost(%s) where string-length(%s) > %d return 1)"
+              .formatted(
+                  ancestors, Listing.copies("$ancestor", carried, isXml), MOST_CARRIED_BYTES))) {
         throw Definition.refusal(carried.path() + " is too long to be copied to each row");
       }
     }

@@ -10,7 +10,12 @@ record KeySurvey(Definition definition, boolean isXml, Inquirer inquirer) {
   /** What begins like this may equal another spelling, or fail beside one. */
   private static final String MAY_BE_TIME = "^\\s*[+\\-]?\\d{4,}-\\d\\d?-\\d";
 
-  private static final String GROUPS = "count(for $row in (%s) group by $key := %s return 1)";
+  /** Their number, and the size of the largest that has a key. */
+  private static final String GROUPS =
+      """
+      for $size in (for $row in (%s) group by $key := %s return count($row) * count($key))
+      group by $all := 1 return [count($size), max($size)]\
+      """;
 
   /** Whether they are JSON numbers. */
   boolean holdsNumbers() {
@@ -29,29 +34,24 @@ record KeySurvey(Definition definition, boolean isXml, Inquirer inquirer) {
       throw Definition.refusal("the key has several types: " + String.join(" and ", types));
     }
     if (types.contains("number") && definition.sides().size() > 1) {
-      var _ = groups(keys, "$row", "string($row)");
+      var _ = mostRows(keys, "$row", "string($row)");
     }
     return types.contains("number");
   }
 
-  /** Whether no two of a side's rows have the same key. */
-  boolean isUnique(Side side) {
-    String rows = side.rowsText();
-    long groups = groups(rows, "$row/(" + side.keyText() + ")", Listing.writtenKey("$row", side, isXml));
-    String present = Listing.presentKey("$row", side, isXml);
-    String counted = "count(for $row in (%s) where %s(%s) return 1)";
-    long keyed = inquirer.number(counted.formatted(rows, "exists", present));
-    long keyless = inquirer.number(counted.formatted(rows, "empty", present));
-    return groups == keyed + Math.min(keyless, 1);
+  /** How many of a side's rows have its commonest key. */
+  long mostRows(Side side) {
+    return mostRows(
+        side.rowsText(), "$row/(" + side.keyText() + ")", Listing.writtenKey("$row", side, isXml));
   }
 
   /** A group is a run of keys that are written alike, so {@code 7} and {@code 7.0} would be two. */
-  private long groups(String rows, String key, String written) {
-    long groups = inquirer.number(GROUPS.formatted(rows, key));
-    if (!key.equals(written) && groups != inquirer.number(GROUPS.formatted(rows, written))) {
+  private long mostRows(String rows, String key, String written) {
+    List<List<String>> groups = inquirer.rows(GROUPS.formatted(rows, key));
+    if (!key.equals(written) && !groups.equals(inquirer.rows(GROUPS.formatted(rows, written)))) {
       throw Definition.refusal("one value of the key is written in several ways");
     }
-    return groups;
+    return Long.parseLong(groups.getFirst().getLast());
   }
 
   /** NaN is one group, but equals nothing. */

@@ -111,7 +111,8 @@ record Listing(Projection projection) {
   String text(boolean ofNumbers) {
     boolean isXml = projection.isXml();
     String written = bySide(it -> writtenKey(rowOf(it), it, isXml));
-    String order = ofNumbers ? bySide(it -> presentKey(rowOf(it), it, isXml) + "/number()") : written;
+    String order =
+        ofNumbers ? bySide(it -> presentKey(rowOf(it), it, isXml) + "/number()") : written;
     // A group takes the columns of its key from its first row, which a stand-in lacks.
     String rowsFirst =
         first().ancestry() == null && last().ancestry() == null

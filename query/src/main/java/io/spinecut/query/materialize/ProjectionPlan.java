@@ -39,7 +39,7 @@ public record ProjectionPlan(Projection projection, Query listing) {
     boolean ofNumbers = survey.holdsNumbers();
     List<Part> parts = new ArrayList<>();
     for (Side side : definition.sides()) {
-      parts.add(new Part(side, columns.get(parts.size()), survey.isUnique(side)));
+      parts.add(new Part(side, columns.get(parts.size()), survey.mostRows(side)));
     }
     var projection = new Projection(definition, isXml, List.copyOf(parts), survey.isJoinable());
     Query listing = Query.parse(new Listing(projection).text(ofNumbers));
@@ -60,7 +60,7 @@ public record ProjectionPlan(Projection projection, Query listing) {
           areShared && side != first
               ? all.getFirst()
               : ColumnChoice.of(side, definition.namesInKey(), most, isXml, inquirer));
-      var _ = new Part(side, all.getLast(), false).keyColumns();
+      var _ = new Part(side, all.getLast(), 0).keyColumns();
     }
     return all;
   }

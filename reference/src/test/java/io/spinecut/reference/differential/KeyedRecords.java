@@ -115,7 +115,10 @@ final class KeyedRecords {
       add(members, "sku", pick(keys));
       add(members, "n", pick(List.of("0", "2", "7")));
       add(members, "fk", id(1 + random.nextInt(12)));
-      lines.add(isXml ? "<line>" + String.join("", members) + "</line>" : "{" + String.join(",", members) + "}");
+      lines.add(
+          isXml
+              ? "<line>" + String.join("", members) + "</line>"
+              : "{" + String.join(",", members) + "}");
     }
     return isXml ? String.join("", lines) : "\"lines\":[" + String.join(",", lines) + "]";
   }

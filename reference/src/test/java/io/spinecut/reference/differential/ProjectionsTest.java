@@ -90,17 +90,34 @@ class ProjectionsTest {
         List.of("keyed.grammar", "keyed-joins.grammar"),
         Map.of(),
         Map.of(
-            "rows", _ -> records.rows(),
-            "others", _ -> records.others(),
-            "key", _ -> key.getFirst(),
-            "key-of-r", _ -> key.getLast(),
-            "u", _ -> isXml ? "@u" : "u",
-            "lines", _ -> isXml ? "line" : "lines/_",
- "tag", _ -> isXml ? "tags" : "tags/_"));
+            "rows",
+            _ -> records.rows(),
+            "others",
+            _ -> records.others(),
+            "key",
+            _ -> key.getFirst(),
+            "key-of-r",
+            _ -> key.getLast(),
+            "u",
+            _ -> isXml ? "@u" : "u",
+            "lines",
+            _ -> isXml ? "line" : "lines/_",
+            "tag",
+            _ -> isXml ? "tags" : "tags/_"));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"join", "semi-join", "lookup", "scalars", "declared", "ancestors", "lets"})
+  @ValueSource(
+      strings = {
+        "join",
+        "semi-join",
+        "lookup",
+        "scalars",
+        "declared",
+        "ancestors",
+        "lets",
+        "by-second-key"
+      })
   void theProjectionsThatAQueryWantsGiveTheSameAnswers(String kind) {
     AtomicInteger asked = new AtomicInteger();
     AtomicInteger served = new AtomicInteger();
