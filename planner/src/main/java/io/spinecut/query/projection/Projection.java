@@ -29,9 +29,15 @@ import java.util.Set;
  *
  * @param parts one for each of the definition's sides
  * @param isJoinable whether {@code =} between two keys can't fail, and holds just within a group
+ * @param hasRespelledKeys whether the keys are JSON numbers, of which {@code group by} spells some
+ *     otherwise, as it does {@code 9.50}
  */
 public record Projection(
-    Definition definition, boolean isXml, List<Part> parts, boolean isJoinable) {
+    Definition definition,
+    boolean isXml,
+    List<Part> parts,
+    boolean isJoinable,
+    boolean hasRespelledKeys) {
   public static final String XML_GROUP = "group";
 
   private static final int FORMAT = 1;
@@ -101,6 +107,7 @@ public record Projection(
     }
     out.writeBoolean(isXml);
     out.writeBoolean(isJoinable);
+    out.writeBoolean(hasRespelledKeys);
   }
 
   private static Projection read(DataInput in) throws IOException {
@@ -112,6 +119,7 @@ public record Projection(
     for (Side side : definition.sides()) {
       parts.add(new Part(side, Column.read(in), Wire.readLong(in)));
     }
-    return new Projection(definition, in.readBoolean(), List.copyOf(parts), in.readBoolean());
+    return new Projection(
+        definition, in.readBoolean(), List.copyOf(parts), in.readBoolean(), in.readBoolean());
   }
 }

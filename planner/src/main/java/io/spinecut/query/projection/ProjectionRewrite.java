@@ -187,7 +187,12 @@ public final class ProjectionRewrite {
       clauses.add(new Clause.Where(at, Paths.call("exists", rows)));
     }
     Expr key = Paths.from(group, Paths.steps(routes.key(part)));
-    clauses.add(new Clause.Let(at, aggregate.variable(), Paths.call("data", key)));
+    Expr number = new Expr.Path(at, key, Paths.call("number", new Expr.ContextItem(at)));
+    clauses.add(
+        new Clause.Let(
+            at,
+            aggregate.variable(),
+            projection.hasRespelledKeys() ? number : Paths.call("data", key)));
     new TreeMap<>(aggregate.values())
         .forEach((name, value) -> {
           if (Relations.cannotFail(value)) {

@@ -55,7 +55,10 @@ final class Relations {
             : Ancestry.scan(path);
     return rows == null
         ? null
-        : rows.filtered(last.predicates().stream().flatMap(it -> conjuncts(it).stream()).toList());
+        : rows.filtered(
+            last.predicates().stream()
+                .flatMap(it -> conjuncts(Paths.normalized(it)).stream())
+                .toList());
   }
 
   /** Each as a predicate. A number would be a position there. */

@@ -79,7 +79,7 @@ public final class Wishes {
               .toList();
       parts.forEach(Part::keyColumns);
       boolean isJoinable = sides.getFirst().keyKind() != Side.KeyKind.NUMBER;
-      return Stream.of(new Projection(definition, true, parts, isJoinable));
+      return Stream.of(new Projection(definition, true, parts, isJoinable, false));
     } catch (SpinecutException _) {
       return Stream.empty();
     }

@@ -130,7 +130,8 @@ class PlansTest {
         parts.stream()
             .map(it -> new Part(it.side(), it.columns(), parts.indexOf(it) < sides ? 2 : 1))
             .toList(),
-        true);
+        true,
+        false);
   }
 
   @ParameterizedTest

@@ -22,10 +22,7 @@ record KeySurvey(Definition definition, boolean isXml, Inquirer inquirer) {
     if (isXml || kind() != Side.KeyKind.NODE) {
       return false;
     }
-    String keys =
-        definition.sides().stream()
-            .map(it -> "(%s)/(%s)".formatted(it.rowsText(), it.keyText()))
-            .collect(Collectors.joining(" | ", "(", ")[json-type(.) != 'null']"));
+    String keys = nodes();
     List<String> types =
         inquirer.rows("distinct-values(%s/json-type(.))".formatted(keys)).stream()
             .map(List::getFirst)
@@ -37,6 +34,17 @@ record KeySurvey(Definition definition, boolean isXml, Inquirer inquirer) {
       var _ = mostRows(keys, "$row", "string($row)");
     }
     return types.contains("number");
+  }
+
+  /** Whether any of those is written otherwise than it prints. */
+  boolean respellsNumbers() {
+    return inquirer.holds("exists(%s[string(.) != string(number(.))])".formatted(nodes()));
+  }
+
+  private String nodes() {
+    return definition.sides().stream()
+        .map(it -> "(%s)/(%s)".formatted(it.rowsText(), it.keyText()))
+        .collect(Collectors.joining(" | ", "(", ")[json-type(.) != 'null']"));
   }
 
   /** How many of a side's rows have its commonest key. */

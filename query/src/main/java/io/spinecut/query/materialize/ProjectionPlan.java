@@ -41,7 +41,13 @@ public record ProjectionPlan(Projection projection, Query listing) {
     for (Side side : definition.sides()) {
       parts.add(new Part(side, columns.get(parts.size()), survey.mostRows(side)));
     }
-    var projection = new Projection(definition, isXml, List.copyOf(parts), survey.isJoinable());
+    var projection =
+        new Projection(
+            definition,
+            isXml,
+            List.copyOf(parts),
+            survey.isJoinable(),
+            ofNumbers && survey.respellsNumbers());
     Query listing = Query.parse(new Listing(projection).text(ofNumbers));
     return new ProjectionPlan(projection, Subtrees.allDeclaring(listing, declaring));
   }

@@ -21,6 +21,7 @@ final class KeyedRecords {
           TIMES,
           List.of("\"9\"", "\"10\"", "\"3.10\"", "\"3.9\"", "null"),
           List.of("9", "10", "-1", "2.5", "12345678901234567890123", "null"),
+          List.of("9.50", "20.0", "1e2", "-0", "0.5"),
           List.of("true", "false", "null"),
           List.of("7", "7.0", "8"),
           List.of("7", "\"7\"", "\"a\""),

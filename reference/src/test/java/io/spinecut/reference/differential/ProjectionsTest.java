@@ -251,6 +251,14 @@ class ProjectionsTest {
         .containsExactly("u", "o", "o/z");
   }
 
+  @Test
+  void aKeyThatIsANumberIsSpelledAsItPrints() {
+    Cut source = cut("[{\"u\":9.50},{\"u\":20.0},{\"u\":null}]", false, 50);
+    Built built = build(source, false, new Definition("/json/_", "u"), 50);
+    String query = "for $r in /json/_ group by $k := $r/u return [$k, concat($k, '!')]";
+    assertThat(isServed(query, source, built, query)).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '~',
