@@ -56,7 +56,8 @@ public record QueryVersions(Version own, List<Version> named) {
   }
 
   private static boolean isVisible(QueryEntry asked, String name) {
-    return asked.getVisible().isEmpty() || NameGlob.matches(asked.getVisible(), name);
+    return !ProjectionName.isHidden(name)
+        && (asked.getVisible().isEmpty() || NameGlob.matches(asked.getVisible(), name));
   }
 
   /**
